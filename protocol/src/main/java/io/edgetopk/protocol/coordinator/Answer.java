@@ -1,0 +1,58 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One published version: the exact, ordered top-k over the events up to the watermarks of {@code sites}.
+ *
+ * @param asOfEpochMs the leader's wall clock when the ranking was proved
+ * @param blockedReason null unless {@code status} is {@link Status#BLOCKED}
+ * @param excludedSites empty, except in the ranking over reachable sites
+ */
+public record Answer(
+        long version,
+        int k,
+        Status status,
+        long asOfEpochMs,
+        List<String> blockedBy,
+        @Nullable BlockedReason blockedReason,
+        List<RankedKey> ranking,
+        List<Site> sites,
+        List<String> excludedSites) {
+
+    public enum Status {
+        LIVE,
+        DEGRADED,
+        BLOCKED
+    }
+
+    public enum BlockedReason {
+        /** The proof needs counts from sites that do not report. */
+        UNREACHABLE_SITES,
+        /** Reachable sites are still sending the counts that the proof needs. */
+        RESOLVING,
+        /** The proof needs more entries than the coordinator may hold. */
+        STATE_LIMIT
+    }
+
+    public enum SiteState {
+        ACTIVE,
+        /** The site returned with an empty or rolled-back log. Its last certificate is still counted. */
+        LOG_LOST,
+        /** An operator retired the site. Its last certificate is still counted. */
+        RETIRED
+    }
+
+    /** A key whose true count is in {@code [countMin, countMax]}. */
+    public record RankedKey(Key key, long countMin, long countMax) {}
+
+    /**
+     * One site's part of the answer.
+     *
+     * @param lagMs upper bound on the age of the watermark when the version was made, or -1 if it is unknown
+     */
+    public record Site(
+            String id, int generation, long watermark, boolean stale, boolean reachable, SiteState state, long lagMs) {}
+}

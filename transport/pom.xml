@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.edgetopk</groupId>
+    <artifactId>edgetopk-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>edgetopk-transport</artifactId>
+  <description>Netty, TLS, framing, HTTP and metrics for both servers</description>
+</project>
