@@ -8,4 +8,11 @@
   </parent>
   <artifactId>edgetopk-client</artifactId>
   <description>Java producer and reader, log shipper and API types</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
 </project>

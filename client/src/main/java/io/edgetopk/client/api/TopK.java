@@ -1,0 +1,69 @@
+package io.edgetopk.client.api;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response of {@code GET /v1/topk} and {@code GET /v1/topk/reachable}: the exact, ordered top-k over the events up
+ * to the watermarks of {@code sites}.
+ *
+ * @param asOf the leader's wall clock when the ranking was proved
+ * @param blockedReason null unless {@code status} is {@link Status#BLOCKED}
+ * @param excludedSites empty, except in the ranking over reachable sites
+ */
+public record TopK(
+        long version,
+        int k,
+        Status status,
+        Instant asOf,
+        List<String> blockedBy,
+        @Nullable BlockedReason blockedReason,
+        List<Entry> ranking,
+        List<Site> sites,
+        List<String> excludedSites) {
+
+    public TopK {
+        blockedBy = List.copyOf(blockedBy);
+        ranking = List.copyOf(ranking);
+        sites = List.copyOf(sites);
+        excludedSites = excludedSites == null ? List.of() : List.copyOf(excludedSites);
+    }
+
+    public enum Status {
+        LIVE,
+        /** Some site is stale, and the others advance. */
+        DEGRADED,
+        /** The order cannot be proved at newer watermarks. */
+        BLOCKED
+    }
+
+    public enum BlockedReason {
+        /** The proof needs counts from sites that do not report. */
+        UNREACHABLE_SITES,
+        /** Reachable sites are still sending the counts that the proof needs. */
+        RESOLVING,
+        /** The proof needs more entries than the coordinator may hold. */
+        STATE_LIMIT
+    }
+
+    public enum SiteState {
+        ACTIVE,
+        /** The site returned with an empty or rolled-back log. Its last certificate is still counted. */
+        LOG_LOST,
+        /** An operator retired the site. Its last certificate is still counted. */
+        RETIRED
+    }
+
+    /** A key whose true count is in {@code [countMin, countMax]}. {@code rank} starts at 1. */
+    public record Entry(int rank, String key, long countMin, long countMax) {}
+
+    /**
+     * One site's part of the answer.
+     *
+     * @param stale whether {@code watermark} may omit events acknowledged more than 2 s ago
+     * @param lagMs upper bound on the age of the watermark when the version was made, or -1 if it is unknown
+     */
+    public record Site(
+            String id, int generation, long watermark, boolean stale, boolean reachable, SiteState state, long lagMs) {}
+}
