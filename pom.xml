@@ -31,6 +31,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone.options>
+    <!-- JUnit tags that surefire and failsafe skip. The profile "system" runs them. -->
+    <excludedGroups>system</excludedGroups>
   </properties>
 
   <dependencyManagement>
@@ -179,6 +181,10 @@
           <version>3.6.1</version>
         </plugin>
         <plugin>
+          <artifactId>maven-failsafe-plugin</artifactId>
+          <version>3.6.1</version>
+        </plugin>
+        <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
         </plugin>
@@ -268,6 +274,13 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- Also runs the tests tagged "system", which need the programs that .ci/run installs. -->
+    <profile>
+      <id>system</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
     </profile>
   </profiles>
 </project>

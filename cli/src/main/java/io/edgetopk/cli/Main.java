@@ -1,0 +1,83 @@
+package io.edgetopk.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.RunLast;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The {@code edgetopk} program. Every command inherits the options of this class.
+ *
+ * <p>A command reports a failure by throwing: see {@link ErrorReporter}. It writes results to stdout, and logs to
+ * stderr through SLF4J. The JVM exits when the command returns, so a server blocks until it is stopped.
+ */
+@Command(
+        name = "edgetopk",
+        description = "The exact, ordered, live top-k of keys counted at many remote sites.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.VersionProvider.class,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        usageHelpAutoWidth = true,
+        usageHelpWidth = 110,
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            // One command a line, in the order of the help text.
+            CompletionCommand.class,
+        })
+public final class Main {
+    @Option(
+            names = OptionDefaults.CONFIG_OPTION,
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "Read options from a file of name=value lines, such as data-dir=/srv/edgetopk."
+                    + " A flag overrides the environment (EDGETOPK_DATA_DIR), which overrides this file.")
+    private @Nullable Path configFile;
+
+    @Option(
+            names = "--log-level",
+            paramLabel = "LEVEL",
+            scope = ScopeType.INHERIT,
+            description = "Lowest level logged to stderr: error, warn, info or debug. Default: info.")
+    private Logging.Threshold logLevel = Logging.Threshold.INFO;
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(createCommandLine(System.getenv()).execute(args));
+    }
+
+    /** Creates the parser of all commands, with option defaults taken from {@code environment}. */
+    static CommandLine createCommandLine(Map<String, String> environment) {
+        var main = new Main();
+        var defaults = new OptionDefaults(environment, () -> main.configFile);
+        var errorReporter = new ErrorReporter();
+        return new CommandLine(main)
+                .registerConverter(Duration.class, new DurationConverter())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setDefaultValueProvider(defaults)
+                .setParameterExceptionHandler(errorReporter)
+                .setExecutionExceptionHandler(errorReporter)
+                .setExecutionStrategy(parseResult -> {
+                    defaults.checkConfigNames(parseResult.asCommandLineList());
+                    Logging.setThreshold(main.logLevel);
+                    return new RunLast().execute(parseResult);
+                });
+    }
+
+    /** Reads the version from the manifest of the runnable jar. */
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = Main.class.getPackage().getImplementationVersion();
+            return new String[] {"edgetopk " + (version == null ? "(not packaged)" : version)};
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.edgetopk.cli;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/**
+ * Supplies the options that are absent from the command line. For {@code --data-dir}, the environment variable
+ * {@code EDGETOPK_DATA_DIR} comes first, then the property {@code data-dir} of the config file.
+ */
+final class OptionDefaults implements IDefaultValueProvider {
+    static final String CONFIG_OPTION = "--config";
+    static final String VARIABLE_PREFIX = "EDGETOPK_";
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private final Map<String, String> environment;
+    private final Supplier<@Nullable Path> configFlag;
+    private @Nullable Path loadedFile;
+    private Properties loadedProperties = new Properties();
+
+    OptionDefaults(Map<String, String> environment, Supplier<@Nullable Path> configFlag) {
+        this.environment = environment;
+        this.configFlag = configFlag;
+    }
+
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+        if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+            return null;
+        }
+        String value = getVariable(option.longestName());
+        if (value == null) {
+            value = loadConfig(option.command().commandLine())
+                    .getProperty(option.longestName().replaceFirst("^-+", ""));
+        }
+        return value == null ? null : value.strip();
+    }
+
+    /** Refuses a config file with a name that is no option of {@code commands}, so that a typo is not ignored. */
+    void checkConfigNames(List<CommandLine> commands) {
+        CommandLine last = commands.get(commands.size() - 1);
+        for (String name : new TreeSet<>(loadConfig(last).stringPropertyNames())) {
+            if (commands.stream()
+                    .noneMatch(command -> command.getCommandSpec().optionsMap().containsKey("--" + name))) {
+                throw new ParameterException(last, "Unknown option '" + name + "' in config file " + loadedFile);
+            }
+        }
+    }
+
+    private @Nullable String getVariable(String optionName) {
+        String suffix = optionName.replaceFirst("^-+", "").replace('-', '_').toUpperCase(Locale.ROOT);
+        String value = environment.get(VARIABLE_PREFIX + suffix);
+        return value == null || value.isEmpty() ? null : value;
+    }
+
+    private Properties loadConfig(CommandLine command) {
+        Path file = configFlag.get();
+        String variable = getVariable(CONFIG_OPTION);
+        if (file == null && variable != null) {
+            file = Path.of(variable);
+        }
+        if (file != null && !file.equals(loadedFile)) {
+            var properties = new Properties();
+            try {
+                String text = Files.readString(file);
+                properties.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+            } catch (IOException | IllegalArgumentException e) {
+                throw new ParameterException(
+                        command, "Cannot read config file " + file + ": " + ErrorReporter.describeFailure(e), e);
+            }
+            loadedProperties = properties;
+            loadedFile = file;
+        }
+        return loadedProperties;
+    }
+}
