@@ -1,0 +1,31 @@
+package io.edgetopk.site.storage;
+
+/** The outcome of one {@link EventBatch}. */
+public sealed interface AppendResult {
+    /**
+     * The batch is durable and holds the positions {@code first..watermark}. If it added no event, {@code first} is
+     * {@code watermark + 1}.
+     *
+     * @param duplicate true if an earlier request saved this producer sequence
+     * @param repeatedEventCount events that were skipped because their source offset was counted before
+     * @param expiredEventCount events that were skipped because their source offset is too old to judge
+     */
+    record Saved(long first, long watermark, boolean duplicate, int repeatedEventCount, int expiredEventCount)
+            implements AppendResult {}
+
+    /** Nothing of the batch is saved. */
+    record Refused(Reason reason, String message) implements AppendResult {}
+
+    enum Reason {
+        /** The sequence was saved with another body. */
+        SEQUENCE_CONFLICT,
+        /** The sequence is greater than the producer's next one. */
+        SEQUENCE_GAP,
+        /** The sequence was saved so long ago that its positions and fingerprint are no longer known. */
+        SEQUENCE_TOO_OLD,
+        /** The log could not be written. The same batch can be sent again. */
+        DISK_FULL,
+        /** The memory limit is reached until cold keys have moved to disk. The same batch can be sent again. */
+        OVERLOADED
+    }
+}

@@ -1,0 +1,73 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.protocol.site.SiteLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A site's durable events and their exact counts. All calls, including those on a cut, come from one thread.
+ *
+ * <p>Batches are saved in groups: {@link #append} any number of them, then {@link #commit()}. A caller that waits for
+ * mirrors calls the three steps of {@code commit} itself. Between {@link #write()} and {@link #apply()} it may call
+ * every method except {@code append} and {@code write}.
+ *
+ * <p>A failed sync or read throws {@link java.io.UncheckedIOException}. After that or any other exception the process
+ * must exit, and the next start recovers from the disk.
+ */
+public interface SiteStore extends SiteLog, Closeable {
+    /**
+     * Recovers the store from {@code disk}, or creates it there, and durably starts a new incarnation.
+     *
+     * @param backgroundExecutor runs snapshots and merges, up to three at a time, and must not interrupt them
+     * @param random the source of the log id, the incarnation id and the hash seed
+     * @throws IOException if acknowledged data is corrupt or missing, or has an unknown format version
+     */
+    static SiteStore open(Disk disk, StoreSettings settings, Executor backgroundExecutor, RandomGenerator random)
+            throws IOException {
+        throw new UnsupportedOperationException("the store is not implemented yet");
+    }
+
+    /** Returns false while {@link #append} would refuse with {@link AppendResult.Reason#OVERLOADED}. */
+    boolean hasCapacity();
+
+    /**
+     * Adds a batch to the current group. The batch and its array can be reused on return.
+     *
+     * @param callback called once, by {@link #apply()}, in the order of the appends. It must not call the store.
+     */
+    void append(EventBatch batch, Consumer<AppendResult> callback);
+
+    /** Writes the group to the log. If the disk is full, every batch of the group will be refused. */
+    void write();
+
+    /** Makes the written group durable. */
+    void sync();
+
+    /** Counts the synced group, so that the next cut covers it, and calls its callbacks. */
+    void apply();
+
+    /** Saves the group with one sync, and calls its callbacks. */
+    default void commit() {
+        write();
+        sync();
+        apply();
+    }
+
+    /**
+     * Collects finished background work, starts what is due and retries what failed. Call it about once a second, and
+     * every few milliseconds while {@link #hasCapacity()} is false.
+     */
+    void maintain();
+
+    /** Returns the number of applied events. */
+    long getWatermark();
+
+    StoreStatistics getStatistics();
+
+    /** Aborts background work and closes all files, but not the {@link Disk}. */
+    @Override
+    void close() throws IOException;
+}

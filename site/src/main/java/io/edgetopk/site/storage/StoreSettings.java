@@ -1,0 +1,40 @@
+package io.edgetopk.site.storage;
+
+/**
+ * The limits of a {@link SiteStore}. They can change between starts.
+ *
+ * @param tableBytes the direct memory for keys and counts
+ * @param maxKeysInMemory the key count at which cold keys move to disk even if {@code tableBytes} is not reached
+ * @param minSnapshotLogBytes the least log growth between two snapshots
+ * @param senderBytes the heap for producer sequences and source offsets
+ */
+public record StoreSettings(long tableBytes, int maxKeysInMemory, long minSnapshotLogBytes, long senderBytes) {
+    public static final long DEFAULT_MEMORY_LIMIT_BYTES = 1L << 30;
+    public static final long MIN_MEMORY_LIMIT_BYTES = 16L << 20;
+    public static final long MAX_MEMORY_LIMIT_BYTES = 8L << 30;
+
+    private static final long MIN_TABLE_BYTES = 4L << 20;
+    private static final int MAX_KEYS_IN_MEMORY = 1 << 28;
+    /** The part of the memory limit that is left for the JVM, its heap and the network buffers. */
+    private static final long PROCESS_RESERVE_BYTES = 224L << 20;
+
+    public StoreSettings {
+        checkRange("tableBytes", tableBytes, MIN_TABLE_BYTES, MAX_MEMORY_LIMIT_BYTES);
+        checkRange("maxKeysInMemory", maxKeysInMemory, 1, MAX_KEYS_IN_MEMORY);
+        checkRange("minSnapshotLogBytes", minSnapshotLogBytes, 1, Long.MAX_VALUE);
+        checkRange("senderBytes", senderBytes, 1, Integer.MAX_VALUE);
+    }
+
+    /** Returns the production settings for a process that may hold {@code memoryLimitBytes} resident. */
+    public static StoreSettings forMemoryLimit(long memoryLimitBytes) {
+        checkRange("memoryLimitBytes", memoryLimitBytes, MIN_MEMORY_LIMIT_BYTES, MAX_MEMORY_LIMIT_BYTES);
+        long tableBytes = Math.max(memoryLimitBytes - PROCESS_RESERVE_BYTES, memoryLimitBytes / 4);
+        return new StoreSettings(tableBytes, MAX_KEYS_IN_MEMORY, 16L << 20, 8L << 20);
+    }
+
+    private static void checkRange(String name, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException(name + "=" + value + " must be in " + min + ".." + max);
+        }
+    }
+}
