@@ -25,6 +25,7 @@ public interface SiteStore extends SiteLog, Closeable {
      * @param random the source of the log id, the incarnation id and the hash seed
      * @throws IOException if acknowledged data is corrupt or missing, or has an unknown format version
      */
+    @SuppressWarnings("DoNotCallSuggester")
     static SiteStore open(Disk disk, StoreSettings settings, Executor backgroundExecutor, RandomGenerator random)
             throws IOException {
         throw new UnsupportedOperationException("the store is not implemented yet");
