@@ -1,0 +1,86 @@
+package io.edgetopk.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A group of I/O threads: epoll on Linux, NIO elsewhere. Closing it closes all of its connections. */
+public final class EventLoops implements AutoCloseable {
+    private static final int ACCEPT_BACKLOG = 4096;
+
+    private final boolean usesEpoll = Epoll.isAvailable();
+    private final EventLoopGroup group;
+
+    public EventLoops(String threadName, int threadCount) {
+        group = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Returns one of the threads, in round-robin order. */
+    public EventLoop getNextLoop() {
+        return group.next();
+    }
+
+    /** Returns a client bootstrap whose connections run on {@code loop}. */
+    public Bootstrap createBootstrap(EventLoop loop) {
+        return new Bootstrap().group(loop).channel(usesEpoll ? EpollSocketChannel.class : NioSocketChannel.class);
+    }
+
+    /**
+     * Listens on {@code address} and passes each accepted connection to {@code initializer}.
+     *
+     * @throws IOException with a message that names the address and the cause, such as a port in use
+     */
+    public Listener listen(InetSocketAddress address, Consumer<Channel> initializer) throws IOException {
+        InetSocketAddress resolved = Addresses.resolve(address);
+        Listener listener = new Listener(group.next());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(group)
+                .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        listener.addConnection(channel);
+                        initializer.accept(channel);
+                    }
+                })
+                .bind(resolved)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + Addresses.format(address) + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        listener.setServerChannel(bound.channel());
+        return listener;
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,40 @@
+package io.edgetopk.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** A listening socket and the connections that it has accepted. */
+public final class Listener implements AutoCloseable {
+    private final ChannelGroup channels;
+    private @Nullable InetSocketAddress address;
+
+    Listener(EventExecutor executor) {
+        channels = new DefaultChannelGroup(executor, true);
+    }
+
+    void setServerChannel(Channel channel) {
+        address = (InetSocketAddress) channel.localAddress();
+        channels.add(channel);
+    }
+
+    void addConnection(Channel channel) {
+        channels.add(channel);
+    }
+
+    /** Returns the bound address, with the actual port if port 0 was requested. */
+    public InetSocketAddress getAddress() {
+        return requireNonNull(address);
+    }
+
+    /** Closes the listening socket and every connection. Must not be called from an I/O thread. */
+    @Override
+    public void close() {
+        channels.close().awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,138 @@
+package io.edgetopk.transport;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The metrics of one server. Values are read from callbacks at scrape time, on an I/O thread, so callbacks must be
+ * thread-safe and must not block. Counter names are given without {@code _total}, which the exposition appends.
+ */
+public final class Metrics {
+    private final List<Supplier<MetricSnapshot>> collectors = new CopyOnWriteArrayList<>();
+
+    /** A thread-safe histogram with fixed buckets. */
+    public static final class Histogram {
+        private final double[] upperBounds;
+        private final LongAdder[] counts;
+        private final DoubleAdder sum = new DoubleAdder();
+
+        private Histogram(double[] finiteBounds) {
+            upperBounds = Arrays.copyOf(finiteBounds, finiteBounds.length + 1);
+            upperBounds[finiteBounds.length] = Double.POSITIVE_INFINITY;
+            counts = new LongAdder[upperBounds.length];
+            Arrays.setAll(counts, index -> new LongAdder());
+        }
+
+        public void recordValue(double value) {
+            int index = 0;
+            while (value > upperBounds[index]) {
+                index++;
+            }
+            counts[index].increment();
+            sum.add(value);
+        }
+    }
+
+    public void addCounter(String name, String help, DoubleSupplier value) {
+        addCounterFamily(name, help, () -> Map.of(Labels.EMPTY, value.getAsDouble()));
+    }
+
+    /** Adds a counter with one label; {@code values} maps each label value to its count. */
+    public void addCounter(String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
+        addCounterFamily(name, help, () -> toLabeledValues(label, values.get()));
+    }
+
+    public void addGauge(String name, String help, DoubleSupplier value) {
+        addGaugeFamily(name, help, () -> Map.of(Labels.EMPTY, value.getAsDouble()));
+    }
+
+    /** Adds a gauge with one label; {@code values} maps each label value to its value. */
+    public void addGauge(String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
+        addGaugeFamily(name, help, () -> toLabeledValues(label, values.get()));
+    }
+
+    /** Adds a histogram with the given ascending, finite bucket bounds. */
+    public Histogram addHistogram(String name, String help, double... upperBounds) {
+        Histogram histogram = new Histogram(upperBounds);
+        collectors.add(() -> {
+            long[] counts =
+                    Arrays.stream(histogram.counts).mapToLong(LongAdder::sum).toArray();
+            return HistogramSnapshot.builder()
+                    .name(name)
+                    .help(help)
+                    .dataPoint(HistogramDataPointSnapshot.builder()
+                            .classicHistogramBuckets(ClassicHistogramBuckets.of(histogram.upperBounds, counts))
+                            .sum(histogram.sum.sum())
+                            .build())
+                    .build();
+        });
+        return histogram;
+    }
+
+    /** Returns all metrics in the Prometheus text format. */
+    public byte[] scrape() {
+        var output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create()
+                    .write(
+                            output,
+                            new MetricSnapshots(
+                                    collectors.stream().map(Supplier::get).toList()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toByteArray();
+    }
+
+    private void addCounterFamily(String name, String help, Supplier<Map<Labels, Double>> values) {
+        collectors.add(() -> {
+            CounterSnapshot.Builder counter =
+                    CounterSnapshot.builder().name(name).help(help);
+            values.get()
+                    .forEach((labels, value) -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                            .labels(labels)
+                            .value(value)
+                            .build()));
+            return counter.build();
+        });
+    }
+
+    private void addGaugeFamily(String name, String help, Supplier<Map<Labels, Double>> values) {
+        collectors.add(() -> {
+            GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+            values.get()
+                    .forEach((labels, value) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                            .labels(labels)
+                            .value(value)
+                            .build()));
+            return gauge.build();
+        });
+    }
+
+    private static Map<Labels, Double> toLabeledValues(String label, Map<String, ? extends Number> values) {
+        Map<Labels, Double> labeled = new HashMap<>();
+        values.forEach((labelValue, value) -> labeled.put(Labels.of(label, labelValue), value.doubleValue()));
+        return labeled;
+    }
+}

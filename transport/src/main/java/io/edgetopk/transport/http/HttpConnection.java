@@ -1,0 +1,294 @@
+package io.edgetopk.transport.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection, confined to its I/O thread. It handles one request at a time; pipelined requests wait.
+ *
+ * <p>A request that is refused before its end gets the response at once, and the rest of its body is read and
+ * discarded: closing a socket with unread data sends a reset, which can destroy the response in the client's buffer.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Listeners and channelInactive observe the results.
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final Duration MAX_TIMER_INTERVAL = Duration.ofSeconds(15);
+    private static final Duration OVER_LIMIT_TIMEOUT = Duration.ofSeconds(2);
+
+    private final HttpServer server;
+    private final Channel channel;
+    private final boolean isOverLimit;
+    private final long timeoutNanos;
+    private final Future<?> timer;
+    private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>();
+    private @Nullable Exchange exchange;
+    private long phaseStartNanos = System.nanoTime();
+    private boolean isDraining;
+
+    /** One request and its response. It ends when the request is read and the response is written. */
+    private static final class Exchange {
+        final HttpRequest head;
+        boolean keepsAlive;
+        Router.@Nullable Match route;
+
+        /** Null once the request is answered. */
+        @Nullable
+        RequestBody body;
+
+        boolean isRequestRead;
+        boolean isHandlerRunning;
+        boolean isResponseWritten;
+
+        Exchange(HttpRequest head) {
+            this.head = head;
+            keepsAlive = HttpUtil.isKeepAlive(head);
+        }
+
+        void releaseBody() {
+            if (body != null) {
+                body.release();
+                body = null;
+            }
+        }
+    }
+
+    HttpConnection(HttpServer server, Channel channel, boolean isOverLimit) {
+        this.server = server;
+        this.channel = channel;
+        this.isOverLimit = isOverLimit;
+        timeoutNanos = (isOverLimit
+                        ? OVER_LIMIT_TIMEOUT
+                        : server.getSettings().limits().idleTimeout())
+                .toNanos();
+        long intervalNanos = Math.min(timeoutNanos / 4, MAX_TIMER_INTERVAL.toNanos());
+        timer = channel.eventLoop()
+                .scheduleWithFixedDelay(this::handleTimer, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        pipelinedMessages.add((HttpObject) message);
+        drainMessages();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        timer.cancel(false);
+        pipelinedMessages.forEach(ReferenceCountUtil::release);
+        pipelinedMessages.clear();
+        if (exchange != null && !exchange.isHandlerRunning) {
+            exchange.releaseBody();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause.getCause() instanceof IOException) {
+            LOG.debug("HTTP connection from {} failed: {}", channel.remoteAddress(), cause.toString());
+        } else {
+            LOG.warn("HTTP connection from {} failed: {}", channel.remoteAddress(), cause.toString());
+        }
+        context.close();
+    }
+
+    private void drainMessages() {
+        if (isDraining) {
+            return;
+        }
+        isDraining = true;
+        try {
+            while (!pipelinedMessages.isEmpty() && (exchange == null || !exchange.isRequestRead)) {
+                HttpObject message = pipelinedMessages.remove();
+                try {
+                    handleMessage(message);
+                } finally {
+                    ReferenceCountUtil.release(message);
+                }
+            }
+        } finally {
+            isDraining = false;
+        }
+        channel.config().setAutoRead(pipelinedMessages.isEmpty());
+    }
+
+    private void handleMessage(HttpObject message) {
+        if (message instanceof HttpRequest head) {
+            exchange = new Exchange(head);
+            phaseStartNanos = System.nanoTime();
+        }
+        Exchange current = exchange;
+        if (current == null) {
+            return;
+        }
+        boolean isMalformed = message.decoderResult().isFailure();
+        current.isRequestRead = message instanceof LastHttpContent || isMalformed;
+        current.keepsAlive &= !isMalformed;
+        if (current.body == null && !(message instanceof HttpRequest)) {
+            finishIfComplete(current);
+            return;
+        }
+        try {
+            if (isMalformed) {
+                throw new HttpException(
+                        400,
+                        "bad_request",
+                        "malformed HTTP request: "
+                                + message.decoderResult().cause().getMessage());
+            }
+            if (message instanceof HttpRequest) {
+                startRequest(current);
+            } else if (current.body != null) {
+                current.body.append(((HttpContent) message).content());
+            }
+            if (current.isRequestRead) {
+                dispatchRequest(current);
+            }
+        } catch (RuntimeException e) {
+            sendResponse(current, toErrorResponse(e));
+        }
+    }
+
+    private void startRequest(Exchange current) {
+        HttpRequest head = current.head;
+        boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
+        try {
+            checkAdmission(current);
+            current.body = server.createBody(head);
+        } catch (HttpException e) {
+            // The client may or may not send the body now, so the position of its next request is unknown.
+            current.keepsAlive &= !expectsContinue;
+            throw e;
+        }
+        if (expectsContinue) {
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void checkAdmission(Exchange current) {
+        HttpRequest head = current.head;
+        if (isOverLimit) {
+            current.keepsAlive = false;
+            int limit = server.getSettings().limits().maxConnections();
+            throw new HttpException(503, "too_many_connections", "the server has reached maxConnections=" + limit);
+        }
+        // Without tokens, any web page open on this machine could otherwise post to a loopback address.
+        if (!head.method().equals(HttpMethod.GET)
+                && "cross-site".equals(head.headers().get("Sec-Fetch-Site"))) {
+            throw new HttpException(403, "forbidden", "cross-site browser requests are not allowed");
+        }
+        current.route = server.getRouter()
+                .findRoute(head.method().name(), decodeTarget(head).path());
+        server.getSettings()
+                .tokens()
+                .checkAccess(current.route.scope(), head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    }
+
+    private void dispatchRequest(Exchange current) {
+        Router.Match route = requireNonNull(current.route);
+        RequestBody body = requireNonNull(current.body);
+        body.decode();
+        var request = new Request(
+                current.head.headers(),
+                route.pathParameters(),
+                decodeTarget(current.head).parameters(),
+                body);
+        current.isHandlerRunning = true;
+        route.handler().handleRequest(request).whenComplete((response, failure) -> {
+            Response result = failure == null ? response : toErrorResponse(failure);
+            if (channel.eventLoop().inEventLoop()) {
+                sendResponse(current, result);
+            } else {
+                channel.eventLoop().execute(() -> sendResponse(current, result));
+            }
+        });
+    }
+
+    private void sendResponse(Exchange current, Response response) {
+        current.isHandlerRunning = false;
+        current.releaseBody();
+        phaseStartNanos = System.nanoTime();
+        server.countResponse(response.getStatus());
+        Consumer<EventStream> streamConsumer = response.getStreamConsumer();
+        current.keepsAlive &= streamConsumer == null;
+        HttpResponse message = response.toMessage();
+        HttpUtil.setKeepAlive(message.headers(), current.head.protocolVersion(), current.keepsAlive);
+        ChannelFuture written = channel.writeAndFlush(message);
+        if (streamConsumer != null && !current.head.method().equals(HttpMethod.HEAD)) {
+            timer.cancel(false);
+            streamConsumer.accept(new EventStream(channel));
+            return;
+        }
+        written.addListener(result -> {
+            current.isResponseWritten = true;
+            current.keepsAlive &= result.isSuccess();
+            finishIfComplete(current);
+        });
+    }
+
+    private void finishIfComplete(Exchange current) {
+        if (!current.isRequestRead || !current.isResponseWritten) {
+            return;
+        }
+        if (current.keepsAlive) {
+            exchange = null;
+            drainMessages();
+        } else {
+            channel.close();
+        }
+    }
+
+    private void handleTimer() {
+        if ((exchange == null || !exchange.isHandlerRunning) && System.nanoTime() - phaseStartNanos > timeoutNanos) {
+            channel.close();
+        }
+    }
+
+    private static QueryStringDecoder decodeTarget(HttpRequest head) {
+        var target = new QueryStringDecoder(head.uri());
+        try {
+            target.path();
+            target.parameters();
+        } catch (IllegalArgumentException e) {
+            throw new HttpException(400, "bad_request", "malformed request target: " + e.getMessage());
+        }
+        return target;
+    }
+
+    private static Response toErrorResponse(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        if (cause instanceof HttpException refusal) {
+            return refusal.toResponse();
+        }
+        LOG.error("HTTP handler failed", cause);
+        return Response.error(500, "internal_error", "unexpected failure; see the server's log");
+    }
+}

@@ -1,0 +1,27 @@
+package io.edgetopk.transport.http;
+
+/** Thrown by a handler, or used to fail its result, to answer with {@link Response#error}. */
+public final class HttpException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+    private final String code;
+
+    public HttpException(int status, String code, String message) {
+        super(message, null, false, false);
+        this.status = status;
+        this.code = code;
+    }
+
+    public int getStatus() {
+        return status;
+    }
+
+    public String getCode() {
+        return code;
+    }
+
+    public Response toResponse() {
+        return Response.error(status, code, String.valueOf(getMessage()));
+    }
+}

@@ -1,0 +1,118 @@
+package io.edgetopk.transport.http;
+
+import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.EventLoops;
+import io.edgetopk.transport.Listener;
+import io.edgetopk.transport.Metrics;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 server, and the state that its connections share. */
+public final class HttpServer {
+    private static final int MAX_REQUEST_LINE_BYTES = 8192;
+    private static final int MAX_HEADER_BYTES = 16_384;
+
+    /** Connections above the limit that are kept briefly to receive a 503; further ones are closed at once. */
+    private static final int MAX_REFUSED_CONNECTIONS = 256;
+
+    private final HttpSettings settings;
+    private final Router router;
+    private final @Nullable SslContext tlsContext;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AtomicLong bufferedBytes = new AtomicLong();
+    private final Map<Integer, LongAdder> responseCounts = new ConcurrentHashMap<>();
+
+    private HttpServer(HttpSettings settings, Router router) throws IOException {
+        this.settings = settings;
+        this.router = router;
+        tlsContext =
+                settings.https().isPresent() ? createTlsContext(settings.https().get()) : null;
+    }
+
+    /**
+     * Starts a server and adds its {@code edgetopk_http_*} metrics to {@code metrics}.
+     *
+     * @throws IOException if the address cannot be bound, or is not loopback and the settings lack HTTPS or tokens
+     */
+    public static Listener start(EventLoops loops, HttpSettings settings, Router router, Metrics metrics)
+            throws IOException {
+        boolean isSecure = settings.https().isPresent() && !settings.tokens().isEmpty();
+        if (!isSecure
+                && !settings.allowsInsecure()
+                && !Addresses.resolve(settings.address()).getAddress().isLoopbackAddress()) {
+            throw new IOException(
+                    "refusing to serve HTTP on non-loopback address " + Addresses.format(settings.address())
+                            + " without --https and a token; add both, or --allow-insecure-http on a trusted network");
+        }
+        var server = new HttpServer(settings, router);
+        server.registerMetrics(metrics);
+        return loops.listen(settings.address(), server::acceptConnection);
+    }
+
+    HttpSettings getSettings() {
+        return settings;
+    }
+
+    Router getRouter() {
+        return router;
+    }
+
+    RequestBody createBody(HttpRequest request) {
+        return new RequestBody(request, settings.limits(), bufferedBytes);
+    }
+
+    void countResponse(int status) {
+        responseCounts.computeIfAbsent(status, key -> new LongAdder()).increment();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of the close.
+    private void acceptConnection(Channel channel) {
+        int excessCount = connectionCount.incrementAndGet() - settings.limits().maxConnections();
+        channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+        if (excessCount > MAX_REFUSED_CONNECTIONS) {
+            channel.close();
+            return;
+        }
+        if (tlsContext != null) {
+            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+        }
+        HttpDecoderConfig decoding = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(Integer.MAX_VALUE);
+        channel.pipeline().addLast(new HttpServerCodec(decoding), new HttpConnection(this, channel, excessCount > 0));
+    }
+
+    private void registerMetrics(Metrics metrics) {
+        metrics.addGauge("edgetopk_http_connections", "Open HTTP connections.", connectionCount::get);
+        metrics.addGauge("edgetopk_http_buffered_bytes", "Memory held by requests in progress.", bufferedBytes::get);
+        metrics.addCounter("edgetopk_http_responses", "HTTP responses by status code.", "status", () -> {
+            Map<String, LongAdder> counts = new TreeMap<>();
+            responseCounts.forEach((status, count) -> counts.put(status.toString(), count));
+            return counts;
+        });
+    }
+
+    private static SslContext createTlsContext(HttpSettings.HttpsFiles files) throws IOException {
+        try {
+            return SslContextBuilder.forServer(
+                            files.certificateFile().toFile(), files.keyFile().toFile())
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+        } catch (IllegalArgumentException e) {
+            throw new IOException("cannot enable HTTPS: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.edgetopk.transport.http;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * Where and how an HTTP server listens.
+ *
+ * @param allowsInsecure permits a non-loopback address without both HTTPS and tokens
+ */
+public record HttpSettings(
+        InetSocketAddress address,
+        Optional<HttpsFiles> https,
+        AccessTokens tokens,
+        boolean allowsInsecure,
+        HttpLimits limits) {
+
+    /** A PEM certificate chain and its private key. */
+    public record HttpsFiles(Path certificateFile, Path keyFile) {}
+
+    /** Returns settings for plain HTTP without tokens, which a server accepts on a loopback address only. */
+    public static HttpSettings createPlain(InetSocketAddress address) {
+        return new HttpSettings(address, Optional.empty(), AccessTokens.NONE, false, HttpLimits.DEFAULT);
+    }
+
+    public HttpSettings withLimits(HttpLimits newLimits) {
+        return new HttpSettings(address, https, tokens, allowsInsecure, newLimits);
+    }
+}

@@ -1,0 +1,74 @@
+package io.edgetopk.transport.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A complete HTTP request. */
+public final class Request {
+    private final HttpHeaders headers;
+    private final Map<String, String> pathParameters;
+    private final Map<String, List<String>> queryParameters;
+    private final RequestBody body;
+
+    Request(
+            HttpHeaders headers,
+            Map<String, String> pathParameters,
+            Map<String, List<String>> queryParameters,
+            RequestBody body) {
+        this.headers = headers;
+        this.pathParameters = pathParameters;
+        this.queryParameters = queryParameters;
+        this.body = body;
+    }
+
+    /** Returns the header's value, or throws 400 if it is repeated. */
+    public Optional<String> getHeader(String name) {
+        return getOnlyValue("header", name, headers.getAll(name));
+    }
+
+    /** Returns the parameter's decoded value, or throws 400 if it is repeated. */
+    public Optional<String> getQueryParameter(String name) {
+        return getOnlyValue("query parameter", name, queryParameters.getOrDefault(name, List.of()));
+    }
+
+    public Iterable<String> getQueryParameterNames() {
+        return queryParameters.keySet();
+    }
+
+    /** Returns the path segment that matched {@code {name}} in the route. */
+    public String getPathParameter(String name) {
+        String value = pathParameters.get(name);
+        if (value == null) {
+            throw new IllegalArgumentException("the route has no path parameter name=" + name);
+        }
+        return value;
+    }
+
+    /** Returns the body, after gzip decoding, in an array-backed buffer that is valid until the response completes. */
+    public ByteBuffer getBody() {
+        return body.toByteBuffer();
+    }
+
+    /** Returns a copy of the body. */
+    public byte[] copyBody() {
+        ByteBuffer buffer = getBody();
+        byte[] copy = new byte[buffer.remaining()];
+        buffer.get(copy);
+        return copy;
+    }
+
+    /** Charges {@code byteCount} more bytes to the server's memory limit until the response completes, or throws 429. */
+    public void reserveMemory(long byteCount) {
+        body.reserveMemory(byteCount);
+    }
+
+    private static Optional<String> getOnlyValue(String kind, String name, List<String> values) {
+        if (values.size() > 1) {
+            throw new HttpException(400, "bad_request", kind + " " + name + " must not be repeated");
+        }
+        return values.isEmpty() ? Optional.empty() : Optional.of(values.get(0));
+    }
+}

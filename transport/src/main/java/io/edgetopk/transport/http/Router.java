@@ -1,0 +1,121 @@
+package io.edgetopk.transport.http;
+
+import io.edgetopk.transport.Metrics;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps methods and paths to handlers. A path may hold {@code {name}} segments, and a GET route also answers HEAD. Add
+ * all routes before the server starts. Handlers run on an I/O thread and must not block.
+ */
+public final class Router {
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
+
+    private final List<Route> routes = new ArrayList<>();
+
+    /** Returns a result that any thread may complete, and that must complete eventually. */
+    @FunctionalInterface
+    public interface Handler {
+        CompletionStage<Response> handleRequest(Request request);
+    }
+
+    record Match(Scope scope, Handler handler, Map<String, String> pathParameters) {}
+
+    private record Route(String method, String path, Scope scope, Handler handler) {}
+
+    public Router addAsyncRoute(String method, String path, Scope scope, Handler handler) {
+        routes.add(new Route(method, path, scope, handler));
+        return this;
+    }
+
+    public Router addRoute(String method, String path, Scope scope, Function<Request, Response> handler) {
+        return addAsyncRoute(method, path, scope, request -> CompletableFuture.completedFuture(handler.apply(request)));
+    }
+
+    /** Serves a class-path resource of {@code owner} without a token. Pages may not use inline scripts or styles. */
+    public Router addResource(String path, Class<?> owner, String resourceName, String contentType) {
+        try (InputStream input = owner.getResourceAsStream(resourceName)) {
+            if (input == null) {
+                throw new IllegalArgumentException("resourceName=" + resourceName + " not found for " + owner);
+            }
+            Response response = Response.of(200, contentType, input.readAllBytes())
+                    .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+                    .withHeader("X-Content-Type-Options", "nosniff");
+            return addRoute("GET", path, Scope.PUBLIC, request -> response);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Adds {@code /healthz}, {@code /metrics}, and {@code /readyz}, which is 503 while there is a reason. */
+    public Router addMonitoringRoutes(Metrics metrics, Supplier<Optional<String>> notReadyReason) {
+        Response ok = Response.text(200, "ok\n");
+        addRoute("GET", "/healthz", Scope.PUBLIC, request -> ok);
+        addRoute(
+                "GET",
+                "/readyz",
+                Scope.PUBLIC,
+                request -> notReadyReason
+                        .get()
+                        .map(reason -> Response.error(503, "not_ready", reason))
+                        .orElse(ok));
+        return addRoute(
+                "GET",
+                "/metrics",
+                Scope.READ,
+                request -> Response.of(200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape()));
+    }
+
+    /** Returns the route, or one that answers 404 or 405. */
+    Match findRoute(String method, String path) {
+        String routeMethod = method.equals("HEAD") ? "GET" : method;
+        List<String> allowedMethods = new ArrayList<>();
+        for (Route route : routes) {
+            Map<String, String> parameters = matchPath(route.path(), path);
+            if (parameters != null) {
+                if (route.method().equals(routeMethod)) {
+                    return new Match(route.scope(), route.handler(), parameters);
+                }
+                allowedMethods.add(route.method());
+            }
+        }
+        String allowed = String.join(", ", allowedMethods);
+        Response refusal = allowedMethods.isEmpty()
+                ? Response.error(404, "not_found", "no resource at path=" + path)
+                : Response.error(405, "method_not_allowed", "method=" + method + " is not allowed; use " + allowed)
+                        .withHeader("Allow", allowed);
+        return new Match(Scope.PUBLIC, request -> CompletableFuture.completedFuture(refusal), Map.of());
+    }
+
+    private static @Nullable Map<String, String> matchPath(String template, String path) {
+        if (template.indexOf('{') < 0) {
+            return template.equals(path) ? Map.of() : null;
+        }
+        String[] expected = template.split("/", -1);
+        String[] actual = path.split("/", -1);
+        if (expected.length != actual.length) {
+            return null;
+        }
+        Map<String, String> parameters = new HashMap<>();
+        for (int index = 0; index < expected.length; index++) {
+            if (expected[index].startsWith("{") && !actual[index].isEmpty()) {
+                parameters.put(expected[index].substring(1, expected[index].length() - 1), actual[index]);
+            } else if (!expected[index].equals(actual[index])) {
+                return null;
+            }
+        }
+        return parameters;
+    }
+}

@@ -1,0 +1,80 @@
+package io.edgetopk.transport.link;
+
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** An ordered, reliable, mutually authenticated connection that carries frames. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, which the listener observes.
+public final class Link {
+    public static final int MAX_FRAME_BYTES = 4 << 20;
+
+    /** A link whose unsent bytes exceed this limit is closed by the next {@link #send}. */
+    public static final int MAX_QUEUED_BYTES = 4 * MAX_FRAME_BYTES;
+
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    private final long id = LAST_ID.incrementAndGet();
+    private final Channel channel;
+    private final NodeIdentity peer;
+    private final LinkCounters counters;
+    private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
+
+    Link(Channel channel, NodeIdentity peer, LinkCounters counters) {
+        this.channel = channel;
+        this.peer = peer;
+        this.counters = counters;
+    }
+
+    /** Returns a positive id that this process never reuses. */
+    public long getId() {
+        return id;
+    }
+
+    /** Returns the role and id in the peer's verified certificate. */
+    public NodeIdentity getPeer() {
+        return peer;
+    }
+
+    /** Queues {@code frame} and flushes it as one write. It is dropped if the link is closed. */
+    public void send(byte[] frame) {
+        if (frame.length > MAX_FRAME_BYTES) {
+            throw new IllegalArgumentException("frame length=" + frame.length + " exceeds " + MAX_FRAME_BYTES);
+        }
+        if (!channel.isActive() || closeReason.get() != null) {
+            return;
+        }
+        if (!channel.isWritable()) {
+            close("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
+            return;
+        }
+        ByteBuf buffer = FrameCodec.encodeFrame(channel.alloc(), frame);
+        counters.messagesSent.increment();
+        channel.writeAndFlush(buffer);
+    }
+
+    /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
+    public void setReading(boolean isReading) {
+        channel.config().setAutoRead(isReading);
+    }
+
+    /** Closes the link after the frames queued so far, or after 3 s if the peer does not read them. */
+    public void close(String reason) {
+        if (closeReason.compareAndSet(null, reason)) {
+            channel.close();
+        }
+    }
+
+    @Nullable
+    String getCloseReason() {
+        return closeReason.get();
+    }
+
+    @Override
+    public String toString() {
+        return "link " + id + " (" + peer + ")";
+    }
+}

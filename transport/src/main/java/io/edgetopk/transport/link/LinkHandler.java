@@ -1,0 +1,117 @@
+package io.edgetopk.transport.link;
+
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.nio.channels.ClosedChannelException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** The last handler of a link's pipeline, on either end: turns channel events into {@link LinkListener} calls. */
+@SuppressWarnings("FutureReturnValueIgnored") // channelInactive observes the result of a close.
+final class LinkHandler extends ChannelInboundHandlerAdapter {
+    /** Longest time that sent bytes may stay unacknowledged before the kernel drops the connection. */
+    static final int TCP_USER_TIMEOUT_MS = 4000;
+
+    private static final int KEEPALIVE_IDLE_SECONDS = 120;
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
+
+    private final SslHandler tls;
+    private final LinkCounters counters;
+    private final LinkListener listener;
+    private final CompletableFuture<Link> connected = new CompletableFuture<>();
+    private @Nullable Link link;
+
+    private LinkHandler(SslHandler tls, LinkCounters counters, LinkListener listener) {
+        this.tls = tls;
+        this.counters = counters;
+        this.listener = listener;
+    }
+
+    /** Sets the TCP options of a link or relay socket. Only epoll has the timeouts; NIO ignores them. */
+    static void configureSocket(Channel channel) {
+        channel.setOption(ChannelOption.TCP_NODELAY, true);
+        channel.setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+        channel.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+        channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MS);
+    }
+
+    /** Appends TLS, framing and the listener to the pipeline. The result completes when the handshake ends. */
+    static CompletableFuture<Link> install(
+            Channel channel, SslContext context, LinkCounters counters, LinkListener listener) {
+        channel.config()
+                .setWriteBufferWaterMark(new WriteBufferWaterMark(Link.MAX_QUEUED_BYTES, Link.MAX_QUEUED_BYTES));
+        var handler = new LinkHandler(context.newHandler(channel.alloc()), counters, listener);
+        channel.pipeline().addLast(new ByteCounter(counters), handler.tls, new FrameCodec(), handler);
+        return handler.connected;
+    }
+
+    /** Returns the message of the innermost cause, which is the specific one for TLS failures. */
+    static String describeFailure(Throwable failure) {
+        Throwable cause = failure;
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        if (cause instanceof ClosedChannelException) {
+            return "closed by the peer";
+        }
+        return cause.getMessage() != null ? cause.getMessage() : cause.toString();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event)
+            throws SSLPeerUnverifiedException, CertificateException {
+        if (event instanceof SslHandshakeCompletionEvent handshake && link == null) {
+            if (!handshake.isSuccess()) {
+                exceptionCaught(context, handshake.cause());
+                return;
+            }
+            var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+            link = new Link(context.channel(), NodeIdentity.fromCertificate(certificate), counters);
+            listener.handleConnected(link);
+            connected.complete(link);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object frame) {
+        if (link == null) {
+            throw new IllegalStateException("received a frame before the TLS handshake completed");
+        }
+        counters.messagesReceived.increment();
+        if (link.getCloseReason() == null) {
+            listener.handleMessage(link, (byte[]) frame);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (link != null) {
+            link.close(describeFailure(cause));
+        } else {
+            connected.completeExceptionally(cause);
+            context.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (link == null) {
+            connected.completeExceptionally(new ClosedChannelException());
+        } else {
+            String reason = link.getCloseReason();
+            listener.handleDisconnected(link, reason != null ? reason : "closed by the peer");
+        }
+    }
+}

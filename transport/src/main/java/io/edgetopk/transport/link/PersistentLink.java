@@ -1,0 +1,116 @@
+package io.edgetopk.transport.link;
+
+import io.edgetopk.transport.Addresses;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reconnects to one address until it is closed. All state is confined to one I/O thread.
+ *
+ * <p>An unreachable peer is retried at most 500 ms apart. A handshake costs kilobytes on a metered link, so the delay
+ * grows, up to 8 s, while handshakes fail or links end within a second.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Each callback handles its own failure.
+public final class PersistentLink implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PersistentLink.class);
+    private static final long BASE_RETRY_DELAY_MS = 500;
+    private static final int REJECTIONS_BEFORE_BACKOFF = 3;
+    private static final int MAX_BACKOFF_EXPONENT = 4;
+    private static final long STABLE_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final EventLoop loop;
+    private final String addressText;
+    private final LinkListener listener;
+    private final Function<LinkListener, CompletableFuture<Link>> connector;
+    private @Nullable Link link;
+    private String lastFailure = "";
+    private long connectedNanos;
+    private int rejectionCount;
+    private boolean isClosed;
+
+    PersistentLink(
+            EventLoop loop,
+            InetSocketAddress address,
+            LinkListener listener,
+            Function<LinkListener, CompletableFuture<Link>> connector) {
+        this.loop = loop;
+        this.addressText = Addresses.format(address);
+        this.listener = listener;
+        this.connector = connector;
+    }
+
+    void start() {
+        loop.execute(this::attemptConnection);
+    }
+
+    @Override
+    public void close() {
+        loop.execute(() -> {
+            isClosed = true;
+            if (link != null) {
+                link.close("shutting down");
+            }
+        });
+    }
+
+    private void attemptConnection() {
+        if (isClosed) {
+            return;
+        }
+        connector.apply(new Observer()).whenComplete((opened, failure) -> {
+            if (failure != null) {
+                String reason = LinkHandler.describeFailure(failure);
+                if (!reason.equals(lastFailure)) {
+                    LOG.warn("Cannot connect to {}, retrying: {}", addressText, reason);
+                    lastFailure = reason;
+                }
+                scheduleRetry(failure.getCause() instanceof SSLException);
+            }
+        });
+    }
+
+    private void scheduleRetry(boolean wasRejected) {
+        rejectionCount = wasRejected ? rejectionCount + 1 : 0;
+        int exponent = Math.min(Math.max(0, rejectionCount - REJECTIONS_BEFORE_BACKOFF), MAX_BACKOFF_EXPONENT);
+        long maxDelayMs = BASE_RETRY_DELAY_MS << exponent;
+        if (!isClosed && !loop.isShuttingDown()) {
+            long delayMs = ThreadLocalRandom.current().nextLong(maxDelayMs / 5, maxDelayMs);
+            loop.schedule(this::attemptConnection, delayMs, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private final class Observer implements LinkListener {
+        @Override
+        public void handleConnected(Link opened) {
+            LOG.info("Connected to {} at {}", opened.getPeer(), addressText);
+            link = opened;
+            lastFailure = "";
+            connectedNanos = System.nanoTime();
+            listener.handleConnected(opened);
+            if (isClosed) {
+                opened.close("shutting down");
+            }
+        }
+
+        @Override
+        public void handleMessage(Link source, byte[] frame) {
+            listener.handleMessage(source, frame);
+        }
+
+        @Override
+        public void handleDisconnected(Link closed, String reason) {
+            LOG.info("Disconnected from {} at {}: {}", closed.getPeer(), addressText, reason);
+            link = null;
+            listener.handleDisconnected(closed, reason);
+            scheduleRetry(System.nanoTime() - connectedNanos < STABLE_LINK_NANOS);
+        }
+    }
+}

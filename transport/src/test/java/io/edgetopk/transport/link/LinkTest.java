@@ -1,0 +1,210 @@
+package io.edgetopk.transport.link;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.EventLoops;
+import io.edgetopk.transport.Listener;
+import io.edgetopk.transport.tls.CertificateAuthority;
+import io.edgetopk.transport.tls.NodeCredentials;
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.NodeRole;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class LinkTest {
+    private static final InetSocketAddress ANY_PORT = Addresses.parse("127.0.0.1:0");
+
+    private final EventLoops loops = new EventLoops("test", 2);
+    private final LinkCounters clientCounters = new LinkCounters();
+    private final LinkCounters serverCounters = new LinkCounters();
+    private final Recorder clientEvents = new Recorder();
+    private final Recorder serverEvents = new Recorder();
+
+    @TempDir
+    Path directory;
+
+    private static final class Recorder implements LinkListener {
+        final BlockingQueue<Link> links = new LinkedBlockingQueue<>();
+        final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+        final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
+
+        @Override
+        public void handleConnected(Link link) {
+            links.add(link);
+        }
+
+        @Override
+        public void handleMessage(Link link, byte[] frame) {
+            frames.add(frame);
+        }
+
+        @Override
+        public void handleDisconnected(Link link, String reason) {
+            closeReasons.add(reason);
+        }
+    }
+
+    @AfterEach
+    void closeLoops() {
+        loops.close();
+    }
+
+    @Test
+    void deliversFramesInOrderWithAuthenticatedIdentities() throws Exception {
+        Link link = createSiteClient()
+                .connect(startLeader(ANY_PORT).getAddress(), clientEvents)
+                .get();
+        assertThat(link.getPeer()).isEqualTo(new NodeIdentity(NodeRole.COORDINATOR, "c1"));
+        assertThat(serverEvents.links.take().getPeer()).isEqualTo(new NodeIdentity(NodeRole.SITE, "s1"));
+        int[] lengths = {0, 1, 127, 128, 16_383, 16_384, Link.MAX_FRAME_BYTES, 5};
+        for (int length : lengths) {
+            link.send(createFrame(length));
+        }
+        link.close("done");
+        for (int length : lengths) {
+            assertThat(serverEvents.frames.take()).isEqualTo(createFrame(length));
+        }
+        assertThat(clientEvents.closeReasons.take()).isEqualTo("done");
+        assertThat(serverCounters.getMessagesReceived()).isEqualTo(lengths.length);
+    }
+
+    @Test
+    void frameCostsOnePrefixByteAnd22BytesOfTls() throws Exception {
+        Link link = createSiteClient()
+                .connect(startLeader(ANY_PORT).getAddress(), clientEvents)
+                .get();
+        link.send(createFrame(1));
+        serverEvents.frames.take();
+        long bytesBefore = clientCounters.getBytesSent();
+        link.send(createFrame(7));
+        serverEvents.frames.take();
+        assertThat(clientCounters.getBytesSent() - bytesBefore).isEqualTo(7 + 1 + 22);
+        assertThat(serverCounters.getBytesReceived()).isEqualTo(clientCounters.getBytesSent());
+    }
+
+    @Test
+    void relayReachesTheLeaderWithEndToEndIdentities() throws Exception {
+        Listener leader = startLeader(ANY_PORT);
+        var followerEvents = new Recorder();
+        Listener follower = new LinkServer(
+                        loops,
+                        issueCredentials("ca", NodeRole.COORDINATOR, "c2"),
+                        NodeRole.SITE,
+                        new LinkCounters(),
+                        followerEvents,
+                        () -> Optional.of(leader.getAddress()))
+                .listen(ANY_PORT);
+        Link link = createSiteClient()
+                .connectThroughRelay(follower.getAddress(), clientEvents)
+                .get();
+        assertThat(link.getPeer().id()).isEqualTo("c1");
+        link.send(createFrame(Link.MAX_FRAME_BYTES));
+        serverEvents.links.take().send(createFrame(3));
+        assertThat(serverEvents.frames.take()).isEqualTo(createFrame(Link.MAX_FRAME_BYTES));
+        assertThat(clientEvents.frames.take()).isEqualTo(createFrame(3));
+        assertThat(followerEvents.links).isEmpty();
+        leader.close();
+        assertThat(clientEvents.closeReasons.take()).isNotEmpty();
+    }
+
+    @Test
+    void relayWithoutTargetIsRefused() throws Exception {
+        var attempt =
+                createSiteClient().connectThroughRelay(startLeader(ANY_PORT).getAddress(), clientEvents);
+        assertThatThrownBy(attempt::get).hasCauseInstanceOf(IOException.class);
+        assertThat(serverEvents.links).isEmpty();
+    }
+
+    @Test
+    void siteCannotActAsCoordinator() throws Exception {
+        Listener server = startServer(issueCredentials("ca", NodeRole.SITE, "s2"), ANY_PORT);
+        var attempt = createSiteClient().connect(server.getAddress(), clientEvents);
+        assertThatThrownBy(attempt::get).hasStackTraceContaining("peer is site s2, expected role=coordinator");
+    }
+
+    @Test
+    void certificateOfAnotherAuthorityIsRejected() throws Exception {
+        NodeCredentials foreign = issueCredentials("other", NodeRole.COORDINATOR, "c1");
+        var attempt = createSiteClient().connect(startServer(foreign, ANY_PORT).getAddress(), clientEvents);
+        assertThatThrownBy(attempt::get).hasCauseInstanceOf(SSLException.class);
+    }
+
+    @Test
+    void clientWithAnotherRoleIsRejected() throws Exception {
+        var client = new LinkClient(
+                loops, issueCredentials("ca", NodeRole.MIRROR, "m1"), NodeRole.COORDINATOR, clientCounters);
+        // In TLS 1.3 the client finishes its handshake before the server has checked the client's certificate.
+        client.connect(startLeader(ANY_PORT).getAddress(), clientEvents).get().send(createFrame(1));
+        assertThat(clientEvents.closeReasons.take()).isNotEmpty();
+        assertThat(serverEvents.links).isEmpty();
+        assertThat(serverEvents.frames).isEmpty();
+    }
+
+    @Test
+    void persistentLinkReconnectsAfterServerRestart() throws Exception {
+        Listener first = startLeader(ANY_PORT);
+        try (var persistent = createSiteClient().connectPersistently(first.getAddress(), clientEvents)) {
+            long firstId = clientEvents.links.take().getId();
+            first.close();
+            startLeader(first.getAddress());
+            assertThat(clientEvents.links.take().getId()).isGreaterThan(firstId);
+        }
+    }
+
+    @Test
+    void linkToPeerThatDoesNotReadIsClosed() throws Exception {
+        Link link = createSiteClient()
+                .connect(startLeader(ANY_PORT).getAddress(), clientEvents)
+                .get();
+        serverEvents.links.take().setReading(false);
+        byte[] frame = createFrame(Link.MAX_FRAME_BYTES);
+        await().atMost(30, TimeUnit.SECONDS).until(() -> {
+            link.send(frame);
+            return link.getCloseReason() != null;
+        });
+        assertThat(requireNonNull(clientEvents.closeReasons.poll(30, TimeUnit.SECONDS)))
+                .containsAnyOf("send queue exceeds", "timed out");
+    }
+
+    private Listener startLeader(InetSocketAddress address) throws IOException {
+        return startServer(issueCredentials("ca", NodeRole.COORDINATOR, "c1"), address);
+    }
+
+    private Listener startServer(NodeCredentials credentials, InetSocketAddress address) throws IOException {
+        return new LinkServer(loops, credentials, NodeRole.SITE, serverCounters, serverEvents, Optional::empty)
+                .listen(address);
+    }
+
+    private LinkClient createSiteClient() throws IOException {
+        return new LinkClient(loops, issueCredentials("ca", NodeRole.SITE, "s1"), NodeRole.COORDINATOR, clientCounters);
+    }
+
+    private NodeCredentials issueCredentials(String authorityName, NodeRole role, String id) throws IOException {
+        var identity = new NodeIdentity(role, id);
+        CertificateAuthority.openOrCreate(directory.resolve(authorityName))
+                .issueCertificate(identity, directory.resolve(id));
+        return NodeCredentials.load(directory.resolve(id), identity);
+    }
+
+    private static byte[] createFrame(int length) {
+        byte[] frame = new byte[length];
+        new Random(length).nextBytes(frame);
+        return frame;
+    }
+}
