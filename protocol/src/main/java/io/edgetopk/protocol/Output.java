@@ -1,0 +1,23 @@
+package io.edgetopk.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The work that a protocol step leaves to its driver, which handles the sends before the closes. */
+public record Output(List<Send> sends, List<Close> closes, List<Proposal> proposals) {
+    /** One frame to write to a link. */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    public record Send(long linkId, byte[] frame) {}
+
+    /** A link to close, with the cause for the driver's log. */
+    public record Close(long linkId, String reason) {}
+
+    /** A command to append to the replicated log. */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    public record Proposal(byte[] command) {}
+
+    /** Returns an empty output whose lists are mutable. */
+    public static Output create() {
+        return new Output(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+}

@@ -1,0 +1,185 @@
+package io.edgetopk.protocol.certificate;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A site's complete statement about its counts at one watermark. Immutable. It states that:
+ *
+ * <ol>
+ *   <li>a key without an entry has a count of at most {@link #getBorder()};
+ *   <li>an entry's count is within {@link #getGuardWidth} of {@link #getEstimate};
+ *   <li>an entry has gained at most {@link #getSlack} on its predecessor, relative to their estimates.
+ * </ol>
+ *
+ * <p>The third is the local rule of Babcock and Olston: with the offsets {@code d[a] - d[b] = estimate[b] -
+ * estimate[a] + slack}, it says that the adjusted count of {@code a} is at least that of {@code b}.
+ *
+ * <p>Both ends derive the next certificate with {@link #adopt} and {@link #apply}, so they stay identical.
+ *
+ * @param planEpoch the number of plans adopted in this stream
+ * @param entries in ascending order of handle
+ */
+public record Certificate(
+        long watermark, long planEpoch, Limits limits, long raisedBorder, int nextHandle, List<Entry> entries) {
+
+    /** With at most 8,000 sites, no sum of counts overflows. At 200,000 events/s this lasts 178 years. */
+    public static final long MAX_WATERMARK = 1L << 50;
+
+    public static final Certificate EMPTY = new Certificate(0, 0, Limits.NONE, 0, 1, List.of());
+
+    public long getPlannedBorder() {
+        return Share.multiply(limits.borderShare(), watermark);
+    }
+
+    public long getBorder() {
+        return Math.max(getPlannedBorder(), raisedBorder);
+    }
+
+    public long getEstimate(Entry entry) {
+        return entry.anchorCount();
+    }
+
+    public long getGuardWidth(Entry entry) {
+        if (entry.rule().guard() == Guard.EXACT || entry.anchorWatermark() == watermark) {
+            return 0;
+        }
+        return entry.isWatched() ? entry.anchorCount() / 4 + getPlannedBorder() / 8 : getPlannedBorder() / 8;
+    }
+
+    public long getSlack(Entry entry) {
+        return entry.rule().slack();
+    }
+
+    public long getLowerBound(Entry entry) {
+        return Math.max(0, getEstimate(entry) - getGuardWidth(entry));
+    }
+
+    public long getUpperBound(Entry entry) {
+        return Math.min(watermark, getEstimate(entry) + getGuardWidth(entry));
+    }
+
+    /** Returns the index of the entry with {@code handle}, or -1. */
+    public int findIndex(int handle) {
+        int low = 0;
+        int high = handle == Rule.NO_PREDECESSOR ? -1 : entries.size() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            int found = entries.get(middle).handle();
+            if (found == handle) {
+                return middle;
+            } else if (found < handle) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return -1;
+    }
+
+    public Map<Key, Integer> indexByKey() {
+        Map<Key, Integer> indexes = new HashMap<>(entries.size() * 2);
+        for (int index = 0; index < entries.size(); index++) {
+            indexes.put(entries.get(index).key(), index);
+        }
+        return indexes;
+    }
+
+    /** Returns the capacity that the entries take. */
+    public int getWeight() {
+        int weight = 0;
+        for (Entry entry : entries) {
+            weight += Limits.getWeight(entry.key());
+        }
+        return weight;
+    }
+
+    /** Returns a draft with the plans' rules. A draft states nothing until {@link #apply} completes it. */
+    public Certificate adopt(Iterable<Plan> plans) {
+        Certificate draft = this;
+        for (Plan plan : plans) {
+            draft = draft.adopt(plan);
+        }
+        return draft;
+    }
+
+    private Certificate adopt(Plan plan) {
+        List<Entry> updated = new ArrayList<>(entries);
+        Map<Key, Integer> indexes = plan.newKeys().isEmpty() ? new HashMap<>() : indexByKey();
+        int handle = nextHandle;
+        List<Integer> newKeyIndexes = new ArrayList<>();
+        for (Key key : plan.newKeys()) {
+            if (indexes.putIfAbsent(key, updated.size()) == null) {
+                updated.add(new Entry(handle++, key, Entry.UNREPORTED, 0, Rule.LOCAL));
+            }
+            newKeyIndexes.add(indexes.get(key));
+        }
+        for (Plan.Assignment assignment : plan.assignments()) {
+            int index = resolveReference(assignment.reference(), newKeyIndexes);
+            if (index >= 0) {
+                Rule rule = assignment.rule();
+                int predecessorIndex = resolveReference(rule.predecessor(), newKeyIndexes);
+                int predecessor = predecessorIndex < 0
+                        ? Rule.NO_PREDECESSOR
+                        : updated.get(predecessorIndex).handle();
+                updated.set(index, updated.get(index).withRule(new Rule(rule.guard(), predecessor, rule.slack())));
+            }
+        }
+        Limits newLimits = plan.limits() == null ? limits : plan.limits();
+        return new Certificate(watermark, planEpoch + 1, newLimits, raisedBorder, handle, updated);
+    }
+
+    private int resolveReference(int reference, List<Integer> newKeyIndexes) {
+        return reference < 0 ? newKeyIndexes.get(-1 - reference) : findIndex(reference);
+    }
+
+    /** Returns a draft with the same entries at {@code newWatermark}. */
+    public Certificate advanceTo(long newWatermark) {
+        return new Certificate(newWatermark, planEpoch, limits, 0, nextHandle, entries);
+    }
+
+    /**
+     * Returns the certificate that a report describes.
+     *
+     * @throws MalformedDataException if the diff does not fit this certificate
+     */
+    public Certificate apply(CertificateDiff diff) {
+        long newWatermark = checkRange("watermark", diff.watermark(), watermark, MAX_WATERMARK);
+        checkRange("raisedBorder", diff.raisedBorder(), 0, newWatermark);
+        List<Entry> anchored = new ArrayList<>(entries);
+        for (CertificateDiff.ExactCount exact : diff.exactCounts()) {
+            long count = checkRange("count", exact.count(), 0, newWatermark);
+            anchored.set(exact.index(), entries.get(exact.index()).withAnchor(newWatermark, count));
+        }
+        List<Entry> updated = new ArrayList<>(entries.size() + diff.addedKeys().size());
+        List<Integer> evicted = diff.evictedIndexes();
+        for (int index = 0, evictedCount = 0; index < anchored.size(); index++) {
+            Entry entry = anchored.get(index);
+            if (evictedCount < evicted.size() && evicted.get(evictedCount) == index) {
+                evictedCount++;
+            } else if (entry.isReported()) {
+                updated.add(entry);
+            } else {
+                throw new MalformedDataException("the report has no count for handle=" + entry.handle());
+            }
+        }
+        int handle = nextHandle;
+        Map<Key, Integer> indexes = diff.addedKeys().isEmpty() ? new HashMap<>() : indexByKey();
+        for (KeyCount added : diff.addedKeys()) {
+            if (indexes.put(added.key(), -1) != null) {
+                throw new MalformedDataException("the report adds a key that is tracked already");
+            }
+            long count = checkRange("count", added.count(), 0, newWatermark);
+            updated.add(new Entry(handle++, added.key(), newWatermark, count, Rule.LOCAL));
+        }
+        checkRange("entry count", updated.size(), 0, 2L * Limits.MAX_CAPACITY);
+        return new Certificate(newWatermark, planEpoch, limits, diff.raisedBorder(), handle, updated);
+    }
+}

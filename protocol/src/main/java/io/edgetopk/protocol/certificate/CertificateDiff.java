@@ -1,0 +1,24 @@
+package io.edgetopk.protocol.certificate;
+
+import io.edgetopk.protocol.KeyCount;
+import java.util.List;
+
+/**
+ * What a report changes in a certificate. Indexes refer to the entries before the change, in ascending order.
+ *
+ * @param raisedBorder the border, if the site could not track every key above the planned one; otherwise 0
+ */
+public record CertificateDiff(
+        long watermark,
+        long raisedBorder,
+        List<Integer> evictedIndexes,
+        List<ExactCount> exactCounts,
+        List<KeyCount> addedKeys) {
+
+    /** A new anchor for the entry at {@code index}. */
+    public record ExactCount(int index, long count) {}
+
+    public CertificateDiff withAddedKeys(List<KeyCount> keys) {
+        return new CertificateDiff(watermark, raisedBorder, evictedIndexes, exactCounts, keys);
+    }
+}

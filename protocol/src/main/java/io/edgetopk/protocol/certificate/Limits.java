@@ -1,0 +1,21 @@
+package io.edgetopk.protocol.certificate;
+
+import io.edgetopk.protocol.Key;
+
+/**
+ * The part of a plan that covers all keys of a site.
+ *
+ * @param borderShare the site tracks each key whose count exceeds this {@link Share} of its watermark
+ * @param capacity the most entries that the site may track, weighted by {@link #getWeight}
+ * @param holdCut true if the site must keep its cut until a later plan releases it
+ */
+public record Limits(long borderShare, int capacity, boolean holdCut) {
+    public static final int MAX_CAPACITY = 500_000;
+    public static final int MAX_KEY_WEIGHT = 1 + Key.MAX_LENGTH / 256;
+    public static final Limits NONE = new Limits(0, 0, false);
+
+    /** Returns the capacity that {@code key} takes. A long key takes more, so that capacity bounds memory. */
+    public static int getWeight(Key key) {
+        return 1 + key.getLength() / 256;
+    }
+}

@@ -1,0 +1,26 @@
+package io.edgetopk.protocol.certificate;
+
+import io.edgetopk.protocol.Key;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a set of certificates proves.
+ *
+ * @param candidates every tracked key that may have an event, by descending estimate
+ * @param borderProved true if no untracked key can be in the ranking
+ * @param unprovedKeys the keys whose bounds are too wide to prove the order
+ */
+public record Verdict(int k, List<Bounds> candidates, boolean borderProved, Set<Key> unprovedKeys) {
+    /** A key's total count, which is in {@code lower..upper}. The estimate counts 0 where the key is untracked. */
+    public record Bounds(Key key, long estimate, long lower, long upper) {}
+
+    public boolean isProved() {
+        return borderProved && unprovedKeys.isEmpty();
+    }
+
+    /** Returns the exact top-k in order if {@link #isProved()}, and otherwise the best estimate of it. */
+    public List<Bounds> getRanking() {
+        return candidates.subList(0, Math.min(k, candidates.size()));
+    }
+}

@@ -1,0 +1,112 @@
+package io.edgetopk.protocol.certificate;
+
+import static java.lang.Math.addExact;
+import static java.lang.Math.subtractExact;
+
+import io.edgetopk.protocol.Key;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Proves a ranking from one certificate per site. Nothing is published except what this class proves.
+ *
+ * <p>It sums what the sites have certified, not what a plan asked of them, so the certificates may come from any mix
+ * of plans and ticks.
+ */
+public final class Verifier {
+    private static final Comparator<Total> BY_ESTIMATE =
+            Comparator.<Total>comparingLong(total -> total.estimate).reversed().thenComparing(total -> total.key);
+
+    private Verifier() {}
+
+    /**
+     * Returns the proved top {@code k}, or what is unproved.
+     *
+     * @param requireExactCounts true if a ranked key with a range of possible counts is unproved too
+     * @throws ArithmeticException if a total does not fit in a long
+     */
+    public static Verdict verify(List<Certificate> certificates, int k, boolean requireExactCounts) {
+        long borderSum = 0;
+        Map<Key, Total> totals = new HashMap<>();
+        for (Certificate certificate : certificates) {
+            borderSum = addExact(borderSum, certificate.getBorder());
+            addCertificate(certificate, totals);
+        }
+        List<Total> candidates = new ArrayList<>(totals.size());
+        for (Total total : totals.values()) {
+            total.upper = addExact(total.upper, borderSum);
+            if (total.upper > 0) {
+                candidates.add(total);
+            }
+        }
+        candidates.sort(BY_ESTIMATE);
+
+        Set<Key> unproved = new LinkedHashSet<>();
+        for (int index = 0; index < candidates.size(); index++) {
+            Total total = candidates.get(index);
+            if (index > 0) {
+                Total predecessor = candidates.get(Math.min(index, k) - 1);
+                if (!isOrderProved(predecessor, total)) {
+                    unproved.add(predecessor.key);
+                    unproved.add(total.key);
+                }
+            }
+            if (index < k && (total.lower == 0 || (requireExactCounts && total.lower != total.upper))) {
+                unproved.add(total.key);
+            }
+        }
+        // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
+        boolean borderProved = borderSum == 0 || (candidates.size() >= k && borderSum < candidates.get(k - 1).lower);
+        List<Verdict.Bounds> bounds = candidates.stream()
+                .map(total -> new Verdict.Bounds(total.key, total.estimate, total.lower, total.upper))
+                .toList();
+        return new Verdict(k, bounds, borderProved, unproved);
+    }
+
+    private static void addCertificate(Certificate certificate, Map<Key, Total> totals) {
+        long border = certificate.getBorder();
+        for (Entry entry : certificate.entries()) {
+            Total total = totals.computeIfAbsent(entry.key(), Total::new);
+            long estimate = certificate.getEstimate(entry);
+            long upper = certificate.getUpperBound(entry);
+            total.estimate = addExact(total.estimate, estimate);
+            total.lower = addExact(total.lower, certificate.getLowerBound(entry));
+            total.upper = addExact(total.upper, upper - border); // The caller adds every site's border.
+
+            int predecessorIndex = certificate.findIndex(entry.rule().predecessor());
+            if (predecessorIndex >= 0) {
+                Entry predecessor = certificate.entries().get(predecessorIndex);
+                long leadByRule = certificate.getEstimate(predecessor) - estimate - certificate.getSlack(entry);
+                long leadByGuards = certificate.getLowerBound(predecessor) - upper;
+                if (leadByRule > leadByGuards) {
+                    total.extraLeads.merge(predecessor.key(), leadByRule - leadByGuards, Math::addExact);
+                }
+            }
+        }
+    }
+
+    private static boolean isOrderProved(Total first, Total second) {
+        long lead = addExact(subtractExact(first.lower, second.upper), second.extraLeads.getOrDefault(first.key, 0L));
+        return lead > 0 || (lead == 0 && first.key.compareTo(second.key) < 0);
+    }
+
+    /** One key's sums over the sites. */
+    private static final class Total {
+        final Key key;
+        long estimate;
+        long lower;
+        long upper;
+
+        /** For each predecessor, how much more of a lead the order rules prove than the guards alone. */
+        final Map<Key, Long> extraLeads = new HashMap<>();
+
+        Total(Key key) {
+            this.key = key;
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.edgetopk.protocol.codec;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.Key;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Reads what {@link BitWriter} wrote. Every method throws {@link MalformedDataException} on invalid input. */
+public final class BitReader {
+    private final byte[] buffer;
+    private long position;
+
+    public BitReader(byte[] buffer) {
+        this.buffer = buffer;
+    }
+
+    public long readBits(int width) {
+        if (width > getRemainingBits()) {
+            throw new MalformedDataException("data of " + buffer.length + " bytes is truncated");
+        }
+        long value = 0;
+        for (int remaining = width; remaining > 0; ) {
+            int available = Byte.SIZE - (int) (position & 7);
+            int length = Math.min(available, remaining);
+            int bits = (buffer[(int) (position >>> 3)] >>> (available - length)) & ((1 << length) - 1);
+            value = value << length | bits;
+            remaining -= length;
+            position += length;
+        }
+        return value;
+    }
+
+    public boolean readBoolean() {
+        return readBits(1) == 1;
+    }
+
+    public long readLong() {
+        return readBits(Long.SIZE);
+    }
+
+    public long readUnsigned() {
+        return readUnsigned(0);
+    }
+
+    public long readUnsigned(int order) {
+        int width = order;
+        while (!readBoolean()) {
+            checkRange("integer width", ++width, 0, 62);
+        }
+        return checkRange("integer", (1L << width | readBits(width)) - (1L << order), 0, 1L << 62);
+    }
+
+    public long readSigned(int order) {
+        long zigzag = readUnsigned(order);
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+
+    /** Reads an unsigned value of order 0 that must be in {@code min..max}. */
+    public int readInt(String name, int min, int max) {
+        return (int) checkRange(name, readUnsigned(), min, max);
+    }
+
+    public int readInt(String name) {
+        return readInt(name, 0, Integer.MAX_VALUE);
+    }
+
+    public <E extends Enum<E>> E readEnum(Class<E> type) {
+        E[] values = type.getEnumConstants();
+        return values[readInt(type.getSimpleName(), 0, values.length - 1)];
+    }
+
+    public byte[] readBytes() {
+        long length = readUnsigned(5);
+        return readAligned((int) checkRange("byte count", length, 0, getRemainingBits() / Byte.SIZE));
+    }
+
+    /** Skips to a byte boundary and returns all remaining bytes. */
+    public byte[] readTrailingBytes() {
+        return readAligned((int) (getRemainingBits() / Byte.SIZE));
+    }
+
+    public String readString() {
+        return new String(readBytes(), StandardCharsets.UTF_8);
+    }
+
+    public Key readKey() {
+        byte[] bytes = readBytes();
+        return Key.copyOf(bytes, 0, (int) checkRange("key length", bytes.length, 1, Key.MAX_LENGTH));
+    }
+
+    /** Reads a list whose elements each take at least one bit. */
+    public <T> List<T> readList(Supplier<T> elementReader) {
+        long size = checkRange("list size", readUnsigned(), 0, getRemainingBits());
+        List<T> elements = new ArrayList<>();
+        while (elements.size() < size) {
+            elements.add(elementReader.get());
+        }
+        return elements;
+    }
+
+    /** Checks that only padding remains. */
+    public void checkEnd() {
+        checkRange("trailing byte count", getRemainingBits() / Byte.SIZE, 0, 0);
+    }
+
+    private byte[] readAligned(int length) {
+        int offset = (int) ((position + 7) >>> 3);
+        position = (long) (offset + length) * Byte.SIZE;
+        return Arrays.copyOfRange(buffer, offset, offset + length);
+    }
+
+    private long getRemainingBits() {
+        return (long) buffer.length * Byte.SIZE - position;
+    }
+}

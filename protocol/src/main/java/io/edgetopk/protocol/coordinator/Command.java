@@ -1,0 +1,52 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.message.Message.StreamId;
+import java.util.List;
+
+/** An entry of the replicated log. */
+sealed interface Command {
+    /** Changes nothing but the stale flags that have expired. */
+    record Barrier() implements Command {}
+
+    record Initialize(long clusterId, List<String> roster) implements Command {}
+
+    record Retire(String siteId) implements Command {}
+
+    record Reset(String siteId) implements Command {}
+
+    /**
+     * What the leader has learned from the sites. It takes effect only in {@code term}, whose clock its times use, and
+     * only once, so the leader may propose it again after a timeout.
+     */
+    record Batch(long term, long number, CoordinatorSettings settings, List<Update> updates) implements Command {}
+
+    /** One event of a site, in a batch. */
+    sealed interface Update {
+        String siteId();
+    }
+
+    /** A site has connected. */
+    record Open(String siteId, long clusterId, long logId) implements Update {}
+
+    /**
+     * A site's next certificate. It includes the plans that the site adopted, so plans need no entry of their own.
+     *
+     * @param sequence 1 replaces the stored certificate; any other must follow it
+     * @param sealedAtMs a lower bound on when the cut was sealed
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    record Certify(
+            String siteId,
+            int generation,
+            StreamId streamId,
+            long sequence,
+            long sealedAtMs,
+            List<Plan> adoptedPlans,
+            byte[] diff)
+            implements Update {}
+
+    record MarkLogLost(String siteId, int generation) implements Update {}
+
+    record SetReachable(String siteId, boolean reachable) implements Update {}
+}

@@ -1,0 +1,39 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.CertificateDiff;
+import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.Verdict;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Makes all certificates share one instance of each key, which saves memory and comparisons. */
+final class KeyPool {
+    private Map<Key, Key> instances = new HashMap<>();
+
+    Plan intern(Plan plan) {
+        List<Key> keys = plan.newKeys().stream().map(this::intern).toList();
+        return new Plan(plan.urgent(), plan.limits(), keys, plan.assignments());
+    }
+
+    CertificateDiff intern(CertificateDiff diff) {
+        return diff.withAddedKeys(diff.addedKeys().stream()
+                .map(added -> new KeyCount(intern(added.key()), added.count()))
+                .toList());
+    }
+
+    private Key intern(Key key) {
+        return instances.computeIfAbsent(key, unused -> key);
+    }
+
+    /** Drops the keys that no site tracks, once they are the majority, and adds those of a restored snapshot. */
+    void retainCandidates(Verdict verdict) {
+        int candidateCount = verdict.candidates().size();
+        if (instances.size() > 2 * candidateCount || instances.size() < candidateCount) {
+            instances = new HashMap<>();
+            verdict.candidates().forEach(bounds -> instances.put(bounds.key(), bounds.key()));
+        }
+    }
+}

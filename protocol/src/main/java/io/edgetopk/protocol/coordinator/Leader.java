@@ -1,0 +1,321 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
+import io.edgetopk.protocol.coordinator.Command.Open;
+import io.edgetopk.protocol.coordinator.Command.Update;
+import io.edgetopk.protocol.message.Message.Refusal;
+import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.planner.Planner;
+import io.edgetopk.protocol.planner.Situation;
+import io.edgetopk.protocol.planner.Targets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leadership: opens sessions, collects reports into batches, and sends the planner's targets.
+ *
+ * <p>Nothing here is replicated and nothing here can make an answer wrong. A batch is proposed as soon as every
+ * reachable site has reported, or at a deadline, so that a slow site delays no other.
+ */
+final class Leader {
+    private static final long SCAN_INTERVAL_MS = 100;
+
+    /** Reports that arrive after the deadline are collected for this long. */
+    private static final long LATE_REPORT_DELAY_MS = 30;
+
+    /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
+    private static final long SESSION_TIMEOUT_MS = 10_000;
+
+    /** With this many updates a site uncommitted, the log has stalled, and sites that report are disconnected. */
+    private static final int MAX_QUEUED_UPDATES_PER_SITE = 32;
+
+    private final ReplicatedState state;
+    private final Map<Long, SiteLink> links;
+    private final ProposalQueue queue;
+    private final ReachabilityMonitor reachability;
+    private final TickSchedule schedule;
+    private final Planner planner = new Planner();
+    private final Map<String, Session> sessions = new LinkedHashMap<>();
+
+    /** The link of each {@link Open} that is not committed yet, in log order. */
+    private final Deque<SiteLink> openingLinks = new ArrayDeque<>();
+
+    /** The sites whose report for this tick, or whose reply in this round, has not arrived. */
+    private final Set<String> awaitedSites = new HashSet<>();
+
+    /** Null until this term's first batch is applied, which shows that the state is current. */
+    private @Nullable Targets targets;
+
+    private long awaitDeadlineMs;
+    private long roundDeadlineMs;
+    private long proposeAtMs;
+    private long nextScanMs;
+    private long sessionNumber;
+    private long roundCount;
+    private long planCount;
+
+    /** {@code links} is a live view of the replica's links. */
+    Leader(ReplicatedState state, Map<Long, SiteLink> links, ProposalQueue queue, long nowMs) {
+        this.state = state;
+        this.links = links;
+        this.queue = queue;
+        reachability = new ReachabilityMonitor(queue);
+        schedule = new TickSchedule(nowMs);
+        awaitDeadlineMs = nowMs;
+        roundDeadlineMs = nowMs;
+        proposeAtMs = nowMs;
+        nextScanMs = nowMs;
+        openAllLinks();
+    }
+
+    ProtocolStatistics getStatistics(long trackedEntries, int watchedKeys) {
+        return new ProtocolStatistics(schedule.getTickMs(), trackedEntries, watchedKeys, roundCount, planCount);
+    }
+
+    long getNextDeadlineMs() {
+        long deadlineMs = Math.min(nextScanMs, schedule.getNextTickMs());
+        return Math.min(deadlineMs, queue.hasBatchInFlight() ? queue.getRetryAtMs() : getProposalTimeMs());
+    }
+
+    /** Ends the site's session, unless it belongs to another log, and asks the log for a new one. */
+    void handleHello(SiteLink link, Output output) {
+        Session session = sessions.get(link.siteId());
+        if (session != null && session.getLink().hello().logId() == link.hello().logId()) {
+            endSession(link.siteId());
+            if (session.getLink().id() != link.id()) {
+                session.getLink().close("a newer link replaces this one", output);
+            }
+        }
+        openLink(link);
+    }
+
+    void handleReport(SiteLink link, Report report, long nowMs, Output output) {
+        Session session = findSession(link);
+        if (session == null) {
+            return; // Sent before the site learned that its session had ended.
+        }
+        if (queue.size() > MAX_QUEUED_UPDATES_PER_SITE * (state.sites.size() + 1)) {
+            closeSession(session, "the replicated log does not accept reports", output);
+            return;
+        }
+        queue.add(session.handleReport(report, nowMs));
+        boolean currentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
+        boolean earlyTick = session.getReportedAtMs() >= schedule.getNextTickMs();
+        long dueMs =
+                currentTick && !earlyTick ? schedule.getNextTickMs() : session.getReportedAtMs() + schedule.getTickMs();
+        reachability.handleReport(session, dueMs, nowMs);
+        if (currentTick && !session.owesReply() && awaitedSites.remove(link.siteId()) && awaitedSites.isEmpty()) {
+            proposeAtMs = nowMs;
+        }
+    }
+
+    void handleLogLost(SiteLink link) {
+        Session session = findSession(link);
+        if (session != null) {
+            queue.add(new MarkLogLost(link.siteId(), session.getGeneration()));
+            endSession(link.siteId());
+        }
+    }
+
+    void handleLinkClosed(SiteLink link) {
+        if (findSession(link) != null) {
+            endSession(link.siteId());
+        }
+    }
+
+    void handleProposalFailed(long nowMs) {
+        queue.handleFailure(nowMs);
+    }
+
+    void handleCommitted(Command command, ReplicatedState.Result result, long nowMs, Output output) {
+        if (command instanceof Command.Initialize && result.error() == null) {
+            openAllLinks();
+        } else if (command instanceof Command.Reset reset && result.error() == null) {
+            // Sites reconnect, which discards whatever the old generation has in flight.
+            endSession(reset.siteId());
+            links.values().stream()
+                    .filter(link -> link.siteId().equals(reset.siteId()))
+                    .forEach(link -> link.close("an operator has reset the site", output));
+        }
+        List<Update> committed = queue.takeCommitted(state);
+        if (committed == null) {
+            return;
+        }
+        if (targets == null) {
+            reachability.inherit(state.sites.values(), nowMs);
+            targets = planner.update(createSituation(nowMs));
+        }
+        result.rejectedSites().forEach((siteId, cause) -> {
+            Session session = sessions.get(siteId);
+            if (session != null) {
+                closeSession(session, "invalid report: " + cause, output);
+            }
+        });
+        sessions.values().forEach(Session::handleCommitted);
+        for (Update update : committed) {
+            if (update instanceof Open) {
+                completeOpen(openingLinks.removeFirst(), targets, nowMs, output);
+            }
+        }
+        // Within a round, the planner runs when the replies are committed or overdue.
+        boolean repliesDue = nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || queue.size() > 0);
+        if (!repliesDue) {
+            runPlanner(nowMs, output);
+        }
+    }
+
+    /** The caller runs this after each event. */
+    void runDueWork(long nowMs, Output output) {
+        startTickIfDue(nowMs, output);
+        if (nowMs >= nextScanMs) {
+            // After a pause of this process the reports are still in the sockets, so the scan waits for them.
+            if (nowMs - nextScanMs < 2 * SCAN_INTERVAL_MS) {
+                scanSites(nowMs, output);
+            }
+            nextScanMs = nowMs + SCAN_INTERVAL_MS;
+        }
+        if (queue.size() > 0 && proposeAtMs == Long.MAX_VALUE) {
+            proposeAtMs = Math.max(awaitedSites.isEmpty() ? nowMs : awaitDeadlineMs, nowMs + LATE_REPORT_DELAY_MS);
+        }
+        queue.retryIfDue(nowMs, output);
+        if (!queue.hasBatchInFlight() && nowMs >= getProposalTimeMs()) {
+            queue.proposeNextBatch(output);
+            proposeAtMs = queue.size() > 0 ? nowMs : Long.MAX_VALUE;
+        }
+    }
+
+    private void runPlanner(long nowMs, Output output) {
+        Situation situation = createSituation(nowMs);
+        Targets updated = planner.update(situation);
+        boolean urgent = !situation.isProved();
+        boolean changed = !updated.equals(targets);
+        targets = updated;
+        boolean sent = false;
+        for (Session session : sessions.values()) {
+            if (session.sendTargets(updated, changed || urgent, urgent, output)) {
+                sent = true;
+                if (urgent) {
+                    awaitSite(session, nowMs);
+                }
+            }
+        }
+        if (sent && urgent) {
+            roundCount++;
+            roundDeadlineMs = awaitDeadlineMs;
+        } else if (sent) {
+            planCount++;
+        }
+    }
+
+    private long getProposalTimeMs() {
+        return targets == null ? proposeAtMs : Math.min(proposeAtMs, state.getNextExpiryMs());
+    }
+
+    /** The caller runs this before each event, so that a report is never compared with a tick that has passed. */
+    void startTickIfDue(long nowMs, Output output) {
+        if (nowMs < schedule.getNextTickMs()) {
+            return;
+        }
+        schedule.advance(nowMs);
+        sessions.values().stream()
+                .flatMapToLong(session -> session.getRoundTripMs().stream())
+                .max()
+                .ifPresent(schedule::adaptTo);
+        for (Session session : sessions.values()) {
+            session.sendScheduleIfNeeded(schedule, nowMs, output);
+            if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
+                awaitSite(session, schedule.getCurrentTickMs());
+            }
+        }
+    }
+
+    private void awaitSite(Session session, long startMs) {
+        if (reachability.isReachable(session.getLink().siteId())) {
+            awaitedSites.add(session.getLink().siteId());
+            awaitDeadlineMs = startMs + schedule.getReportTimeoutMs();
+        }
+    }
+
+    private void scanSites(long nowMs, Output output) {
+        reachability.expireSites(state.getReachableScope().verdict().isProved(), nowMs);
+        awaitedSites.removeIf(siteId -> !reachability.isReachable(siteId));
+        for (Session session : new ArrayList<>(sessions.values())) {
+            if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
+                closeSession(session, "no report for " + SESSION_TIMEOUT_MS + " ms", output);
+            }
+        }
+    }
+
+    private void openAllLinks() {
+        links.values().forEach(this::openLink);
+    }
+
+    private void openLink(SiteLink link) {
+        openingLinks.add(link);
+        queue.add(new Open(link.siteId(), link.hello().clusterId(), link.hello().logId()));
+    }
+
+    private void completeOpen(SiteLink link, Targets currentTargets, long nowMs, Output output) {
+        if (state.clusterId == 0 || !link.equals(links.get(link.id())) || isRepeated(link)) {
+            return;
+        }
+        SiteRecord site = state.sites.get(link.siteId());
+        if (link.hello().clusterId() != 0 && link.hello().clusterId() != state.clusterId) {
+            link.send(new Refusal(Refusal.Reason.OTHER_CLUSTER), output);
+        } else if (site == null) {
+            link.send(new Refusal(Refusal.Reason.TOO_MANY_SITES), output);
+        } else if (site.logId != link.hello().logId()) {
+            link.send(new Refusal(Refusal.Reason.OTHER_LOG), output);
+        } else if (sessions.containsKey(site.id)) {
+            link.close("another link of the site has a session", output);
+        } else {
+            Session session = new Session(link, state, site, ++sessionNumber, schedule, currentTargets, nowMs, output);
+            sessions.put(site.id, session);
+            awaitSite(session, nowMs);
+        }
+    }
+
+    /** Returns true if a later {@link Open} names the same log, and so decides its session. */
+    private boolean isRepeated(SiteLink link) {
+        return openingLinks.stream()
+                .anyMatch(later -> later.siteId().equals(link.siteId())
+                        && later.hello().logId() == link.hello().logId());
+    }
+
+    private Situation createSituation(long nowMs) {
+        Scope all = state.getAllScope();
+        CoordinatorSettings settings = state.settings;
+        return new Situation(
+                all.sites().stream()
+                        .map(site -> new Situation.Site(site.certificate, site.reachable))
+                        .toList(),
+                all.verdict(),
+                state.getReachableScope().verdict(),
+                settings.exactCounts(),
+                settings.maxTrackedEntries(),
+                nowMs);
+    }
+
+    private @Nullable Session findSession(SiteLink link) {
+        Session session = sessions.get(link.siteId());
+        return session != null && session.getLink().id() == link.id() ? session : null;
+    }
+
+    private void closeSession(Session session, String reason, Output output) {
+        session.getLink().close(reason, output);
+        endSession(session.getLink().siteId());
+    }
+
+    private void endSession(String siteId) {
+        sessions.remove(siteId);
+        awaitedSites.remove(siteId);
+    }
+}

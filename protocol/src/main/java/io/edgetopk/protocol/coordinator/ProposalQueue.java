@@ -1,0 +1,84 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.Command.Batch;
+import io.edgetopk.protocol.coordinator.Command.Update;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the leader's updates into batches. One batch is in flight at a time, which keeps them in order. */
+final class ProposalQueue {
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final long RETRY_DELAY_MS = 50;
+
+    private final long term;
+    private final CoordinatorSettings settings;
+    private final Deque<Update> updates = new ArrayDeque<>();
+    private long batchNumber;
+    private @Nullable Batch inFlight;
+    private long retryAtMs = Long.MAX_VALUE;
+
+    ProposalQueue(long term, long lastBatchNumber, CoordinatorSettings settings) {
+        this.term = term;
+        this.batchNumber = lastBatchNumber;
+        this.settings = settings;
+    }
+
+    long getBatchNumber() {
+        return batchNumber;
+    }
+
+    void add(Update update) {
+        updates.add(update);
+    }
+
+    int size() {
+        return updates.size();
+    }
+
+    boolean hasBatchInFlight() {
+        return inFlight != null;
+    }
+
+    long getRetryAtMs() {
+        return retryAtMs;
+    }
+
+    void proposeNextBatch(Output output) {
+        List<Update> taken = new ArrayList<>();
+        for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
+            byteCount += CommandCodec.getEncodedLength(updates.getFirst());
+            taken.add(updates.removeFirst());
+        }
+        inFlight = new Batch(term, ++batchNumber, settings, taken);
+        output.proposals().add(new Output.Proposal(CommandCodec.encode(inFlight)));
+    }
+
+    void handleFailure(long nowMs) {
+        if (inFlight != null) {
+            retryAtMs = nowMs + RETRY_DELAY_MS;
+        }
+    }
+
+    void retryIfDue(long nowMs, Output output) {
+        if (inFlight != null && nowMs >= retryAtMs) {
+            retryAtMs = Long.MAX_VALUE;
+            output.proposals().add(new Output.Proposal(CommandCodec.encode(inFlight)));
+        }
+    }
+
+    /** Returns the updates of the batch in flight if {@code state} has just applied it, and otherwise null. */
+    @Nullable
+    List<Update> takeCommitted(ReplicatedState state) {
+        if (inFlight == null || state.term != term || state.batchNumber < inFlight.number()) {
+            return null;
+        }
+        List<Update> committed = inFlight.updates();
+        inFlight = null;
+        retryAtMs = Long.MAX_VALUE;
+        return committed;
+    }
+}

@@ -1,0 +1,148 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.coordinator.Answer.RankedKey;
+import io.edgetopk.protocol.coordinator.Answer.SiteState;
+import io.edgetopk.protocol.coordinator.Answer.Status;
+import io.edgetopk.protocol.coordinator.Scope.Blockage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The versions of one ranking: the last proof, shown with the flags that are true now. */
+final class Publication {
+    /** A watermark is stale once its cut is older than this. */
+    static final long MAX_FRESH_AGE_MS = 2000;
+
+    /** The position of one site in a proof. */
+    record Position(int generation, long watermark, long sealedAtMs) {}
+
+    /** A ranking that the verifier proved, at {@code positions}. */
+    record Proof(int k, long provedAtEpochMs, List<RankedKey> ranking, Map<String, Position> positions) {}
+
+    private static final Position NO_EVENTS = new Position(1, 0, SiteRecord.UNKNOWN_TIME);
+
+    private final boolean listsAllSites;
+    private @Nullable Proof proof;
+    private @Nullable Answer answer;
+    private long nextExpiryMs = Long.MIN_VALUE;
+
+    /** A site outside the proof is listed with watermark 0 if {@code listsAllSites}, and otherwise as excluded. */
+    Publication(boolean listsAllSites) {
+        this.listsAllSites = listsAllSites;
+    }
+
+    @Nullable
+    Proof getProof() {
+        return proof;
+    }
+
+    @Nullable
+    Answer getAnswer() {
+        return answer;
+    }
+
+    /** Returns the first time at which another site of the answer is stale. */
+    long getNextExpiryMs() {
+        return proof == null ? Long.MAX_VALUE : nextExpiryMs;
+    }
+
+    void restore(@Nullable Proof restoredProof, @Nullable Answer restoredAnswer) {
+        proof = restoredProof;
+        answer = restoredAnswer;
+        nextExpiryMs = Long.MIN_VALUE;
+    }
+
+    /** Takes the scope's ranking if it is proved. This is the only way in which a ranking or a watermark changes. */
+    void acceptIfProved(Scope scope, long epochMs) {
+        if (!scope.verdict().isProved()) {
+            return;
+        }
+        Map<String, Position> positions = new TreeMap<>();
+        for (SiteRecord site : scope.sites()) {
+            positions.put(site.id, new Position(site.generation, site.certificate.watermark(), site.sealedAtMs));
+        }
+        List<RankedKey> ranking = scope.verdict().getRanking().stream()
+                .map(bounds -> new RankedKey(bounds.key(), bounds.lower(), bounds.upper()))
+                .toList();
+        proof = new Proof(scope.verdict().k(), epochMs, ranking, positions);
+    }
+
+    /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
+    void forgetSealTimes() {
+        if (proof != null) {
+            proof.positions()
+                    .replaceAll((id, old) -> new Position(old.generation(), old.watermark(), SiteRecord.UNKNOWN_TIME));
+            nextExpiryMs = Long.MIN_VALUE;
+        }
+    }
+
+    /** Publishes a new version if the proof or a flag differs from the current one. */
+    void refresh(Collection<SiteRecord> allSites, Scope scope, long nowMs, long epochMs) {
+        if (proof == null) {
+            return;
+        }
+        List<Answer.Site> sites = new ArrayList<>();
+        List<String> excluded = new ArrayList<>();
+        boolean anyFresh = false;
+        boolean degraded = false;
+        nextExpiryMs = Long.MAX_VALUE;
+        for (SiteRecord site : allSites) {
+            if (!listsAllSites && !proof.positions().containsKey(site.id)) {
+                excluded.add(site.id);
+                continue;
+            }
+            Position position = proof.positions().getOrDefault(site.id, NO_EVENTS);
+            long lagMs = position.sealedAtMs() == SiteRecord.UNKNOWN_TIME ? -1 : nowMs - position.sealedAtMs();
+            boolean stale = lagMs < 0 || lagMs > MAX_FRESH_AGE_MS;
+            if (!stale) {
+                nextExpiryMs = Math.min(nextExpiryMs, position.sealedAtMs() + MAX_FRESH_AGE_MS + 1);
+            }
+            anyFresh |= !stale;
+            degraded |= stale && site.state != SiteState.RETIRED;
+            sites.add(new Answer.Site(
+                    site.id, position.generation(), position.watermark(), stale, site.reachable, site.state, lagMs));
+        }
+        // A resolution that ends while the last proof is still fresh is normal operation.
+        Blockage blockage = scope.verdict().isProved() || anyFresh ? null : scope.explainBlockage();
+        Answer next = new Answer(
+                answer == null ? epochMs : Math.max(answer.version() + 1, epochMs),
+                proof.k(),
+                blockage != null ? Status.BLOCKED : degraded ? Status.DEGRADED : Status.LIVE,
+                proof.provedAtEpochMs(),
+                blockage == null ? List.of() : blockage.siteIds(),
+                blockage == null ? null : blockage.reason(),
+                proof.ranking(),
+                List.copyOf(sites),
+                List.copyOf(excluded));
+        if (answer == null || !removeVolatileFields(next).equals(removeVolatileFields(answer))) {
+            answer = next;
+        }
+    }
+
+    /** The version and the lags change all the time, and are no reason for a new version. */
+    private static Answer removeVolatileFields(Answer answer) {
+        List<Answer.Site> sites = answer.sites().stream()
+                .map(site -> new Answer.Site(
+                        site.id(),
+                        site.generation(),
+                        site.watermark(),
+                        site.stale(),
+                        site.reachable(),
+                        site.state(),
+                        0))
+                .toList();
+        return new Answer(
+                0,
+                answer.k(),
+                answer.status(),
+                answer.asOfEpochMs(),
+                answer.blockedBy(),
+                answer.blockedReason(),
+                answer.ranking(),
+                sites,
+                answer.excludedSites());
+    }
+}

@@ -1,0 +1,234 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.Answer.SiteState;
+import io.edgetopk.protocol.coordinator.Command.Batch;
+import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.coordinator.Command.Initialize;
+import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
+import io.edgetopk.protocol.coordinator.Command.Open;
+import io.edgetopk.protocol.coordinator.Command.Reset;
+import io.edgetopk.protocol.coordinator.Command.Retire;
+import io.edgetopk.protocol.coordinator.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.Command.Update;
+import io.edgetopk.protocol.message.Message.StreamId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine: the site registry, each site's latest certificate and the published answers. It
+ * depends only on the committed entries and their stamps. The non-private fields are what a snapshot stores.
+ */
+final class ReplicatedState {
+    /** With {@link Certificate#MAX_WATERMARK}, this keeps every sum of counts within a long. */
+    static final int MAX_SITES = 8000;
+
+    /**
+     * What an entry did.
+     *
+     * @param error why an operator's command was refused
+     * @param rejectedSites the sites whose reports were invalid, with the cause
+     */
+    record Result(@Nullable String error, Map<String, String> rejectedSites) {
+        static final Result SUCCESS = new Result(null, Map.of());
+    }
+
+    /** 0 until the cluster is initialized. */
+    long clusterId;
+
+    long term;
+    long monotonicMs;
+    long batchNumber;
+    CoordinatorSettings settings;
+    final SortedMap<String, SiteRecord> sites = new TreeMap<>();
+    final Publication publication = new Publication(true);
+    final Publication reachablePublication = new Publication(false);
+
+    private final KeyPool keyPool = new KeyPool();
+    private Scope allScope;
+    private Scope reachableScope;
+
+    ReplicatedState() {
+        settings = new CoordinatorSettings(1, false, 1);
+        allScope = Scope.verify(List.of(), settings);
+        reachableScope = allScope;
+    }
+
+    Scope getAllScope() {
+        return allScope;
+    }
+
+    /** Returns the same instance as {@link #getAllScope()} while every site is reachable. */
+    Scope getReachableScope() {
+        return reachableScope;
+    }
+
+    long getNextExpiryMs() {
+        return Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs());
+    }
+
+    Result apply(Stamp stamp, Command command) {
+        advanceClock(stamp);
+        Result result = Result.SUCCESS;
+        boolean changed = false;
+        if (command instanceof Batch batch) {
+            if (batch.term() == term && batch.number() > batchNumber) {
+                batchNumber = batch.number();
+                changed = !batch.updates().isEmpty() || !batch.settings().equals(settings) || !hasAnswer();
+                settings = batch.settings();
+                result = applyUpdates(batch.updates());
+            }
+        } else if (!(command instanceof Command.Barrier)) {
+            result = new Result(applyOperatorCommand(command), Map.of());
+            changed = result.error() == null;
+        }
+        if (changed) {
+            verifyScopes();
+            // The first batch brings the settings, so nothing is published before it.
+            if (clusterId != 0 && batchNumber > 0 && sites.values().stream().noneMatch(site -> site.awaited)) {
+                publication.acceptIfProved(allScope, stamp.epochMs());
+            }
+            if (clusterId != 0 && batchNumber > 0) {
+                reachablePublication.acceptIfProved(reachableScope, stamp.epochMs());
+            }
+        }
+        if (changed || monotonicMs >= getNextExpiryMs()) {
+            publication.refresh(sites.values(), allScope, monotonicMs, stamp.epochMs());
+            reachablePublication.refresh(sites.values(), reachableScope, monotonicMs, stamp.epochMs());
+        }
+        return result;
+    }
+
+    void verifyScopes() {
+        allScope = Scope.verify(List.copyOf(sites.values()), settings);
+        List<SiteRecord> reachable =
+                sites.values().stream().filter(site -> site.reachable).toList();
+        reachableScope = reachable.size() == sites.size() ? allScope : Scope.verify(reachable, settings);
+        keyPool.retainCandidates(allScope.verdict());
+    }
+
+    private boolean hasAnswer() {
+        return publication.getAnswer() != null;
+    }
+
+    private void advanceClock(Stamp stamp) {
+        if (stamp.term() == term) {
+            monotonicMs = Math.max(monotonicMs, stamp.monotonicMs());
+            return;
+        }
+        term = stamp.term();
+        monotonicMs = stamp.monotonicMs();
+        batchNumber = 0;
+        sites.values().forEach(site -> site.sealedAtMs = SiteRecord.UNKNOWN_TIME);
+        publication.forgetSealTimes();
+        reachablePublication.forgetSealTimes();
+    }
+
+    private Result applyUpdates(List<Update> updates) {
+        Map<String, String> rejected = new LinkedHashMap<>();
+        for (Update update : updates) {
+            SiteRecord site = sites.get(update.siteId());
+            if (update instanceof Open open) {
+                applyOpen(open, site);
+            } else if (site != null && update instanceof Certify certify) {
+                try {
+                    applyCertify(certify, site);
+                } catch (MalformedDataException exception) {
+                    rejected.putIfAbsent(site.id, String.valueOf(exception.getMessage()));
+                }
+            } else if (site != null && update instanceof MarkLogLost lost && lost.generation() == site.generation) {
+                markLogLost(site);
+            } else if (site != null && update instanceof SetReachable change) {
+                site.reachable = change.reachable();
+            }
+        }
+        return new Result(null, rejected);
+    }
+
+    private void applyOpen(Open open, @Nullable SiteRecord registered) {
+        boolean otherCluster = open.clusterId() != 0 && open.clusterId() != clusterId;
+        if (clusterId == 0 || otherCluster || (registered == null && sites.size() == MAX_SITES)) {
+            return;
+        }
+        SiteRecord site = sites.computeIfAbsent(open.siteId(), SiteRecord::new);
+        if (registered == null && open.clusterId() == 0) {
+            site.sealedAtMs = monotonicMs; // A log acknowledges nothing before it is registered.
+        }
+        // A rebuilt cluster expects the log that the site had, which was registered.
+        if (site.logId == 0 && !(site.awaited && open.clusterId() == 0)) {
+            site.logId = open.logId();
+        } else if (site.logId != open.logId()) {
+            markLogLost(site);
+        }
+    }
+
+    private static void markLogLost(SiteRecord site) {
+        if (site.state == SiteState.ACTIVE) {
+            site.state = SiteState.LOG_LOST;
+        }
+    }
+
+    private void applyCertify(Certify certify, SiteRecord site) {
+        boolean extendsStored = certify.streamId().equals(site.streamId) && certify.sequence() == site.sequence + 1;
+        if (certify.generation() != site.generation || !(extendsStored || certify.sequence() == 1)) {
+            throw new MalformedDataException("generation=" + certify.generation() + ", sequence=" + certify.sequence()
+                    + " does not follow generation=" + site.generation + ", sequence=" + site.sequence);
+        }
+        Certificate draft = (extendsStored ? site.certificate : Certificate.EMPTY)
+                .adopt(certify.adoptedPlans().stream().map(keyPool::intern).toList());
+        Certificate next = draft.apply(keyPool.intern(DiffCodec.decode(draft, certify.diff())));
+        MalformedDataException.checkRange(
+                "watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
+        site.certificate = next;
+        site.streamId = certify.streamId();
+        site.sequence = certify.sequence();
+        site.sealedAtMs = Math.min(certify.sealedAtMs(), monotonicMs);
+        site.state = SiteState.ACTIVE;
+        site.awaited = false;
+    }
+
+    /** Returns why the command was refused, or null. */
+    private @Nullable String applyOperatorCommand(Command command) {
+        if (command instanceof Initialize initialize) {
+            return applyInitialize(initialize);
+        }
+        String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
+        SiteRecord site = sites.get(siteId);
+        if (site == null) {
+            return "site " + siteId + " is not registered";
+        } else if (command instanceof Reset) {
+            site.generation++;
+            site.logId = 0;
+            site.streamId = StreamId.NONE;
+            site.sequence = 0;
+            site.certificate = Certificate.EMPTY;
+            site.sealedAtMs = SiteRecord.UNKNOWN_TIME;
+            site.state = SiteState.ACTIVE;
+        } else if (site.reachable) {
+            return "site " + siteId + " is reporting: stop it before you retire it";
+        } else {
+            site.state = SiteState.RETIRED;
+        }
+        site.awaited = false;
+        return null;
+    }
+
+    private @Nullable String applyInitialize(Initialize initialize) {
+        if (clusterId != 0) {
+            return "the cluster is initialized already";
+        } else if (initialize.clusterId() == 0) {
+            return "clusterId must not be 0";
+        } else if (initialize.roster().size() > MAX_SITES) {
+            return "the roster has " + initialize.roster().size() + " sites, and the limit is " + MAX_SITES;
+        }
+        clusterId = initialize.clusterId();
+        initialize.roster().forEach(siteId -> sites.computeIfAbsent(siteId, SiteRecord::new).awaited = true);
+        return null;
+    }
+}

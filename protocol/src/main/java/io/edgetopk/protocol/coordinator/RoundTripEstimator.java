@@ -1,0 +1,58 @@
+package io.edgetopk.protocol.coordinator;
+
+import java.util.Arrays;
+import java.util.OptionalLong;
+
+/**
+ * Measures a site's round trip at no cost, and detects when its clock needs a new schedule.
+ *
+ * <p>A site's copy of the leader's clock lags by the delay of the last schedule, so the age of a report on arrival is
+ * one round trip. A lasting change in that age is clock drift or a new route.
+ */
+final class RoundTripEstimator {
+    private static final int WINDOW = 4;
+    private static final long MAX_DRIFT_MS = 40;
+
+    /** A longer round trip is more likely a schedule that was delayed, so it is measured again from time to time. */
+    private static final long MAX_PLAUSIBLE_MS = 700;
+
+    private static final int IMPLAUSIBLE_RETRY_SAMPLES = 16;
+
+    private final long[] samples = new long[WINDOW];
+    private int sampleCount;
+    private long baselineMs;
+    private OptionalLong estimateMs = OptionalLong.empty();
+
+    /** The first schedule arrives while the site is starting, which delays it, so it is always repeated. */
+    private boolean firstSchedule = true;
+
+    void addSample(long reportAgeMs) {
+        samples[sampleCount++ % WINDOW] = reportAgeMs;
+        if (sampleCount == WINDOW) {
+            baselineMs = getWindowMinimum();
+            estimateMs =
+                    baselineMs > MAX_PLAUSIBLE_MS ? OptionalLong.empty() : OptionalLong.of(Math.max(0, baselineMs));
+        }
+    }
+
+    OptionalLong getEstimateMs() {
+        return estimateMs;
+    }
+
+    boolean needsSchedule() {
+        return sampleCount >= WINDOW
+                && (firstSchedule
+                        || Math.abs(getWindowMinimum() - baselineMs) > MAX_DRIFT_MS
+                        || (baselineMs > MAX_PLAUSIBLE_MS && sampleCount >= IMPLAUSIBLE_RETRY_SAMPLES));
+    }
+
+    void handleScheduleSent() {
+        firstSchedule = false;
+        // The next report may have left before the schedule arrived. The minimum of the window tolerates it.
+        sampleCount = 0;
+    }
+
+    private long getWindowMinimum() {
+        return Arrays.stream(samples).min().orElseThrow();
+    }
+}

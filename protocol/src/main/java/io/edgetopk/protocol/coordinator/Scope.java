@@ -1,0 +1,61 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.Verdict;
+import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
+import java.util.List;
+
+/** A set of sites, all or only the reachable ones, with what their certificates prove. */
+record Scope(List<SiteRecord> sites, Verdict verdict) {
+    /** Why a ranking cannot be proved, and the sites responsible. */
+    record Blockage(BlockedReason reason, List<String> siteIds) {}
+
+    static Scope verify(List<SiteRecord> sites, CoordinatorSettings settings) {
+        List<Certificate> certificates =
+                sites.stream().map(site -> site.certificate).toList();
+        return new Scope(sites, Verifier.verify(certificates, settings.k(), settings.exactCounts()));
+    }
+
+    Blockage explainBlockage() {
+        List<SiteRecord> imprecise =
+                sites.stream().filter(site -> isImprecise(site.certificate)).toList();
+        List<SiteRecord> unreachable =
+                imprecise.stream().filter(site -> !site.reachable).toList();
+        List<SiteRecord> full =
+                imprecise.stream().filter(site -> isFull(site.certificate)).toList();
+        if (!unreachable.isEmpty()) {
+            return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
+        }
+        return full.isEmpty()
+                ? new Blockage(BlockedReason.RESOLVING, getIds(imprecise))
+                : new Blockage(BlockedReason.STATE_LIMIT, getIds(full));
+    }
+
+    /** Returns true if the certificate leaves open a count that the proof needs. */
+    private boolean isImprecise(Certificate certificate) {
+        int trackedCount = 0;
+        for (Entry entry : certificate.entries()) {
+            if (verdict.unprovedKeys().contains(entry.key())) {
+                trackedCount++;
+                if (certificate.getLowerBound(entry) < certificate.getUpperBound(entry)) {
+                    return true;
+                }
+            }
+        }
+        return certificate.getBorder() > 0
+                && (!verdict.borderProved()
+                        || trackedCount < verdict.unprovedKeys().size());
+    }
+
+    private static boolean isFull(Certificate certificate) {
+        return certificate.getWeight() + Limits.MAX_KEY_WEIGHT
+                > certificate.limits().capacity();
+    }
+
+    private static List<String> getIds(List<SiteRecord> sites) {
+        return sites.stream().map(site -> site.id).toList();
+    }
+}

@@ -1,0 +1,184 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.message.TickTimeCoder;
+import io.edgetopk.protocol.planner.Targets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The leader's end of a session with one site: the plans in flight and the site's clock. Not replicated. */
+final class Session {
+    /** A site that has this many plans outstanding gets no more until it reports. */
+    private static final int MAX_UNADOPTED_PLANS = 4;
+
+    private static final int MAX_PLAN_KEY_BYTES = 1 << 19;
+
+    private final SiteLink link;
+    private final SiteRecord site;
+    private final int generation;
+    private final TickTimeCoder timeCoder;
+    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+
+    /** The plans that the committed certificate does not include yet. The site has adopted the first few. */
+    private final List<Plan> plans = new ArrayList<>();
+
+    private int adoptedCount;
+
+    /** The committed certificate of this session's stream. */
+    private Certificate committed;
+
+    private long sequence;
+    private long sealedAtMs = SiteRecord.UNKNOWN_TIME;
+    private long reportedAtMs = SiteRecord.UNKNOWN_TIME;
+    private long heardAtMs;
+    private int tickMs;
+    private boolean planIncomplete;
+
+    /** Opens the session: sends {@link Resume}, then a plan that asks for the first report. */
+    Session(
+            SiteLink link,
+            ReplicatedState state,
+            SiteRecord site,
+            long number,
+            TickSchedule schedule,
+            Targets targets,
+            long nowMs,
+            Output output) {
+        this.link = link;
+        this.site = site;
+        StreamId streamId = link.hello().streamId();
+        boolean continuesStream = streamId.equals(site.streamId);
+        committed = continuesStream ? site.certificate : Certificate.EMPTY;
+        sequence = continuesStream ? site.sequence : 0;
+        generation = site.generation;
+        timeCoder = new TickTimeCoder(nowMs);
+        tickMs = schedule.getTickMs();
+        heardAtMs = nowMs;
+        link.send(
+                new Resume(
+                        state.term,
+                        number,
+                        state.clusterId,
+                        generation,
+                        site.streamId.incarnationId(),
+                        site.certificate.watermark(),
+                        streamId,
+                        sequence,
+                        CertificateCodec.computeDigest(committed),
+                        schedule.createMessage(nowMs)),
+                output);
+        sendPlan(createPlan(targets, true), output);
+    }
+
+    SiteLink getLink() {
+        return link;
+    }
+
+    int getGeneration() {
+        return generation;
+    }
+
+    long getReportedAtMs() {
+        return reportedAtMs;
+    }
+
+    long getHeardAtMs() {
+        return heardAtMs;
+    }
+
+    OptionalLong getRoundTripMs() {
+        return roundTrip.getEstimateMs();
+    }
+
+    boolean owesReply() {
+        return plans.subList(adoptedCount, plans.size()).stream().anyMatch(Plan::urgent);
+    }
+
+    /**
+     * Returns the log record for a report.
+     *
+     * @throws MalformedDataException if the report does not fit the session
+     */
+    Certify handleReport(Report report, long nowMs) {
+        MalformedDataException.checkRange(
+                "adoptedPlanCount", report.adoptedPlanCount(), 0, plans.size() - adoptedCount);
+        if (sealedAtMs == SiteRecord.UNKNOWN_TIME && report.kind() != Report.Kind.NEW_CUT) {
+            throw new MalformedDataException("the first report of a session must seal a cut");
+        }
+        heardAtMs = nowMs;
+        if (report.kind() != Report.Kind.REPLY) {
+            reportedAtMs = timeCoder.decode(report.timeCode());
+            roundTrip.addSample(nowMs - reportedAtMs);
+        }
+        if (report.kind() == Report.Kind.NEW_CUT) {
+            sealedAtMs = reportedAtMs;
+        }
+        List<Plan> adopted = List.copyOf(plans.subList(adoptedCount, adoptedCount + report.adoptedPlanCount()));
+        adoptedCount += adopted.size();
+        return new Certify(
+                site.id, generation, link.hello().streamId(), ++sequence, sealedAtMs, adopted, report.diff());
+    }
+
+    /** Drops the plans that the replicated certificate now includes. */
+    void handleCommitted() {
+        if (site.streamId.equals(link.hello().streamId())) {
+            int committedCount = (int) (site.certificate.planEpoch() - committed.planEpoch());
+            plans.subList(0, committedCount).clear();
+            adoptedCount -= committedCount;
+            committed = site.certificate;
+        }
+    }
+
+    void sendScheduleIfNeeded(TickSchedule schedule, long nowMs, Output output) {
+        if (tickMs != schedule.getTickMs() || roundTrip.needsSchedule()) {
+            tickMs = schedule.getTickMs();
+            roundTrip.handleScheduleSent();
+            link.send(schedule.createMessage(nowMs), output);
+        }
+    }
+
+    /**
+     * Sends what the site lacks of {@code targets}, and returns true if that is anything.
+     *
+     * @param compare false if the targets are those of the last call, so that the comparison can usually be skipped
+     */
+    boolean sendTargets(Targets targets, boolean compare, boolean urgent, Output output) {
+        if (!compare && !planIncomplete) {
+            return false;
+        }
+        if (plans.size() - adoptedCount >= MAX_UNADOPTED_PLANS || (planIncomplete && plans.size() > adoptedCount)) {
+            planIncomplete = true;
+            return false;
+        }
+        Plan plan = createPlan(targets, urgent);
+        boolean lastPlanWaitsForTick =
+                plans.size() > adoptedCount && !plans.get(plans.size() - 1).urgent();
+        if (plan.isEmpty() && !(urgent && lastPlanWaitsForTick)) {
+            return false;
+        }
+        sendPlan(plan, output);
+        return true;
+    }
+
+    private Plan createPlan(Targets targets, boolean urgent) {
+        int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES);
+        Targets.Delta delta = targets.computeDelta(committed.adopt(plans), urgent, keyByteBudget);
+        planIncomplete = !delta.complete();
+        return delta.plan();
+    }
+
+    private void sendPlan(Plan plan, Output output) {
+        plans.add(plan);
+        link.send(new PlanUpdate(plan), output);
+    }
+}

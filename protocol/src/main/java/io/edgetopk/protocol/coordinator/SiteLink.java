@@ -1,0 +1,17 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.Hello;
+import io.edgetopk.protocol.message.MessageCodec;
+
+/** A link on which an authenticated site has sent {@code hello}. */
+record SiteLink(long id, String siteId, Hello hello) {
+    void send(Message message, Output output) {
+        output.sends().add(new Output.Send(id, MessageCodec.encode(message)));
+    }
+
+    void close(String reason, Output output) {
+        output.closes().add(new Output.Close(id, "site " + siteId + ": " + reason));
+    }
+}

@@ -1,0 +1,167 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
+import io.edgetopk.protocol.coordinator.Answer.RankedKey;
+import io.edgetopk.protocol.coordinator.Answer.SiteState;
+import io.edgetopk.protocol.coordinator.Publication.Position;
+import io.edgetopk.protocol.coordinator.Publication.Proof;
+import io.edgetopk.protocol.message.MessageCodec;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The format of a snapshot of {@link ReplicatedState}. Each tracked key is stored once, in a table. */
+final class SnapshotCodec {
+    private static final int FORMAT_VERSION = 1;
+
+    private SnapshotCodec() {}
+
+    static byte[] encode(ReplicatedState state) {
+        BitWriter writer = new BitWriter();
+        writer.writeUnsigned(FORMAT_VERSION);
+        writer.writeLong(state.clusterId);
+        writer.writeUnsigned(state.term);
+        writer.writeLong(state.monotonicMs);
+        writer.writeUnsigned(state.batchNumber);
+        CommandCodec.writeSettings(writer, state.settings);
+
+        Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
+        for (SiteRecord site : state.sites.values()) {
+            site.certificate.entries().forEach(entry -> keyIndexes.putIfAbsent(entry.key(), keyIndexes.size()));
+        }
+        writer.writeList(keyIndexes.keySet(), writer::writeKey);
+        writer.writeList(state.sites.values(), site -> writeSite(writer, site, keyIndexes));
+        writePublication(writer, state.publication);
+        writePublication(writer, state.reachablePublication);
+        return writer.toByteArray();
+    }
+
+    static ReplicatedState decode(byte[] bytes) {
+        BitReader reader = new BitReader(bytes);
+        reader.readInt("snapshot format version", FORMAT_VERSION, FORMAT_VERSION);
+        ReplicatedState state = new ReplicatedState();
+        state.clusterId = reader.readLong();
+        state.term = reader.readUnsigned();
+        state.monotonicMs = reader.readLong();
+        state.batchNumber = reader.readUnsigned();
+        state.settings = CommandCodec.readSettings(reader);
+
+        List<Key> keys = reader.readList(reader::readKey);
+        reader.readList(() -> readSite(reader, keys)).forEach(site -> state.sites.put(site.id, site));
+        readPublication(reader, state.publication);
+        readPublication(reader, state.reachablePublication);
+        reader.checkEnd();
+        state.verifyScopes();
+        return state;
+    }
+
+    private static void writeSite(BitWriter writer, SiteRecord site, Map<Key, Integer> keyIndexes) {
+        writer.writeString(site.id);
+        writer.writeUnsigned(site.generation);
+        writer.writeLong(site.logId);
+        MessageCodec.writeStreamId(writer, site.streamId);
+        writer.writeUnsigned(site.sequence);
+        CertificateCodec.writeCertificate(
+                writer, site.certificate, key -> writer.writeUnsigned(Objects.requireNonNull(keyIndexes.get(key))));
+        writer.writeLong(site.sealedAtMs);
+        writer.writeEnum(site.state);
+        writer.writeBoolean(site.reachable);
+        writer.writeBoolean(site.awaited);
+    }
+
+    private static SiteRecord readSite(BitReader reader, List<Key> keys) {
+        SiteRecord site = new SiteRecord(reader.readString());
+        site.generation = reader.readInt("generation");
+        site.logId = reader.readLong();
+        site.streamId = MessageCodec.readStreamId(reader);
+        site.sequence = reader.readUnsigned();
+        site.certificate = CertificateCodec.readCertificate(
+                reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)));
+        site.sealedAtMs = reader.readLong();
+        site.state = reader.readEnum(SiteState.class);
+        site.reachable = reader.readBoolean();
+        site.awaited = reader.readBoolean();
+        return site;
+    }
+
+    /** The answer always shows the proof's ranking, so the ranking is stored once. */
+    private static void writePublication(BitWriter writer, Publication publication) {
+        Proof proof = publication.getProof();
+        Answer answer = publication.getAnswer();
+        writer.writeBoolean(proof != null && answer != null);
+        if (proof == null || answer == null) {
+            return;
+        }
+        writer.writeUnsigned(proof.k());
+        writer.writeLong(proof.provedAtEpochMs());
+        writer.writeList(proof.ranking(), ranked -> {
+            writer.writeKey(ranked.key());
+            writer.writeLong(ranked.countMin());
+            writer.writeLong(ranked.countMax());
+        });
+        writer.writeList(proof.positions().entrySet(), entry -> {
+            writer.writeString(entry.getKey());
+            writer.writeUnsigned(entry.getValue().generation());
+            writer.writeUnsigned(entry.getValue().watermark());
+            writer.writeLong(entry.getValue().sealedAtMs());
+        });
+        writer.writeLong(answer.version());
+        writer.writeEnum(answer.status());
+        writer.writeList(answer.blockedBy(), writer::writeString);
+        writer.writeBoolean(answer.blockedReason() != null);
+        if (answer.blockedReason() != null) {
+            writer.writeEnum(answer.blockedReason());
+        }
+        writer.writeList(answer.sites(), site -> {
+            writer.writeString(site.id());
+            writer.writeUnsigned(site.generation());
+            writer.writeUnsigned(site.watermark());
+            writer.writeBoolean(site.stale());
+            writer.writeBoolean(site.reachable());
+            writer.writeEnum(site.state());
+            writer.writeLong(site.lagMs());
+        });
+        writer.writeList(answer.excludedSites(), writer::writeString);
+    }
+
+    private static void readPublication(BitReader reader, Publication publication) {
+        if (!reader.readBoolean()) {
+            return;
+        }
+        Proof proof = new Proof(
+                reader.readInt("k"),
+                reader.readLong(),
+                reader.readList(() -> new RankedKey(reader.readKey(), reader.readLong(), reader.readLong())),
+                new TreeMap<>());
+        for (int remaining = reader.readInt("site count"); remaining > 0; remaining--) {
+            proof.positions()
+                    .put(
+                            reader.readString(),
+                            new Position(reader.readInt("generation"), reader.readUnsigned(), reader.readLong()));
+        }
+        Answer answer = new Answer(
+                reader.readLong(),
+                proof.k(),
+                reader.readEnum(Answer.Status.class),
+                proof.provedAtEpochMs(),
+                reader.readList(reader::readString),
+                reader.readBoolean() ? reader.readEnum(BlockedReason.class) : null,
+                proof.ranking(),
+                reader.readList(() -> new Answer.Site(
+                        reader.readString(),
+                        reader.readInt("generation"),
+                        reader.readUnsigned(),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
+                        reader.readEnum(SiteState.class),
+                        reader.readLong())),
+                reader.readList(reader::readString));
+        publication.restore(proof, answer);
+    }
+}

@@ -1,0 +1,70 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.message.Message.Schedule;
+
+/**
+ * When the sites seal their cuts, on the leader's clock.
+ *
+ * <p>An event that just misses a cut waits one tick. Its report and two resolution rounds then take at most three
+ * round trips, so the tick is what remains of the 2 s limit after those and a margin for commits.
+ */
+final class TickSchedule {
+    private static final int MIN_TICK_MS = 1000;
+    private static final int MAX_TICK_MS = 1500;
+    private static final int TICK_STEP_MS = 250;
+    private static final int MARGIN_MS = 150;
+
+    /** The tick grows only with this much to spare, because each change costs one message a site. */
+    private static final int HYSTERESIS_MS = 50;
+
+    /** Publication waits for no longer a round trip than this. Later reports are published when they arrive. */
+    private static final long MAX_AWAITED_ROUND_TRIP_MS = 300;
+
+    private static final long REPORT_GRACE_MS = 100;
+
+    private long currentTickMs;
+    private int tickMs = MIN_TICK_MS;
+    private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
+
+    TickSchedule(long nowMs) {
+        currentTickMs = nowMs;
+    }
+
+    int getTickMs() {
+        return tickMs;
+    }
+
+    long getCurrentTickMs() {
+        return currentTickMs;
+    }
+
+    long getNextTickMs() {
+        return currentTickMs + tickMs;
+    }
+
+    /** Returns how long after a tick, or after the start of a round, the leader stops waiting for reports. */
+    long getReportTimeoutMs() {
+        return Math.min(roundTripMs, MAX_AWAITED_ROUND_TRIP_MS) + REPORT_GRACE_MS;
+    }
+
+    /** Starts the latest tick that is due. */
+    void advance(long nowMs) {
+        currentTickMs += (nowMs - currentTickMs) / tickMs * tickMs;
+    }
+
+    /** Sets the length of the tick that has just started from the longest round trip of any site. */
+    void adaptTo(long longestRoundTripMs) {
+        roundTripMs = longestRoundTripMs;
+        long availableMs = Publication.MAX_FRESH_AGE_MS - MARGIN_MS - 3 * roundTripMs;
+        while (tickMs > MIN_TICK_MS && tickMs > availableMs) {
+            tickMs -= TICK_STEP_MS;
+        }
+        while (tickMs < MAX_TICK_MS && tickMs + TICK_STEP_MS + HYSTERESIS_MS <= availableMs) {
+            tickMs += TICK_STEP_MS;
+        }
+    }
+
+    Schedule createMessage(long nowMs) {
+        return new Schedule(nowMs, getNextTickMs(), tickMs);
+    }
+}

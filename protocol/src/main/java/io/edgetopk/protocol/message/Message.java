@@ -1,0 +1,89 @@
+package io.edgetopk.protocol.message;
+
+import io.edgetopk.protocol.certificate.Plan;
+
+/**
+ * Everything that crosses a link between a site and a coordinator replica.
+ *
+ * <p>A site sends {@link Hello} on each link. The leader answers with {@link Resume} and an urgent {@link PlanUpdate},
+ * or with {@link Refusal}. From then on the site sends one {@link Report} a tick and one for each urgent plan.
+ */
+public sealed interface Message {
+    /** Names a sequence of certificates. A site starts a new one whenever it cannot continue the last. */
+    record StreamId(long incarnationId, int number) {
+        public static final StreamId NONE = new StreamId(0, 0);
+    }
+
+    /**
+     * Site to replica: identifies the site's log.
+     *
+     * @param clusterId 0 if the log is not registered yet
+     */
+    record Hello(long clusterId, long logId, StreamId streamId, int linkBytesPerSecond) implements Message {}
+
+    /**
+     * Leader to site: opens a session.
+     *
+     * @param sessionNumber increases within a term
+     * @param certifiedIncarnationId with {@code certifiedWatermark}, the history that the log must contain; or 0
+     * @param baseSequence the certificate that the next report extends; 0 for the empty one
+     */
+    record Resume(
+            long term,
+            long sessionNumber,
+            long clusterId,
+            int generation,
+            long certifiedIncarnationId,
+            long certifiedWatermark,
+            StreamId streamId,
+            long baseSequence,
+            int baseDigest,
+            Schedule schedule)
+            implements Message {}
+
+    /** Leader to site: no session is possible. */
+    record Refusal(Reason reason) implements Message {
+        public enum Reason {
+            /** The site is registered with another log. */
+            OTHER_LOG,
+            OTHER_CLUSTER,
+            TOO_MANY_SITES
+        }
+    }
+
+    /**
+     * Leader to site: when to seal cuts, on the leader's monotonic clock. The site adds its own elapsed time to
+     * {@code leaderTimeMs}, which gives a lower bound on that clock.
+     */
+    record Schedule(long leaderTimeMs, long nextTickMs, int tickMs) implements Message {}
+
+    /** Leader to site: new rules. */
+    record PlanUpdate(Plan plan) implements Message {}
+
+    /**
+     * Site to leader: the next certificate.
+     *
+     * @param timeCode the time of the tick, coded by {@link TickTimeCoder}; 0 in a reply
+     * @param diff the encoded changes to the previous certificate after it has adopted those plans
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    record Report(Kind kind, int adoptedPlanCount, long timeCode, byte[] diff) implements Message {
+        public enum Kind {
+            /** A tick that sealed a cut. */
+            NEW_CUT,
+            /** The answer to an urgent plan, at the previous cut. */
+            REPLY,
+            /** A tick that kept the previous cut. */
+            HELD_CUT
+        }
+    }
+
+    /** Site to leader: the log lacks the history that {@link Resume} named. */
+    record LogLost() implements Message {}
+
+    /** Replica to site: this replica does not lead {@code term}. */
+    record FollowerNotice(long term) implements Message {}
+
+    /** Site to replica, only while it has no leader: makes TCP detect a link that was dropped silently. */
+    record Probe() implements Message {}
+}

@@ -1,0 +1,58 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.message.Message.StreamId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The certificates that a site has sent recently. Reports are not acknowledged, so a new session starts from whichever
+ * of them the coordinator committed last.
+ */
+final class CertificateStream {
+    /** Covers the reports that an election or a TCP timeout can lose. After a longer gap the site sends all keys. */
+    private static final int HISTORY_LENGTH = 32;
+
+    private final Deque<Certificate> history = new ArrayDeque<>();
+    private StreamId id;
+    private long sequence;
+
+    CertificateStream(long incarnationId) {
+        id = new StreamId(incarnationId, 0);
+    }
+
+    StreamId getId() {
+        return id;
+    }
+
+    Certificate getLatest() {
+        return history.isEmpty() ? Certificate.EMPTY : history.getLast();
+    }
+
+    void append(Certificate certificate) {
+        sequence++;
+        history.addLast(certificate);
+        if (history.size() > HISTORY_LENGTH) {
+            history.removeFirst();
+        }
+    }
+
+    /** Makes certificate {@code baseSequence} the latest. If that is impossible, starts a new stream and returns false. */
+    boolean rewindTo(long baseSequence, int baseDigest) {
+        while (sequence > baseSequence && !history.isEmpty()) {
+            history.removeLast();
+            sequence--;
+        }
+        if (history.isEmpty()) {
+            sequence = 0;
+        }
+        if (sequence == baseSequence && CertificateCodec.computeDigest(getLatest()) == baseDigest) {
+            return true;
+        }
+        id = new StreamId(id.incarnationId(), id.number() + 1);
+        history.clear();
+        sequence = 0;
+        return false;
+    }
+}

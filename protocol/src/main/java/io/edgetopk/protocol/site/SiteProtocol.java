@@ -1,0 +1,248 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.FollowerNotice;
+import io.edgetopk.protocol.message.Message.Hello;
+import io.edgetopk.protocol.message.Message.LogLost;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.Probe;
+import io.edgetopk.protocol.message.Message.Refusal;
+import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.message.Message.Schedule;
+import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.site.SiteLog.Registration;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's protocol state machine. It performs no I/O and is not thread-safe.
+ *
+ * <p>The driver keeps one link to every replica. The site follows the link that brought the newest {@link Resume}, and
+ * ignores plans on the others. After each call the driver handles the output and arms a timer for {@link
+ * #getNextDeadlineMs()}.
+ */
+public final class SiteProtocol {
+    /** How long a restarted site lets the coordinator check its log before it acknowledges without that check. */
+    private static final long LOG_CHECK_TIMEOUT_MS = 2500;
+
+    private static final long RELAY_DELAY_MS = 1500;
+    private static final long PROBE_INTERVAL_MS = 2000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /**
+     * The replica that answered last.
+     *
+     * @param reporter null if the site cannot report to it
+     */
+    private record Leader(
+            long linkId,
+            long term,
+            long sessionNumber,
+            @Nullable Reporter reporter) {}
+
+    private final SiteSettings settings;
+    private final SiteLog log;
+    private final CertificateStream stream;
+    private final Set<Long> linkIds = new LinkedHashSet<>();
+
+    private @Nullable Registration registration;
+    private @Nullable Leader leader;
+    private Refusal.@Nullable Reason refusal;
+    private long logCheckDeadlineMs;
+    private long leaderMissingSinceMs;
+    private long nextProbeMs;
+
+    public SiteProtocol(SiteSettings settings, SiteLog log, long nowMs) {
+        this.settings = settings;
+        this.log = log;
+        stream = new CertificateStream(log.getIncarnationId());
+        registration = log.getRegistration().orElse(null);
+        logCheckDeadlineMs = nowMs + LOG_CHECK_TIMEOUT_MS;
+        leaderMissingSinceMs = nowMs;
+        nextProbeMs = nowMs + PROBE_INTERVAL_MS;
+    }
+
+    public Output handleConnected(long linkId, long nowMs) {
+        Output output = Output.create();
+        linkIds.add(linkId);
+        send(linkId, createHello(), output);
+        return output;
+    }
+
+    public Output handleDisconnected(long linkId, long nowMs) {
+        removeLink(linkId, nowMs);
+        return Output.create();
+    }
+
+    public Output handleMessage(long linkId, byte[] frame, long nowMs) {
+        Output output = Output.create();
+        if (!linkIds.contains(linkId)) {
+            return output;
+        }
+        Message message;
+        try {
+            message = MessageCodec.decode(frame);
+        } catch (MalformedDataException exception) {
+            closeLink(linkId, "malformed frame from the coordinator: " + exception.getMessage(), nowMs, output);
+            return output;
+        }
+        Reporter reporter = leader != null && leader.linkId() == linkId ? leader.reporter() : null;
+        if (message instanceof Resume resume) {
+            handleResume(linkId, resume, nowMs, output);
+        } else if (message instanceof Refusal received) {
+            handleRefusal(linkId, received.reason());
+        } else if (message instanceof FollowerNotice notice) {
+            handleFollowerNotice(linkId, notice.term(), nowMs);
+        } else if (!(message instanceof PlanUpdate || message instanceof Schedule)) {
+            closeLink(linkId, "the coordinator sent a " + message.getClass().getSimpleName(), nowMs, output);
+        } else if (reporter != null && message instanceof PlanUpdate update) {
+            reporter.handlePlan(update.plan(), nowMs).ifPresent(report -> send(linkId, report, output));
+        } else if (reporter != null && message instanceof Schedule schedule) {
+            reporter.handleSchedule(schedule, nowMs);
+        }
+        return output;
+    }
+
+    public Output handleTimer(long nowMs) {
+        Output output = Output.create();
+        if (nowMs >= logCheckDeadlineMs) {
+            logCheckDeadlineMs = NEVER;
+        }
+        if (nowMs >= nextProbeMs) {
+            nextProbeMs = nowMs + PROBE_INTERVAL_MS;
+            linkIds.forEach(linkId -> send(linkId, new Probe(), output));
+        }
+        if (leader != null && leader.reporter() != null) {
+            long linkId = leader.linkId();
+            leader.reporter().handleTimer(nowMs).ifPresent(report -> send(linkId, report, output));
+        }
+        return output;
+    }
+
+    /** Returns when {@link #handleTimer} is due, or {@link Long#MAX_VALUE} if it is not needed. */
+    public long getNextDeadlineMs() {
+        Reporter reporter = leader == null ? null : leader.reporter();
+        return Math.min(
+                Math.min(logCheckDeadlineMs, nextProbeMs), reporter == null ? NEVER : reporter.getNextDeadlineMs());
+    }
+
+    /** Returns why the site must not acknowledge events now, if there is a reason. */
+    public Optional<String> getIngestRefusal() {
+        if (refusal == Refusal.Reason.OTHER_LOG || (registration != null && registration.diverged())) {
+            return Optional.of("the log of site " + settings.siteId() + " lacks events that the site has reported:"
+                    + " restore its data directory, or give those events up with 'edgetopk sites reset'");
+        } else if (registration == null) {
+            return Optional.of(getCoordinatorRefusal()
+                    .orElse("site " + settings.siteId() + " has not registered with the coordinator yet"));
+        } else if (logCheckDeadlineMs != NEVER) {
+            return Optional.of("site " + settings.siteId() + " is starting: the coordinator is checking its log");
+        }
+        return Optional.empty();
+    }
+
+    /** Returns why the coordinator does not count this site's events, if it has refused the site. */
+    public Optional<String> getCoordinatorRefusal() {
+        return Optional.ofNullable(refusal).map(reason -> switch (reason) {
+            case OTHER_LOG -> "site " + settings.siteId() + " is registered with another log";
+            case OTHER_CLUSTER -> "the log of site " + settings.siteId() + " belongs to another cluster";
+            case TOO_MANY_SITES -> "the cluster has reached its limit of sites";
+        });
+    }
+
+    /** Returns true if the driver should try to reach the leader through a follower. */
+    public boolean needsRelay(long nowMs) {
+        return leaderMissingSinceMs != NEVER && nowMs - leaderMissingSinceMs >= RELAY_DELAY_MS;
+    }
+
+    public OptionalLong getLeaderLinkId() {
+        return leader == null ? OptionalLong.empty() : OptionalLong.of(leader.linkId());
+    }
+
+    private void handleResume(long linkId, Resume resume, long nowMs, Output output) {
+        boolean superseded = leader != null
+                && (resume.term() < leader.term()
+                        || (resume.term() == leader.term() && resume.sessionNumber() < leader.sessionNumber()));
+        if (superseded || !resume.streamId().equals(stream.getId())) {
+            return;
+        }
+        if (registration != null && registration.clusterId() != resume.clusterId()) {
+            handleRefusal(linkId, Refusal.Reason.OTHER_CLUSTER);
+            return;
+        }
+        boolean diverged = resume.certifiedIncarnationId() != 0
+                && !log.containsHistory(resume.certifiedIncarnationId(), resume.certifiedWatermark());
+        Registration received = new Registration(resume.clusterId(), resume.generation(), diverged);
+        if (!received.equals(registration)) {
+            log.saveRegistrationAndSync(received);
+            registration = received;
+        }
+        refusal = null;
+        Reporter reporter = null;
+        if (diverged) {
+            send(linkId, new LogLost(), output);
+        } else if (stream.rewindTo(resume.baseSequence(), resume.baseDigest())) {
+            reporter = new Reporter(settings, log, stream, resume.schedule(), nowMs);
+        } else {
+            linkIds.forEach(id -> send(id, createHello(), output));
+        }
+        followLeader(new Leader(linkId, resume.term(), resume.sessionNumber(), reporter));
+    }
+
+    private void handleRefusal(long linkId, Refusal.Reason reason) {
+        if (leader == null || leader.linkId() == linkId || leader.reporter() == null) {
+            refusal = reason;
+            followLeader(new Leader(linkId, 0, 0, null));
+        }
+    }
+
+    /** Another replica's term only raises a doubt: the site keeps reporting until a new leader confirms it. */
+    private void handleFollowerNotice(long linkId, long term, long nowMs) {
+        if (leader != null && leader.linkId() == linkId && term >= leader.term()) {
+            leader = null;
+            searchForLeader(nowMs);
+        } else if (leader != null && leader.reporter() != null && term > leader.term()) {
+            searchForLeader(nowMs);
+        }
+    }
+
+    private void followLeader(Leader newLeader) {
+        leader = newLeader;
+        logCheckDeadlineMs = NEVER;
+        leaderMissingSinceMs = NEVER;
+        nextProbeMs = NEVER;
+    }
+
+    private void searchForLeader(long nowMs) {
+        if (leaderMissingSinceMs == NEVER) {
+            leaderMissingSinceMs = nowMs;
+            nextProbeMs = nowMs + RELAY_DELAY_MS;
+        }
+    }
+
+    private void closeLink(long linkId, String reason, long nowMs, Output output) {
+        output.closes().add(new Output.Close(linkId, reason));
+        removeLink(linkId, nowMs);
+    }
+
+    private void removeLink(long linkId, long nowMs) {
+        linkIds.remove(linkId);
+        if (leader != null && leader.linkId() == linkId) {
+            leader = null;
+            searchForLeader(nowMs);
+        }
+    }
+
+    private Hello createHello() {
+        long clusterId = registration == null ? 0 : registration.clusterId();
+        return new Hello(clusterId, log.getLogId(), stream.getId(), settings.linkBytesPerSecond());
+    }
+
+    private static void send(long linkId, Message message, Output output) {
+        output.sends().add(new Output.Send(linkId, MessageCodec.encode(message)));
+    }
+}
