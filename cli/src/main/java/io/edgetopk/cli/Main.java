@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             // One command a line, in the order of the help text.
+            ClusterCommand.class,
             CompletionCommand.class,
         })
 public final class Main {

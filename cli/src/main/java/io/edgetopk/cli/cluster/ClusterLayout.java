@@ -1,0 +1,108 @@
+package io.edgetopk.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The node counts and ports of a local cluster, kept in its data directory as {@code layout.json}. Node indexes start
+ * at 0. Coordinator i serves HTTP on {@code basePort + i} and site links on {@code basePort + 10 + i}; site i serves
+ * HTTP on {@code basePort + 100 + i}.
+ *
+ * @param firstRaftPort fixed when the cluster is created, because Raft stores the addresses of its peers
+ * @param initialized whether the coordinators have been told to form the cluster, which must happen only once
+ */
+record ClusterLayout(
+        int formatVersion,
+        int siteCount,
+        int coordinatorCount,
+        int k,
+        int basePort,
+        int firstRaftPort,
+        boolean initialized) {
+
+    private static final String FILE_NAME = "layout.json";
+    private static final int FORMAT_VERSION = 1;
+    private static final int SITE_LINK_OFFSET = 10;
+    private static final int RAFT_OFFSET = 20;
+    private static final int SITE_OFFSET = 100;
+    private static final int MAX_SITE_COUNT = 5000;
+    private static final int MAX_COORDINATOR_COUNT = 9;
+    private static final int MAX_PORT = 65535;
+    private static final ClusterLayout DEFAULT = new ClusterLayout(FORMAT_VERSION, 5, 3, 100, 7000, 0, false);
+
+    /**
+     * Combines {@code settings} with the layout stored in their data directory, if there is one.
+     *
+     * @throws IllegalArgumentException if a setting is out of range or contradicts the stored cluster
+     */
+    static ClusterLayout resolve(ClusterSettings settings) throws IOException {
+        Path file = settings.dataDirectory().resolve(FILE_NAME);
+        ClusterLayout stored = Files.exists(file) ? JsonFiles.readJson(file, ClusterLayout.class) : DEFAULT;
+        if (stored.formatVersion != FORMAT_VERSION) {
+            throw new IOException(file + " has format_version=" + stored.formatVersion + ", not " + FORMAT_VERSION);
+        }
+        boolean exists = stored.firstRaftPort != 0;
+        int siteCount = requireNonNullElse(settings.siteCount(), stored.siteCount);
+        int coordinatorCount = requireNonNullElse(settings.coordinatorCount(), stored.coordinatorCount);
+        int k = requireNonNullElse(settings.k(), stored.k);
+        int basePort = requireNonNullElse(settings.basePort(), stored.basePort);
+        checkRange("--sites", siteCount, 1, MAX_SITE_COUNT);
+        checkRange("--coordinators", coordinatorCount, 1, MAX_COORDINATOR_COUNT);
+        checkRange("--k", k, 1, 10_000);
+        if (exists && (siteCount < stored.siteCount || coordinatorCount != stored.coordinatorCount)) {
+            throw new IllegalArgumentException(settings.dataDirectory() + " holds a cluster of --sites "
+                    + stored.siteCount + " --coordinators " + stored.coordinatorCount
+                    + ": it can be reopened with more sites, but not with fewer or with other coordinators");
+        }
+        if (basePort == 0) {
+            basePort = Ports.findFreeRange(SITE_OFFSET + siteCount);
+        }
+        checkRange("--base-port", basePort, 1, MAX_PORT + 1 - SITE_OFFSET - siteCount);
+        int firstRaftPort = exists ? stored.firstRaftPort : basePort + RAFT_OFFSET;
+        return new ClusterLayout(
+                FORMAT_VERSION, siteCount, coordinatorCount, k, basePort, firstRaftPort, stored.initialized);
+    }
+
+    void saveTo(Path dataDirectory) throws IOException {
+        JsonFiles.writeJsonAtomically(dataDirectory.resolve(FILE_NAME), this);
+    }
+
+    ClusterLayout toInitialized() {
+        return new ClusterLayout(formatVersion, siteCount, coordinatorCount, k, basePort, firstRaftPort, true);
+    }
+
+    int getCoordinatorPort(int index) {
+        return basePort + index;
+    }
+
+    int getSiteLinkPort(int index) {
+        return basePort + SITE_LINK_OFFSET + index;
+    }
+
+    int getRaftPort(int index) {
+        return firstRaftPort + index;
+    }
+
+    int getSitePort(int index) {
+        return basePort + SITE_OFFSET + index;
+    }
+
+    List<Integer> getAllPorts() {
+        IntStream coordinatorPorts = IntStream.range(0, coordinatorCount)
+                .flatMap(index -> IntStream.of(getCoordinatorPort(index), getSiteLinkPort(index), getRaftPort(index)));
+        return IntStream.concat(coordinatorPorts, IntStream.range(0, siteCount).map(this::getSitePort))
+                .boxed()
+                .toList();
+    }
+
+    private static void checkRange(String option, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException(option + " " + value + " must be between " + min + " and " + max);
+        }
+    }
+}
