@@ -1,0 +1,152 @@
+package io.edgetopk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+class MainTest {
+    private final StringWriter out = new StringWriter();
+    private final StringWriter err = new StringWriter();
+    private final SampleCommand sample = new SampleCommand();
+
+    @TempDir
+    private Path directory;
+
+    @Command(name = "sample")
+    static final class SampleCommand implements Callable<Integer> {
+        @Option(names = "--node-id", required = true)
+        String nodeId;
+
+        @Option(names = "--peers", split = ",")
+        List<String> peers;
+
+        @Option(names = "--verbose")
+        boolean verbose;
+
+        Exception failure;
+
+        @Override
+        public Integer call() throws Exception {
+            if (failure != null) {
+                throw failure;
+            }
+            return 0;
+        }
+    }
+
+    @Test
+    void flagOverridesEnvironmentWhichOverridesConfigFile() throws IOException {
+        String config = writeConfig("node-id=file");
+        Map<String, String> environment = Map.of("EDGETOPK_NODE_ID", "variable");
+
+        assertThat(execute(environment, "sample", "--config", config, "--node-id", "flag"))
+                .isZero();
+        assertThat(sample.nodeId).isEqualTo("flag");
+        assertThat(execute(environment, "sample", "--config", config)).isZero();
+        assertThat(sample.nodeId).isEqualTo("variable");
+        assertThat(execute(Map.of(), "sample", "--config", config)).isZero();
+        assertThat(sample.nodeId).isEqualTo("file");
+    }
+
+    @Test
+    void readsConfigFileWithByteOrderMarkCrlfAndSpaces() throws IOException {
+        String config = writeConfig("\uFEFFnode-id = s1 \r\n\r\n# comment\r\nverbose=TRUE\r\npeers=a:1,b:2");
+
+        assertThat(execute(Map.of("EDGETOPK_CONFIG", config), "sample")).isZero();
+
+        assertThat(sample.nodeId).isEqualTo("s1");
+        assertThat(sample.verbose).isTrue();
+        assertThat(sample.peers).containsExactly("a:1", "b:2");
+    }
+
+    @Test
+    void refusesUnknownNameInConfigFile() throws IOException {
+        String config = writeConfig("node-id=s1\npeer=a:1\n");
+
+        assertThat(execute(Map.of(), "sample", "--config", config)).isEqualTo(2);
+
+        assertThat(err.toString()).hasLineCount(1).contains("'peer'", config);
+    }
+
+    @Test
+    void refusesMissingConfigFile() {
+        String config = directory.resolve("absent.conf").toString();
+
+        assertThat(execute(Map.of(), "sample", "--node-id", "s1", "--config", config))
+                .isEqualTo(2);
+
+        assertThat(err.toString()).hasLineCount(1).contains(config, "no such file");
+    }
+
+    @Test
+    void reportsMisspelledFlagInOneLine() {
+        assertThat(execute(Map.of(), "sample", "--node-id", "s1", "--verbos")).isEqualTo(2);
+
+        assertThat(err.toString())
+                .hasLineCount(1)
+                .startsWith("edgetopk sample: error:")
+                .contains("--verbose?");
+    }
+
+    @Test
+    void reportsFailureWithItsCausesInOneLine() {
+        sample.failure = new ExecutionException(
+                new IOException("cannot\nstart \u001b[2J", new UncheckedIOException(new NoSuchFileException("/a"))));
+
+        assertThat(execute(Map.of(), "sample", "--node-id", "s1")).isEqualTo(1);
+
+        assertThat(err.toString().strip())
+                .isEqualTo("edgetopk sample: error: cannot start ?[2J: /a: no such file or directory");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCommands")
+    void everyCommandHasHelp(String command) {
+        assertThat(execute(Map.of(), (command + " --help").split(" "))).isZero();
+
+        assertThat(out.toString()).startsWith("Usage: edgetopk " + command);
+        assertThat(err.toString()).isEmpty();
+    }
+
+    static Stream<String> listCommands() {
+        return listDescendants(Main.createCommandLine(Map.of()))
+                .map(command -> command.getCommandSpec().qualifiedName().substring("edgetopk ".length()));
+    }
+
+    static Stream<CommandLine> listDescendants(CommandLine parent) {
+        return parent.getSubcommands().values().stream()
+                .flatMap(child -> Stream.concat(Stream.of(child), listDescendants(child)));
+    }
+
+    private int execute(Map<String, String> environment, String... args) {
+        CommandLine commandLine = Main.createCommandLine(environment).addSubcommand(sample);
+        return commandLine
+                .setDefaultValueProvider(commandLine.getDefaultValueProvider())
+                .setParameterExceptionHandler(commandLine.getParameterExceptionHandler())
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(args);
+    }
+
+    private String writeConfig(String text) throws IOException {
+        return Files.writeString(directory.resolve("edgetopk.conf"), text).toString();
+    }
+}
