@@ -111,6 +111,7 @@
           <systemPropertyVariables>
             <edgetopk.home>${project.parent.basedir}</edgetopk.home>
             <edgetopk.jar>${project.build.directory}/edgetopk.jar</edgetopk.jar>
+            <edgetopk.archive>${project.build.directory}/edgetopk-${project.version}.tar.gz</edgetopk.archive>
           </systemPropertyVariables>
         </configuration>
         <executions>
@@ -124,4 +125,40 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Writes target/edgetopk-VERSION.tar.gz. -->
+    <profile>
+      <id>release-archive</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-assembly-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+                <configuration>
+                  <descriptors>
+                    <descriptor>src/assembly/release.xml</descriptor>
+                  </descriptors>
+                  <finalName>edgetopk-${project.version}</finalName>
+                  <appendAssemblyId>false</appendAssemblyId>
+                  <attach>false</attach>
+                  <tarLongFileMode>posix</tarLongFileMode>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
