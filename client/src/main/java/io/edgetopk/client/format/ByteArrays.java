@@ -31,4 +31,12 @@ public final class ByteArrays {
         return end - start >= prefix.length
                 && Arrays.equals(bytes, start, start + prefix.length, prefix, 0, prefix.length);
     }
+
+    static boolean isAscii(byte[] bytes, int start, int end) {
+        int union = 0;
+        for (int index = start; index < end; index++) {
+            union |= bytes[index];
+        }
+        return union >= 0;
+    }
 }

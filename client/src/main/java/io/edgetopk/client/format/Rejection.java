@@ -11,6 +11,7 @@ public enum Rejection {
     EMPTY_KEY("the key is empty"),
     KEY_TOO_LONG("the key is longer than 8192 bytes"),
     KEY_NOT_UTF8("the key is not valid UTF-8"),
+    KEY_HAS_LINE_FEED("the key contains a line feed"),
     LINE_TOO_LONG("the line is longer than 1 MiB");
 
     private final String description;

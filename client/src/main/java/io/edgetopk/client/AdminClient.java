@@ -1,0 +1,46 @@
+package io.edgetopk.client;
+
+import io.edgetopk.client.api.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** JSON calls to the administration API of the first coordinator that answers. Thread-safe. */
+public final class AdminClient {
+    private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Endpoints endpoints;
+
+    public AdminClient(List<URI> coordinatorUrls, ClientOptions options) {
+        endpoints = new Endpoints(coordinatorUrls, options, DEFAULT_REQUEST_TIMEOUT);
+    }
+
+    public <T> T get(String path, Class<T> responseType) throws IOException {
+        return endpoints.get(path, responseType);
+    }
+
+    /**
+     * Posts {@code body} as JSON, or an empty body if it is null. A command need not be idempotent, so it is repeated
+     * only after a failed connection attempt or a 503 response.
+     */
+    public <T> T post(String path, @Nullable Object body, Class<T> responseType) throws IOException {
+        byte[] json = body == null ? new byte[0] : Json.toBytes(body);
+        return endpoints.retry(AdminClient::isNotExecuted, baseUrl -> {
+            HttpRequest request = endpoints
+                    .createRequest(baseUrl + path)
+                    .header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(json))
+                    .build();
+            return endpoints.exchange(request, responseType);
+        });
+    }
+
+    private static boolean isNotExecuted(IOException failure) {
+        return failure instanceof ApiException response
+                ? response.getStatusCode() == 503
+                : Endpoints.isConnectFailure(failure);
+    }
+}

@@ -1,0 +1,197 @@
+package io.edgetopk.client;
+
+import com.fasterxml.jackson.core.JacksonException;
+import io.edgetopk.client.api.Json;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.nio.channels.UnresolvedAddressException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/** The base URLs of equivalent servers, with failover between them and retries. Thread-safe. */
+final class Endpoints {
+    private static final long MIN_BACKOFF_MS = 50;
+    private static final long MAX_BACKOFF_MS = 1000;
+    private static final long MAX_RETRY_AFTER_MS = 30_000;
+
+    private final List<String> baseUrls;
+    private final ClientOptions options;
+    private final Duration requestTimeout;
+
+    /** The server that is tried first. It changes only after a failure. */
+    private final AtomicInteger preferredIndex = new AtomicInteger();
+
+    interface Attempt<T> {
+        T run(String baseUrl) throws IOException;
+    }
+
+    Endpoints(List<URI> urls, ClientOptions options, Duration defaultRequestTimeout) {
+        if (urls.isEmpty()) {
+            throw new IllegalArgumentException("urls must not be empty");
+        }
+        this.baseUrls = urls.stream().map(Endpoints::toBaseUrl).toList();
+        this.options = options;
+        this.requestTimeout = Objects.requireNonNullElse(options.requestTimeout, defaultRequestTimeout);
+    }
+
+    private static String toBaseUrl(URI url) {
+        if (url.getRawUserInfo() != null || url.getRawQuery() != null || url.getRawFragment() != null) {
+            throw new IllegalArgumentException("a server URL must not have credentials, a query or a fragment");
+        }
+        if (!url.toString().matches("(?i)https?://.*") || url.getHost() == null) {
+            throw new IllegalArgumentException("url=" + url + " must be http://HOST:PORT or https://HOST:PORT");
+        }
+        return url.toString().replaceFirst("/+$", "");
+    }
+
+    /** Returns whether a request that is safe to repeat should be repeated after {@code failure}. */
+    static boolean isTransient(IOException failure) {
+        if (failure instanceof ApiException response) {
+            return response.isRetryable();
+        }
+        return !hasCause(failure, CertificateException.class) && !hasCause(failure, JacksonException.class);
+    }
+
+    /** Returns whether {@code failure} proves that the request did not reach a server. */
+    static boolean isConnectFailure(IOException failure) {
+        return hasCause(failure, ConnectException.class) || hasCause(failure, HttpConnectTimeoutException.class);
+    }
+
+    /**
+     * Runs {@code attempt} on the servers in turn until it succeeds, with a pause after each round.
+     *
+     * @throws IOException the first failure that is not retryable, or the last when the retry timeout has expired
+     */
+    <T> T retry(Predicate<IOException> isRetryable, Attempt<T> attempt) throws IOException {
+        long startNs = System.nanoTime();
+        long backoffMs = MIN_BACKOFF_MS;
+        while (true) {
+            IOException roundFailure = null;
+            int firstIndex = preferredIndex.get();
+            for (int i = 0; i < baseUrls.size(); i++) {
+                int index = (firstIndex + i) % baseUrls.size();
+                try {
+                    return attempt.run(baseUrls.get(index));
+                } catch (IOException e) {
+                    if (Thread.currentThread().isInterrupted() || !isRetryable.test(e)) {
+                        throw e;
+                    }
+                    preferredIndex.set((index + 1) % baseUrls.size());
+                    // A server's own explanation says more than a failed connection to another server.
+                    roundFailure = roundFailure instanceof ApiException ? roundFailure : e;
+                }
+            }
+            Objects.requireNonNull(roundFailure);
+            long remainingMs = options.retryTimeout.toMillis() - (System.nanoTime() - startNs) / 1_000_000;
+            if (remainingMs <= 0) {
+                throw roundFailure;
+            }
+            options.retryListener.accept(roundFailure);
+            long retryAfterMs = roundFailure instanceof ApiException response
+                    ? Math.min(response.getRetryAfter().toMillis(), MAX_RETRY_AFTER_MS)
+                    : 0;
+            long jitteredMs = ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs);
+            sleep(Math.min(Math.max(retryAfterMs, jitteredMs), remainingMs));
+            backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+        }
+    }
+
+    /** Moves on to the next server after a failure outside {@link #retry}, with a pause that spreads reconnects. */
+    void skipPreferredServer() throws InterruptedIOException {
+        preferredIndex.updateAndGet(index -> (index + 1) % baseUrls.size());
+        sleep(ThreadLocalRandom.current().nextLong(MIN_BACKOFF_MS, 4 * MIN_BACKOFF_MS));
+    }
+
+    Duration getRequestTimeout() {
+        return requestTimeout;
+    }
+
+    HttpRequest.Builder createRequest(String url) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url));
+        return options.token == null ? request : request.header("Authorization", "Bearer " + options.token);
+    }
+
+    <T> T get(String path, Class<T> type) throws IOException {
+        return retry(
+                Endpoints::isTransient,
+                baseUrl -> exchange(createRequest(baseUrl + path).build(), type));
+    }
+
+    /** Sends {@code request} once, and parses the response body. */
+    <T> T exchange(HttpRequest request, Class<T> type) throws IOException {
+        HttpResponse<byte[]> response =
+                await(request, options.httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()));
+        if (response.statusCode() / 100 != 2) {
+            throw ApiException.fromResponse(request.uri(), response.statusCode(), response.headers(), response.body());
+        }
+        try {
+            return Json.MAPPER.readValue(response.body(), type);
+        } catch (JacksonException e) {
+            throw new IOException(request.uri() + ": the response is not a valid " + type.getSimpleName(), e);
+        }
+    }
+
+    /** Unlike {@link HttpRequest#timeout()}, this timeout also covers a response body that stalls. */
+    private <T> T await(HttpRequest request, CompletableFuture<T> response) throws IOException {
+        try {
+            return response.get(requestTimeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw describeFailure(request.uri(), Objects.requireNonNullElse(e.getCause(), e));
+        } catch (TimeoutException e) {
+            throw new HttpTimeoutException(request.uri() + ": no response within " + requestTimeout.toMillis() + " ms");
+        } catch (InterruptedException e) {
+            throw convertInterrupt();
+        } finally {
+            response.cancel(true);
+        }
+    }
+
+    /** Adds the URL to a failure of the JDK's client, whose exceptions often have no message. */
+    static IOException describeFailure(URI uri, Throwable failure) {
+        String description;
+        if (hasCause(failure, UnresolvedAddressException.class)) {
+            description = "unknown host";
+        } else if (hasCause(failure, CertificateException.class)) {
+            description = "the server's certificate is not trusted";
+        } else if (failure instanceof ConnectException) {
+            description = "cannot connect";
+        } else {
+            description = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+        }
+        return new IOException(uri + ": " + description, failure);
+    }
+
+    /** Restores the interrupt flag, and returns the exception to throw. */
+    static InterruptedIOException convertInterrupt() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("interrupted");
+    }
+
+    private static void sleep(long durationMs) throws InterruptedIOException {
+        try {
+            Thread.sleep(durationMs);
+        } catch (InterruptedException e) {
+            throw convertInterrupt();
+        }
+    }
+
+    private static boolean hasCause(Throwable failure, Class<? extends Throwable> type) {
+        Throwable cause = failure.getCause();
+        return type.isInstance(failure) || (cause != null && hasCause(cause, type));
+    }
+}
