@@ -7,12 +7,20 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>edgetopk-workload</artifactId>
-  <description>Seeded generators, brute-force oracle and history checker</description>
+  <description>Seeded generators, brute-force oracle, history checker and load runner</description>
 
   <dependencies>
     <dependency>
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
 </project>

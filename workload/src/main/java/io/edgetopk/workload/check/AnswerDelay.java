@@ -1,0 +1,99 @@
+package io.edgetopk.workload.check;
+
+import io.edgetopk.client.api.TopK;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/**
+ * P4, the part that holds without faults: the delay from an acknowledgement to the first answer that counts it.
+ * Batches that no answer counts have no delay; {@link AcknowledgedEventsDurable} reports them.
+ */
+final class AnswerDelay {
+    private final BatchHistory batches;
+
+    /** For each log, the time at which each watermark that exceeded all earlier ones was received. */
+    private final Map<LogId, NavigableMap<Long, Long>> arrivalTimesMs = new HashMap<>();
+
+    /** The times of the answers that advanced a watermark. */
+    private final List<Long> freshAnswerTimesMs = new ArrayList<>();
+
+    private final Map<LogId, Long> highestWatermarks = new HashMap<>();
+
+    AnswerDelay(BatchHistory batches) {
+        this.batches = batches;
+    }
+
+    void addFirstRead(Read read) {
+        boolean isFresh = false;
+        for (TopK.Site site : read.answer().sites()) {
+            LogId log = LogId.of(site);
+            Long highest = highestWatermarks.get(log);
+            if (highest == null || site.watermark() > highest) {
+                highestWatermarks.put(log, site.watermark());
+                isFresh |= highest != null;
+                arrivalTimesMs.computeIfAbsent(log, id -> new TreeMap<>()).put(site.watermark(), read.completedAtMs());
+            }
+        }
+        if (isFresh) {
+            freshAnswerTimesMs.add(read.completedAtMs());
+        }
+    }
+
+    /** Returns the statistics of the batches acknowledged, and of the gaps that end, in {@code [fromMs, toMs)}. */
+    DelayStatistics getStatistics(long fromMs, long toMs) {
+        long longestGapMs = 0;
+        for (int index = 1; index < freshAnswerTimesMs.size(); index++) {
+            long endMs = freshAnswerTimesMs.get(index);
+            if (endMs >= fromMs && endMs < toMs) {
+                longestGapMs = Math.max(longestGapMs, endMs - freshAnswerTimesMs.get(index - 1));
+            }
+        }
+        List<DelayStatistics> sites = new ArrayList<>();
+        for (BatchLog log : batches.getLogs()) {
+            if (log.getBatchCount() > 0) {
+                sites.add(getLogStatistics(log, fromMs, toMs, longestGapMs));
+            }
+        }
+        return DelayStatistics.merge(sites);
+    }
+
+    private DelayStatistics getLogStatistics(BatchLog log, long fromMs, long toMs, long longestGapMs) {
+        NavigableMap<Long, Long> arrivals = arrivalTimesMs.getOrDefault(log.getId(), new TreeMap<>());
+        Histogram delaysMs = new Histogram(3);
+        long maxDelayMs = 0;
+        long lateEventCount = 0;
+        for (int index = 0; index < log.getBatchCount(); index++) {
+            SavedBatch batch = log.getBatch(index);
+            Map.Entry<Long, Long> arrival = arrivals.ceilingEntry(batch.watermark());
+            if (arrival != null && batch.acknowledgedAtMs() >= fromMs && batch.acknowledgedAtMs() < toMs) {
+                long delayMs = Math.max(0, arrival.getValue() - batch.acknowledgedAtMs());
+                long eventCount = batch.watermark() - batch.first() + 1;
+                delaysMs.recordValueWithCount(delayMs, eventCount);
+                maxDelayMs = Math.max(maxDelayMs, delayMs);
+                lateEventCount += delayMs > HistoryChecker.FRESHNESS_BOUND_MS ? eventCount : 0;
+            }
+        }
+        return new DelayStatistics(
+                maxDelayMs,
+                log.getId().siteId(),
+                Math.min(maxDelayMs, delaysMs.getValueAtPercentile(50)),
+                Math.min(maxDelayMs, delaysMs.getValueAtPercentile(99)),
+                lateEventCount,
+                longestGapMs);
+    }
+
+    void check(long fromMs, long toMs, long maxDelayMs, Violations violations) {
+        DelayStatistics statistics = getStatistics(fromMs, toMs);
+        if (statistics.maxMs() > maxDelayMs) {
+            violations.add(
+                    Promise.P4,
+                    "an event was first counted " + statistics.maxMs() + " ms after its acknowledgement; the limit is "
+                            + maxDelayMs + " ms");
+        }
+    }
+}

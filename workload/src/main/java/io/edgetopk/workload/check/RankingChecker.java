@@ -1,0 +1,48 @@
+package io.edgetopk.workload.check;
+
+import io.edgetopk.client.api.TopK;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Compares answers with the oracle. It is fastest on increasing versions. Not thread-safe. */
+public final class RankingChecker {
+    private final EventSource events;
+    private final Oracle oracle;
+
+    public RankingChecker(EventSource events, int threadCount) {
+        this.events = events;
+        this.oracle = new Oracle(events, threadCount);
+    }
+
+    /** Returns whether all events up to the watermarks of {@code answer} are known. */
+    boolean isCheckable(TopK answer) {
+        return findUnknownEvents(answer).isEmpty();
+    }
+
+    /** Returns the violations of P2 and of the count bounds, or of P1 if {@code answer} counts unknown events. */
+    public List<Violation> check(TopK answer) {
+        Violations violations = new Violations();
+        Optional<Map.Entry<LogId, Long>> unknown = findUnknownEvents(answer);
+        if (unknown.isPresent()) {
+            LogId log = unknown.get().getKey();
+            violations.add(
+                    Promise.P1,
+                    "version=" + answer.version() + " " + log + " has watermark="
+                            + unknown.get().getValue()
+                            + ", but acknowledged batches account for only " + events.getKnownEventCount(log)
+                            + " events");
+        } else {
+            List<Oracle.KeyCount> expected = oracle.computeRanking(LogId.getWatermarks(answer), answer.k());
+            ExactTopK.check(answer, expected, violations);
+            CountBounds.check(answer, expected, violations);
+        }
+        return violations.toList();
+    }
+
+    private Optional<Map.Entry<LogId, Long>> findUnknownEvents(TopK answer) {
+        return LogId.getWatermarks(answer).entrySet().stream()
+                .filter(entry -> entry.getValue() < 0 || entry.getValue() > events.getKnownEventCount(entry.getKey()))
+                .findFirst();
+    }
+}

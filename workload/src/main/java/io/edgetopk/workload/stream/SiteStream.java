@@ -1,0 +1,124 @@
+package io.edgetopk.workload.stream;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Random access to the events of one site. A position is the number of events before an event, so the events up to
+ * watermark {@code w} are those at positions {@code [0, w)}. Not thread-safe.
+ *
+ * <p>The flash crowd arrives in bursts that hold each of its keys once. Only a burst that a watermark splits can make
+ * their counts differ, so they stay within a few counts of each other whichever watermarks the sites report.
+ */
+public final class SiteStream {
+    private static final int MS_PER_SECOND = 1000;
+
+    private final Workload workload;
+    private final SiteSchedule schedule;
+    private final RandomSequence draws;
+    private final RandomSequence burstRotations;
+    private final double[] weights;
+    private AliasTable table;
+    private int tableDriftStepCount;
+
+    SiteStream(Workload workload, int siteIndex, RandomSequence random) {
+        this.workload = workload;
+        schedule = new SiteSchedule(workload, siteIndex, random.derive("load noise"));
+        draws = random.derive("draw");
+        burstRotations = random.derive("burst rotation");
+        weights = workload.createWeights(siteIndex);
+        table = new AliasTable(weights);
+    }
+
+    /** Returns the number of events that are due within {@code timeMs} of the start of the stream. */
+    public long getPositionAt(long timeMs) {
+        int second = Math.toIntExact(timeMs / MS_PER_SECOND);
+        long start = schedule.getStartPosition(second);
+        return start + (schedule.getStartPosition(second + 1) - start) * (timeMs % MS_PER_SECOND) / MS_PER_SECOND;
+    }
+
+    /** Returns the stream time, rounded down, at which {@code position} events are due. */
+    public long getTimeMsAt(long position) {
+        int second = schedule.findSecond(position);
+        long start = schedule.getStartPosition(second);
+        long eventCount = schedule.getStartPosition(second + 1) - start;
+        return (long) second * MS_PER_SECOND + (position - start) * MS_PER_SECOND / eventCount;
+    }
+
+    /** Returns the keys of {@code count} events from {@code position}. */
+    public List<String> readKeys(long position, int count) {
+        int[] keyIds = new int[count];
+        readKeyIds(position, keyIds, count);
+        List<String> keys = new ArrayList<>(count);
+        for (int keyId : keyIds) {
+            keys.add(workload.getKeyFormat().getKey(keyId));
+        }
+        return keys;
+    }
+
+    /** Writes the key IDs of {@code count} events from {@code position} to the start of {@code keyIds}. */
+    public void readKeyIds(long position, int[] keyIds, int count) {
+        int from = 0;
+        while (from < count) {
+            int second = schedule.findSecond(position + from);
+            int to = (int) Math.min(count, schedule.getStartPosition(second + 1) - position);
+            updateTable(second);
+            writeOrdinaryKeys(position, keyIds, from, to);
+            overwriteCrowdKeys(second, position, keyIds, from, to);
+            from = to;
+        }
+    }
+
+    private void updateTable(int second) {
+        int stepCount = workload.getDriftStepCount(second);
+        if (stepCount != tableDriftStepCount) {
+            table = new AliasTable(workload.applyDrift(weights, second));
+            tableDriftStepCount = stepCount;
+        }
+    }
+
+    /** Sets {@code keyIds[i]} for each {@code i} in {@code [from, to)} to the draw at {@code basePosition + i}. */
+    private void writeOrdinaryKeys(long basePosition, int[] keyIds, int from, int to) {
+        int groupSize = workload.getGroupSize();
+        if (groupSize == 1) { // Avoids two divisions for each event.
+            for (int index = from; index < to; index++) {
+                keyIds[index] = drawRank(basePosition + index);
+            }
+            return;
+        }
+        for (int index = from; index < to; index++) {
+            long position = basePosition + index;
+            keyIds[index] = drawRank(position / groupSize) * groupSize + (int) (position % groupSize);
+        }
+    }
+
+    private int drawRank(long drawIndex) {
+        long bits = draws.getLong(drawIndex);
+        return workload.getBuckets().getRank(table.sampleIndex(bits), bits >>> AliasTable.RANDOM_BITS);
+    }
+
+    /** Writes the parts of the bursts of {@code second}, which are evenly spaced, that fall in {@code [from, to)}. */
+    private void overwriteCrowdKeys(int second, long basePosition, int[] keyIds, int from, int to) {
+        long crowdStart = schedule.getCrowdStartPosition(second);
+        long crowdEventCount = schedule.getCrowdStartPosition(second + 1) - crowdStart;
+        if (crowdEventCount == 0) {
+            return;
+        }
+        int crowdSize = workload.getCrowdSize();
+        int firstCrowdKeyId = workload.getSettings().keyCount();
+        long burstCount = (crowdEventCount + crowdSize - 1) / crowdSize;
+        long secondStart = schedule.getStartPosition(second);
+        long burstSpacing = (schedule.getStartPosition(second + 1) - secondStart) / burstCount;
+        long firstBurst = (basePosition + from - secondStart) / burstSpacing;
+        long lastBurst = Math.min(burstCount - 1, (basePosition + to - 1 - secondStart) / burstSpacing);
+        for (long burst = firstBurst; burst <= lastBurst; burst++) {
+            long burstIndex = secondStart + burst * burstSpacing - basePosition;
+            long burstEnd = Math.min(to, burstIndex + Math.min(crowdSize, crowdEventCount - burst * crowdSize));
+            for (long index = Math.max(from, burstIndex); index < burstEnd; index++) {
+                long crowdPosition = crowdStart + burst * crowdSize + index - burstIndex;
+                int rotation = burstRotations.getInt(crowdPosition / crowdSize, crowdSize);
+                keyIds[(int) index] = firstCrowdKeyId + (int) ((crowdPosition + rotation) % crowdSize);
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.edgetopk.workload.stream;
+
+import java.util.Locale;
+
+/** The shape of the traffic. In all of them site sizes are log-normal and differ up to tenfold. */
+public enum WorkloadKind {
+    /** Every site draws from the same Zipf distribution. */
+    ZIPF,
+    /** Zipf with a log-normal factor for each key in each of 12 regions, and another at each site. */
+    REGIONAL,
+    /** Regional, and each key's log popularity follows a mean-reverting walk. */
+    DRIFTING,
+    /** Regional, then a load peak in which new keys climb to the k-th rank and stay nearly tied across it. */
+    FLASH_CROWD,
+    /** Regional, then drifting from half the flash crowd's start time, then the flash crowd as well. */
+    MIXED,
+    /** Zipf over groups of keys. The keys of a group have equal counts, so the key decides their order. */
+    TIES,
+    /** All keys are equally likely. */
+    FLAT;
+
+    /** Returns whether the expected ranking is skewed and constant, which is the premise of the message bound. */
+    public boolean hasStableRanking() {
+        return this == ZIPF || this == REGIONAL;
+    }
+
+    boolean isRegional() {
+        return this == REGIONAL || this == DRIFTING || hasFlashCrowd();
+    }
+
+    public boolean hasFlashCrowd() {
+        return this == FLASH_CROWD || this == MIXED;
+    }
+
+    /** Returns the name used on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}
