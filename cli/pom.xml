@@ -109,7 +109,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <edgetopk.home>${project.parent.basedir}</edgetopk.home>
+            <edgetopk.home>${project.basedir}/..</edgetopk.home>
             <edgetopk.jar>${project.build.directory}/edgetopk.jar</edgetopk.jar>
             <edgetopk.archive>${project.build.directory}/edgetopk-${project.version}.tar.gz</edgetopk.archive>
           </systemPropertyVariables>
