@@ -8,4 +8,12 @@
   </parent>
   <artifactId>edgetopk-protocol</artifactId>
   <description>Messages, certificates, verifier, planner and site monitor, without I/O</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

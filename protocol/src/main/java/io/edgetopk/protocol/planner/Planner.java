@@ -32,12 +32,14 @@ public final class Planner {
         if (provedAtMs == Long.MIN_VALUE || situation.reachableVerdict().isProved()) {
             provedAtMs = situation.nowMs();
         }
-        if (situation.isProved() && !reallocationDue) {
-            return targets;
-        }
         int capacity = Math.min(
                 Limits.MAX_CAPACITY,
                 situation.maxTrackedEntries() / Math.max(1, situation.sites().size()));
+        if (situation.isProved()
+                && !reallocationDue
+                && chooseLimits(situation, capacity).equals(targets.limits())) {
+            return targets;
+        }
         Map<Key, Target> watchList = new LinkedHashMap<>();
         int maxWatched = Math.min(capacity, 4 * situation.verdict().k() + 1000);
         addWatchedKeys(situation.reachableVerdict(), watchList, maxWatched);
@@ -96,9 +98,9 @@ public final class Planner {
                 .mapToDouble(site -> site.certificate().watermark())
                 .sum();
         long share = Share.divide(
-                borderRatio * verdict.candidates().get(verdict.k() - 1).lower(), eventCount);
+                borderRatio * verdict.candidates().get(verdict.k() - 1).estimate(), eventCount);
         long current = targets.limits().borderShare();
-        boolean close = share > 0.8 * current && share < 1.25 * current;
+        boolean close = share > 0.77 * current && share < 1.4 * current;
         return new Limits(close ? current : share, capacity, holdCut);
     }
 }

@@ -1,0 +1,78 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.Guard;
+import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.Rule;
+import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.site.SiteMonitor;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Decoders either accept a frame or reject it with {@link MalformedDataException}. */
+class MalformedFrameTest {
+    private final Random random = new Random(1);
+
+    @Test
+    void closesLinkWithAnotherWireVersion() {
+        BitWriter hello = new BitWriter();
+        hello.writeUnsigned(2); // The type of a hello.
+        hello.writeUnsigned(MessageCodec.WIRE_VERSION + 1);
+        CoordinatorProtocol coordinator = new CoordinatorProtocol(new CoordinatorSettings(1, false, 1));
+        coordinator.handleConnected(5, "s1", 0);
+        assertThat(coordinator.handleMessage(5, hello.toByteArray(), 0).closes())
+                .containsExactly(new Output.Close(5, "site s1: malformed frame: wire version=2 must be in 1..1"));
+    }
+
+    @Test
+    void rejectsOrDecodesMutatedMessages() {
+        TestCluster cluster = new TestCluster(2, new CoordinatorSettings(2, false, 1000));
+        cluster.sites.forEach(site -> Map.of("a", 30L, "b", 20L, "c", 19L).forEach(site::add));
+        cluster.runFor(7000);
+        for (TestCluster.Sent sent : cluster.sent) {
+            assertThat(countRejectedMutations(MessageCodec.encode(sent.message()), MessageCodec::decode))
+                    .isPositive();
+        }
+    }
+
+    @Test
+    void rejectsOrAppliesMutatedDiffs() {
+        Plan.Assignment watch = new Plan.Assignment(-1, new Rule(Guard.EXACT, Rule.NO_PREDECESSOR, 0));
+        Certificate draft = Certificate.EMPTY.adopt(
+                List.of(new Plan(false, new Limits(0, 10, false), List.of(Key.of("a")), List.of(watch))));
+        MapCut cut = new MapCut(Map.of(Key.of("a"), 900L, Key.of("b"), 70L, Key.of("bc"), 5L));
+        byte[] diff = DiffCodec.encode(draft, SiteMonitor.computeDiff(draft, cut, 1000));
+        int rejectedCount = countRejectedMutations(
+                diff, bytes -> Verifier.verify(List.of(draft.apply(DiffCodec.decode(draft, bytes))), 2, false));
+        assertThat(rejectedCount).isPositive();
+    }
+
+    private int countRejectedMutations(byte[] valid, Consumer<byte[]> decoder) {
+        int rejectedCount = 0;
+        for (int attempt = 0; attempt < 3000; attempt++) {
+            byte[] mutated = Arrays.copyOf(valid, random.nextBoolean() ? valid.length : 1 + random.nextInt(40));
+            for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
+                mutated[random.nextInt(mutated.length)] = (byte) (random.nextBoolean() ? 0 : random.nextInt());
+            }
+            try {
+                decoder.accept(mutated);
+            } catch (MalformedDataException expected) {
+                rejectedCount++;
+            }
+        }
+        return rejectedCount;
+    }
+}

@@ -1,0 +1,272 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
+import io.edgetopk.protocol.coordinator.Answer.SiteState;
+import io.edgetopk.protocol.coordinator.Answer.Status;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.Report;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripted scenarios. {@link TestCluster} also checks every version that they publish. */
+class ProtocolScenarioTest {
+    private static final CoordinatorSettings TOP_TWO = new CoordinatorSettings(2, false, 100_000);
+
+    private final TestCluster cluster = new TestCluster(3, TOP_TWO);
+    private final TestSite first = cluster.sites.get(0);
+    private final TestSite last = cluster.sites.get(2);
+
+    @Test
+    void ranksFewerThanKKeys() {
+        assertThat(cluster.getAnswer().ranking()).isEmpty();
+        first.add("a", 1);
+        cluster.runFor(2000);
+        assertCurrentRanking(cluster, "a");
+    }
+
+    @Test
+    void findsKeyThatIsSmallEverywhereAndLargeInSum() {
+        for (TestSite site : cluster.sites) {
+            site.add("everywhere", 50);
+            for (int index = 0; index < 20; index++) {
+                site.add(site.id + "-" + index, 100 - index);
+            }
+        }
+        cluster.runFor(2000);
+        assertCurrentRanking(cluster, "everywhere", "s0-0");
+    }
+
+    @Test
+    void sendsOnlyKeepalivesWhileRankingIsStable() {
+        for (int second = 0; second < 60; second++) {
+            if (second == 45) {
+                cluster.sent.clear();
+            }
+            addEverywhere(Map.of("a", 3000L, "b", 2000L, "c", 1000L));
+            cluster.runFor(1000);
+        }
+        assertThat(cluster.sent).hasSize(30).allMatch(sent -> sent.message() instanceof Report);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void failoverWithPlanDeliveredToAnySubsetHidesNoRankChange(int deliveredMask) {
+        for (int failoverDelayMs = 0; failoverDelayMs < 2000; failoverDelayMs += 35) {
+            TestCluster tested = new TestCluster(3, TOP_TWO);
+            tested.sites.forEach(site ->
+                    Map.of("a", 3000L, "b", 2000L, "c", 1990L, "d", 900L).forEach(site::add));
+            tested.runFor(3000);
+            tested.linkFailure = (site, message) ->
+                    message instanceof PlanUpdate && (deliveredMask >> tested.sites.indexOf(site) & 1) == 0;
+            tested.sites.get(0).add("c", 20);
+            tested.sites.get(1).add("d", 3290);
+            tested.sites.get(2).add("d", 11);
+            tested.runFor(failoverDelayMs);
+            tested.linkFailure = (site, message) -> false;
+            tested.sites.forEach(tested::disconnect);
+            tested.failOver();
+            tested.sites.forEach(tested::connect);
+            tested.runFor(1000);
+            assertCurrentRanking(tested, "a", "d");
+        }
+    }
+
+    @Test
+    void failoverResendsNoKey() {
+        cluster.sites.forEach(site -> site.add("x".repeat(500), 10));
+        cluster.runFor(3000);
+        cluster.sent.clear();
+        cluster.failOver();
+        assertThat(cluster.getAnswer().sites()).allMatch(Answer.Site::stale);
+        cluster.runFor(300);
+        assertCurrentRanking(cluster, "x".repeat(500));
+        assertThat(cluster.sent).allMatch(sent -> sent.byteCount() < 100);
+    }
+
+    @Test
+    void othersAdvanceWhileSiteIsLostAcrossFailover() {
+        addEverywhere(Map.of("a", 3000L, "b", 2000L, "c", 100L));
+        cluster.runFor(3000);
+        cluster.disconnect(last);
+        cluster.failOver();
+        first.add("b", 9000);
+        cluster.runFor(3000);
+
+        Answer answer = cluster.getAnswer();
+        assertThat(getKeys(answer)).containsExactly("b", "a");
+        assertThat(answer.status()).isEqualTo(Status.DEGRADED);
+        assertThat(answer.sites()).extracting(Answer.Site::stale).containsExactly(false, false, true);
+        assertThat(answer.sites().get(2).watermark()).isEqualTo(5100);
+    }
+
+    @Test
+    void blocksOnTieThatOnlyLostSiteCanDecide() {
+        addEverywhere(Map.of("a", 3000L, "b", 2000L));
+        cluster.runFor(3000);
+        last.add("new", 5);
+        cluster.runFor(2000);
+        cluster.disconnect(last);
+        first.add("new", 5998);
+        cluster.runFor(5000);
+
+        Answer answer = cluster.getAnswer();
+        assertThat(answer.status()).isEqualTo(Status.BLOCKED);
+        assertThat(answer.blockedReason()).isEqualTo(BlockedReason.UNREACHABLE_SITES);
+        assertThat(answer.blockedBy()).containsExactly("s2");
+        assertThat(getKeys(answer)).containsExactly("a", "b");
+        Answer reachable = cluster.coordinator.getReachableAnswer().orElseThrow();
+        assertThat(getKeys(reachable)).containsExactly("a", "new");
+        assertThat(reachable.excludedSites()).containsExactly("s2");
+
+        cluster.connect(last);
+        cluster.runFor(1000);
+        assertCurrentRanking(cluster, "a", "new");
+    }
+
+    @Test
+    void slowSiteDelaysNoOther() {
+        addEverywhere(Map.of("a", 3000L, "b", 2000L));
+        cluster.runFor(3000);
+        last.delayMs = 4000;
+        for (int step = 0; step < 100; step++) {
+            first.add("a", 10);
+            cluster.runFor(100);
+            assertThat(cluster.getAnswer().sites().get(0).stale()).isFalse();
+        }
+        assertThat(cluster.getAnswer().sites().get(2).stale()).isTrue();
+    }
+
+    @Test
+    void detectsEmptyLogUntilReset() {
+        addEverywhere(Map.of("a", 30L, "b", 20L));
+        cluster.runFor(3000);
+        last.logId = 999;
+        last.registration = null;
+        last.counts.clear();
+        cluster.restart(last);
+        assertLogLostUntilReset();
+    }
+
+    @Test
+    void detectsRolledBackLogThatPassedItsOldWatermark() {
+        addEverywhere(Map.of("a", 30L, "b", 20L));
+        cluster.runFor(3000);
+        last.counts.remove(Key.of("b"));
+        cluster.restart(last);
+        last.add("z", 35);
+        assertLogLostUntilReset();
+    }
+
+    @Test
+    void retiredSiteStaysCountedAndRaisesNoAlert() {
+        addEverywhere(Map.of("a", 30L, "b", 20L));
+        cluster.runFor(3000);
+        assertThat(cluster.commit(Commands.retire("s2")))
+                .contains("site s2 is reporting: stop it before you retire it");
+        assertThat(cluster.commit(Commands.retire("s9"))).contains("site s9 is not registered");
+        cluster.disconnect(last);
+        cluster.runFor(4000);
+        assertThat(cluster.commit(Commands.retire("s2"))).isEmpty();
+
+        Answer answer = cluster.getAnswer();
+        assertThat(answer.status()).isEqualTo(Status.LIVE);
+        assertThat(answer.sites().get(2).state()).isEqualTo(SiteState.RETIRED);
+        assertThat(answer.sites().get(2).watermark()).isEqualTo(50);
+    }
+
+    @Test
+    void rebuiltClusterAnswersOnlyOnceWholeRosterHasReported() {
+        addEverywhere(Map.of("a", 30L, "b", 20L));
+        cluster.runFor(3000);
+        cluster.startEmptyCoordinator();
+        cluster.connect(first);
+        cluster.connect(cluster.sites.get(1));
+        cluster.runFor(3000);
+        assertThat(cluster.coordinator.getUnavailableReason()).contains("not initialized");
+        cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, List.of("s0", "s1", "s2")));
+        cluster.runFor(3000);
+        assertThat(cluster.coordinator.getAnswer()).isEmpty();
+        assertThat(cluster.coordinator.getUnavailableReason()).endsWith("have not reported yet: s2");
+        cluster.connect(last);
+        cluster.runFor(1000);
+        assertCurrentRanking(cluster, "a", "b");
+    }
+
+    @Test
+    void siteOfAnotherClusterIsNotCounted() {
+        cluster.startEmptyCoordinator();
+        cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID + 1, List.of()));
+        cluster.connect(first);
+        cluster.runFor(1000);
+        assertThat(cluster.getAnswer().sites()).isEmpty();
+        assertThat(first.protocol.getCoordinatorRefusal()).contains("the log of site s0 belongs to another cluster");
+    }
+
+    @Test
+    void flatTrafficIsAnsweredLateOrBlockedAtStateLimit() {
+        TestCluster limited = new TestCluster(3, new CoordinatorSettings(2, false, 600));
+        for (TestCluster tested : List.of(cluster, limited)) {
+            for (TestSite site : tested.sites) {
+                for (int index = 0; index < 3000; index++) {
+                    site.add(String.format("%04d-", index) + "padding".repeat(6), 1);
+                }
+            }
+            tested.runFor(20_000);
+        }
+        assertCurrentRanking(cluster, "0000-" + "padding".repeat(6), "0001-" + "padding".repeat(6));
+        assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
+        assertThat(limited.coordinator.getStatistics().trackedEntries()).isLessThanOrEqualTo(600);
+    }
+
+    @Test
+    void exactCountsAreCurrentUnderChurn() {
+        TestCluster exact = new TestCluster(3, new CoordinatorSettings(5, true, 100_000));
+        Random random = new Random(1);
+        for (int step = 0; step < 100; step++) {
+            exact.sites.forEach(site -> site.add("k" + random.nextInt(12), random.nextInt(1000)));
+            exact.runFor(300);
+            assertThat(exact.getAnswer().status()).isEqualTo(Status.LIVE);
+            assertThat(exact.getAnswer().ranking()).allMatch(ranked -> ranked.countMin() == ranked.countMax());
+        }
+    }
+
+    private void assertLogLostUntilReset() {
+        cluster.runFor(4000);
+        assertThat(last.protocol.getIngestRefusal().orElseThrow()).contains("lacks events");
+        Answer.Site shown = cluster.getAnswer().sites().get(2);
+        assertThat(shown.state()).isEqualTo(SiteState.LOG_LOST);
+        assertThat(shown.stale()).isTrue();
+        assertThat(shown.watermark()).isEqualTo(50);
+
+        assertThat(cluster.commit(Commands.reset("s2"))).isEmpty();
+        cluster.runFor(2000);
+        assertThat(last.protocol.getIngestRefusal()).isEmpty();
+        assertThat(cluster.getAnswer().sites().get(2).generation()).isEqualTo(2);
+        assertCurrentRanking(cluster, "a", "b");
+    }
+
+    private void addEverywhere(Map<String, Long> counts) {
+        cluster.sites.forEach(site -> counts.forEach(site::add));
+    }
+
+    private static void assertCurrentRanking(TestCluster tested, String... expectedKeys) {
+        Answer answer = tested.getAnswer();
+        assertThat(answer.sites().stream().map(Answer.Site::watermark).toList())
+                .isEqualTo(tested.sites.stream().map(TestSite::getWatermark).toList());
+        assertThat(answer.status()).isEqualTo(Status.LIVE);
+        assertThat(getKeys(answer)).containsExactly(expectedKeys);
+    }
+
+    private static List<String> getKeys(Answer answer) {
+        return answer.ranking().stream().map(ranked -> ranked.key().toString()).toList();
+    }
+}

@@ -1,0 +1,209 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.MessageCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+
+/**
+ * Sites and one leader on a virtual clock, for scripted scenarios. Every answer is checked by brute force. A failover
+ * restores a new replica from a snapshot.
+ */
+final class TestCluster {
+    static final long CLUSTER_ID = 77;
+
+    private static final long COMMIT_MS = 10;
+
+    /** A message that crossed a link. */
+    record Sent(TestSite site, Message message, int byteCount) {}
+
+    final List<TestSite> sites = new ArrayList<>();
+    final List<Sent> sent = new ArrayList<>();
+    CoordinatorProtocol coordinator;
+
+    /** Stops a link for good at the first message to the site that matches. */
+    BiPredicate<TestSite, Message> linkFailure = (site, message) -> false;
+
+    private final CoordinatorSettings settings;
+    private final TreeMap<Long, Deque<Runnable>> events = new TreeMap<>();
+    private final Map<Long, TestSite> links = new LinkedHashMap<>();
+    private long nowMs;
+    private long term = 1;
+    private long nextId = 1;
+    private Answer lastAnswer;
+    private Answer lastReachableAnswer;
+
+    TestCluster(int siteCount, CoordinatorSettings settings) {
+        this.settings = settings;
+        startEmptyCoordinator();
+        commit(Commands.initialize(CLUSTER_ID, List.of()));
+        for (int index = 0; index < siteCount; index++) {
+            sites.add(new TestSite("s" + index, nextId++));
+            restart(sites.get(index));
+        }
+        runFor(1000);
+    }
+
+    Answer getAnswer() {
+        commit(Commands.barrier());
+        return coordinator.getAnswer().orElseThrow();
+    }
+
+    void startEmptyCoordinator() {
+        new ArrayList<>(links.values()).forEach(this::disconnect);
+        term++;
+        coordinator = new CoordinatorProtocol(settings);
+        handleCoordinatorOutput(coordinator.handleLeaderChanged(term, true, nowMs));
+        runFor(2 * COMMIT_MS);
+    }
+
+    void failOver() {
+        byte[] snapshot = coordinator.createSnapshot();
+        Optional<Answer> answer = coordinator.getAnswer();
+        List<TestSite> connected = new ArrayList<>(links.values());
+        connected.forEach(this::disconnect);
+        term++;
+        coordinator = new CoordinatorProtocol(settings);
+        coordinator.restoreSnapshot(snapshot);
+        assertThat(coordinator.getAnswer()).isEqualTo(answer);
+        assertThat(coordinator.createSnapshot()).isEqualTo(snapshot);
+        handleCoordinatorOutput(coordinator.handleLeaderChanged(term, true, nowMs));
+        connected.forEach(this::connect);
+    }
+
+    void restart(TestSite site) {
+        disconnect(site);
+        site.start(nextId++, nowMs);
+        connect(site);
+    }
+
+    void connect(TestSite site) {
+        long linkId = nextId++;
+        links.put(linkId, site);
+        handleCoordinatorOutput(coordinator.handleConnected(linkId, site.id, nowMs));
+        handleSiteOutput(site, site.protocol.handleConnected(linkId, nowMs));
+    }
+
+    void disconnect(TestSite site) {
+        for (long linkId : List.copyOf(links.keySet())) {
+            if (links.remove(linkId, site)) {
+                site.protocol.handleDisconnected(linkId, nowMs);
+                handleCoordinatorOutput(coordinator.handleDisconnected(linkId, nowMs));
+            }
+        }
+    }
+
+    /** Commits at once, and returns the error of an operator's command. */
+    Optional<String> commit(byte[] command) {
+        handleCoordinatorOutput(coordinator.handleCommitted(new Stamp(term, nowMs, 1_000_000 + nowMs), command, nowMs));
+        lastAnswer = checkAnswer(coordinator.getAnswer().orElse(lastAnswer), lastAnswer);
+        lastReachableAnswer =
+                checkAnswer(coordinator.getReachableAnswer().orElse(lastReachableAnswer), lastReachableAnswer);
+        return coordinator.getLastCommandError();
+    }
+
+    void runFor(long durationMs) {
+        for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
+            while (!events.isEmpty() && events.firstKey() <= nowMs) {
+                events.pollFirstEntry().getValue().forEach(Runnable::run);
+            }
+            if (coordinator.getNextDeadlineMs() <= nowMs) {
+                handleCoordinatorOutput(coordinator.handleTimer(nowMs));
+            }
+            for (TestSite site : sites) {
+                if (site.protocol.getNextDeadlineMs() <= nowMs) {
+                    handleSiteOutput(site, site.protocol.handleTimer(nowMs));
+                }
+            }
+        }
+    }
+
+    private void handleSiteOutput(TestSite site, Output output) {
+        assertThat(output.closes()).isEmpty();
+        for (Output.Send send : output.sends()) {
+            sent.add(new Sent(site, MessageCodec.decode(send.frame()), send.frame().length));
+            deliver(
+                    send.linkId(),
+                    () -> handleCoordinatorOutput(coordinator.handleMessage(send.linkId(), send.frame(), nowMs)));
+        }
+    }
+
+    private void handleCoordinatorOutput(Output output) {
+        for (Output.Send send : output.sends()) {
+            TestSite site = links.get(send.linkId());
+            Message message = MessageCodec.decode(send.frame());
+            if (site != null && linkFailure.test(site, message)) {
+                links.remove(send.linkId());
+                site.protocol.handleDisconnected(send.linkId(), nowMs);
+            } else if (site != null) {
+                sent.add(new Sent(site, message, send.frame().length));
+                deliver(
+                        send.linkId(),
+                        () -> handleSiteOutput(site, site.protocol.handleMessage(send.linkId(), send.frame(), nowMs)));
+            }
+        }
+        for (Output.Close close : output.closes()) {
+            assertThat(close.reason()).doesNotContain("malformed", "invalid");
+            deliver(close.linkId(), () -> {
+                TestSite site = links.get(close.linkId());
+                disconnect(site);
+                connect(site);
+            });
+        }
+        long proposalTerm = term;
+        for (Output.Proposal proposal : output.proposals()) {
+            schedule(COMMIT_MS, () -> {
+                if (term == proposalTerm) {
+                    commit(proposal.command());
+                }
+            });
+        }
+    }
+
+    private void deliver(long linkId, Runnable delivery) {
+        if (links.containsKey(linkId)) {
+            schedule(links.get(linkId).delayMs, () -> {
+                if (links.containsKey(linkId)) {
+                    delivery.run();
+                }
+            });
+        }
+    }
+
+    private void schedule(long delayMs, Runnable event) {
+        events.computeIfAbsent(nowMs + delayMs, unused -> new ArrayDeque<>()).add(event);
+    }
+
+    private Answer checkAnswer(Answer answer, Answer previous) {
+        if (answer == null || answer.equals(previous)) {
+            return answer;
+        }
+        assertThat(answer.version()).isGreaterThan(previous == null ? 0 : previous.version());
+        List<MapCut> cuts = answer.sites().stream()
+                .map(site ->
+                        sites.get(Integer.parseInt(site.id().substring(1))).cuts.get(site.watermark()))
+                .toList();
+        List<KeyCount> expected = MapCut.rankTotals(cuts, answer.k());
+        assertThat(answer.ranking().stream().map(Answer.RankedKey::key).toList())
+                .isEqualTo(expected.stream().map(KeyCount::key).toList());
+        for (int index = 0; index < expected.size(); index++) {
+            Answer.RankedKey ranked = answer.ranking().get(index);
+            assertThat(expected.get(index).count()).isBetween(ranked.countMin(), ranked.countMax());
+        }
+        return answer;
+    }
+}
