@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-protocol</artifactId>
     </dependency>
@@ -21,6 +25,11 @@
     <dependency>
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -30,6 +30,8 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             // One command a line, in the order of the help text.
             ClusterCommand.class,
+            SiteCommand.class,
+            CertsCommand.class,
             CompletionCommand.class,
         })
 public final class Main {

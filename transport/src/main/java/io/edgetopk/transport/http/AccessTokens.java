@@ -47,7 +47,7 @@ public final class AccessTokens {
             byte[] presented = authorization.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8);
             for (Token token : tokens) {
                 if (MessageDigest.isEqual(presented, token.secret())) {
-                    if (token.scope() == required || token.scope() == Scope.ADMIN) {
+                    if (required == Scope.ANY || token.scope() == required || token.scope() == Scope.ADMIN) {
                         return;
                     }
                     isKnown = true;

@@ -219,7 +219,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 current.head.headers(),
                 route.pathParameters(),
                 decodeTarget(current.head).parameters(),
-                body);
+                body,
+                channel.eventLoop());
         current.isHandlerRunning = true;
         route.handler().handleRequest(request).whenComplete((response, failure) -> {
             Response result = failure == null ? response : toErrorResponse(failure);

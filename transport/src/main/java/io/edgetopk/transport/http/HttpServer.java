@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +30,13 @@ public final class HttpServer {
     private final Router router;
     private final @Nullable SslContext tlsContext;
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final AtomicLong bufferedBytes = new AtomicLong();
+    private final MemoryBudget budget;
     private final Map<Integer, LongAdder> responseCounts = new ConcurrentHashMap<>();
 
     private HttpServer(HttpSettings settings, Router router) throws IOException {
         this.settings = settings;
         this.router = router;
+        budget = new MemoryBudget(settings.limits().maxBufferedBytes());
         tlsContext =
                 settings.https().isPresent() ? createTlsContext(settings.https().get()) : null;
     }
@@ -70,7 +70,7 @@ public final class HttpServer {
     }
 
     RequestBody createBody(HttpRequest request) {
-        return new RequestBody(request, settings.limits(), bufferedBytes);
+        return new RequestBody(request, settings.limits(), budget);
     }
 
     void countResponse(int status) {
@@ -97,7 +97,7 @@ public final class HttpServer {
 
     private void registerMetrics(Metrics metrics) {
         metrics.addGauge("edgetopk_http_connections", "Open HTTP connections.", connectionCount::get);
-        metrics.addGauge("edgetopk_http_buffered_bytes", "Memory held by requests in progress.", bufferedBytes::get);
+        metrics.addGauge("edgetopk_http_buffered_bytes", "Memory held by requests in progress.", budget::getUsedBytes);
         metrics.addCounter("edgetopk_http_responses", "HTTP responses by status code.", "status", () -> {
             Map<String, LongAdder> counts = new TreeMap<>();
             responseCounts.forEach((status, count) -> counts.put(status.toString(), count));

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 
 /** A complete HTTP request. */
 public final class Request {
@@ -12,16 +13,24 @@ public final class Request {
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> queryParameters;
     private final RequestBody body;
+    private final Executor executor;
 
     Request(
             HttpHeaders headers,
             Map<String, String> pathParameters,
             Map<String, List<String>> queryParameters,
-            RequestBody body) {
+            RequestBody body,
+            Executor executor) {
         this.headers = headers;
         this.pathParameters = pathParameters;
         this.queryParameters = queryParameters;
         this.body = body;
+        this.executor = executor;
+    }
+
+    /** Returns the connection's I/O thread, for building the response away from a thread that is a bottleneck. */
+    public Executor getExecutor() {
+        return executor;
     }
 
     /** Returns the header's value, or throws 400 if it is repeated. */

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -22,7 +21,7 @@ final class RequestBody {
     private static final int GZIP_BUFFER_BYTES = 64 << 10;
 
     private final HttpLimits limits;
-    private final AtomicLong sharedBytes;
+    private final MemoryBudget budget;
     private final long declaredLength;
     private final boolean isGzip;
     private byte[] bytes = EMPTY;
@@ -30,9 +29,9 @@ final class RequestBody {
     private long reservedBytes;
 
     /** Throws 413 or 415 if the headers already show that the body is unacceptable. */
-    RequestBody(HttpRequest request, HttpLimits limits, AtomicLong sharedBytes) {
+    RequestBody(HttpRequest request, HttpLimits limits, MemoryBudget budget) {
         this.limits = limits;
-        this.sharedBytes = sharedBytes;
+        this.budget = budget;
         declaredLength = HttpUtil.getContentLength(request, -1L);
         checkLength(declaredLength);
         String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "");
@@ -63,13 +62,13 @@ final class RequestBody {
         if (!isGzip || length == 0) {
             return;
         }
-        int compressedCapacity = bytes.length;
+        int bufferBytes = Math.min(length, GZIP_BUFFER_BYTES);
         var compressed = new ByteArrayInputStream(bytes, 0, length);
         int initialCapacity = (int) Math.min(4L * length, limits.maxBodyBytes());
         bytes = EMPTY;
         length = 0;
         resize(initialCapacity);
-        try (var input = new GZIPInputStream(compressed, Math.min(compressedCapacity, GZIP_BUFFER_BYTES))) {
+        try (var input = new GZIPInputStream(compressed, bufferBytes)) {
             while (true) {
                 length += input.readNBytes(bytes, length, bytes.length - length);
                 int next = input.read();
@@ -84,27 +83,20 @@ final class RequestBody {
             String cause = e.getMessage() != null ? e.getMessage() : "unexpected end of input";
             throw new HttpException(400, "invalid_gzip", "the body is not valid gzip: " + cause);
         }
-        reserveMemory(-compressedCapacity);
     }
 
     ByteBuffer toByteBuffer() {
         return ByteBuffer.wrap(bytes, 0, length);
     }
 
-    /** A request that is alone is always admitted, so that no valid request is refused forever. */
     void reserveMemory(long byteCount) {
+        budget.reserveBytes(this, byteCount);
         reservedBytes += byteCount;
-        long totalBytes = sharedBytes.addAndGet(byteCount);
-        if (byteCount > 0 && totalBytes > limits.maxBufferedBytes() && totalBytes > reservedBytes) {
-            throw new HttpException(
-                    429,
-                    "overloaded",
-                    "requests in progress exceed the limit of " + limits.maxBufferedBytes() + " bytes");
-        }
     }
 
     void release() {
-        reserveMemory(-reservedBytes);
+        budget.releaseBytes(this, reservedBytes);
+        reservedBytes = 0;
         bytes = EMPTY;
         length = 0;
     }

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** The permission that a route requires. A token with {@link #ADMIN} has every scope. */
 public enum Scope {
     PUBLIC,
+    /** Satisfied by a token of any scope. */
+    ANY,
     INGEST,
     READ,
     ADMIN;

@@ -3,6 +3,8 @@ package io.edgetopk.transport.link;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -15,17 +17,22 @@ public final class Link {
     /** A link whose unsent bytes exceed this limit is closed by the next {@link #send}. */
     public static final int MAX_QUEUED_BYTES = 4 * MAX_FRAME_BYTES;
 
+    /** Present on a client's channel that goes through a relay. */
+    static final AttributeKey<Boolean> RELAYED = AttributeKey.valueOf(Link.class, "relayed");
+
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     private final long id = LAST_ID.incrementAndGet();
     private final Channel channel;
     private final NodeIdentity peer;
+    private final InetSocketAddress remoteAddress;
     private final LinkCounters counters;
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
 
     Link(Channel channel, NodeIdentity peer, LinkCounters counters) {
         this.channel = channel;
         this.peer = peer;
+        remoteAddress = (InetSocketAddress) channel.remoteAddress();
         this.counters = counters;
     }
 
@@ -37,6 +44,16 @@ public final class Link {
     /** Returns the role and id in the peer's verified certificate. */
     public NodeIdentity getPeer() {
         return peer;
+    }
+
+    /** Returns the other end of the socket, which for a relayed link is the relay. */
+    public InetSocketAddress getRemoteAddress() {
+        return remoteAddress;
+    }
+
+    /** Returns true if this end opened the link through a relay. */
+    public boolean isRelayed() {
+        return channel.hasAttr(RELAYED);
     }
 
     /** Queues {@code frame} and flushes it as one write. It is dropped if the link is closed. */

@@ -53,6 +53,7 @@ public final class LinkClient {
         CompletableFuture<Link> result = connected.thenCompose(channel -> {
             LinkHandler.configureSocket(channel);
             if (usesRelay) {
+                channel.attr(Link.RELAYED).set(true);
                 counters.bytesSent.add(Integer.BYTES);
                 channel.write(channel.alloc().buffer().writeInt(Relay.PREAMBLE));
             }

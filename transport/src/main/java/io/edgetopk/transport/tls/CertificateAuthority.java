@@ -103,6 +103,14 @@ public final class CertificateAuthority {
         }
     }
 
+    /** Throws {@link IllegalArgumentException} unless a certificate can name {@code host}. */
+    public static void checkHost(String host) {
+        if (!isIpAddress(host) && !host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*")) {
+            throw new IllegalArgumentException(
+                    "host='" + host + "' must be a DNS name or an IP address, without a port");
+        }
+    }
+
     private static void createFiles(Path directory) throws IOException {
         if (Files.exists(directory.resolve(KEY_FILE))) {
             throw new IOException(directory + " has ca.key but no ca.crt; restore ca.crt from any node");
@@ -151,7 +159,11 @@ public final class CertificateAuthority {
     }
 
     private static GeneralName toGeneralName(String host) {
-        boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-        return new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+        checkHost(host);
+        return new GeneralName(isIpAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    }
+
+    private static boolean isIpAddress(String host) {
+        return NetUtil.createByteArrayFromIpAddressString(host) != null && !host.startsWith("[");
     }
 }

@@ -1,5 +1,6 @@
 package io.edgetopk.transport.tls;
 
+import io.edgetopk.transport.Metrics;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -70,6 +71,13 @@ public final class NodeCredentials {
 
     public Instant getExpiryTime() {
         return chain[0].getNotAfter().toInstant();
+    }
+
+    public void registerMetrics(Metrics metrics) {
+        metrics.addGauge(
+                "edgetopk_certificate_expiry_timestamp_seconds",
+                "When this node's certificate expires.",
+                getExpiryTime()::getEpochSecond);
     }
 
     /** Returns a key manager for TLS stacks other than this module's. */

@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class HttpServerTest {
     private static final HttpSettings PLAIN = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"))
-            .withLimits(HttpLimits.DEFAULT.withBodyLimits(1000, 1500));
+            .withLimits(HttpLimits.DEFAULT.withBodyLimits(1000, 800));
     private static final String CLOSING_GET = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
 
     private final EventLoops loops = new EventLoops("test", 1);

@@ -1,0 +1,88 @@
+package io.edgetopk.cli;
+
+import io.edgetopk.protocol.site.SiteSettings;
+import io.edgetopk.site.SiteServer;
+import io.edgetopk.site.SiteServerSettings;
+import io.edgetopk.site.storage.StoreSettings;
+import io.edgetopk.transport.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "site", description = "Run one site: save and count its events, and report to the coordinator.")
+final class SiteCommand implements Callable<Integer> {
+    private static final int BYTES_PER_KILOBIT = 125;
+
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "The site's id, as in its certificate.")
+    private String id;
+
+    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Holds the log and the counts.")
+    private Path dataDirectory;
+
+    @Option(
+            names = "--coordinators",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The --site-listen address of every coordinator replica.")
+    private List<String> coordinators;
+
+    @Option(
+            names = "--tls-dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "Holds ca.crt, node.crt and node.key from 'edgetopk certs'.")
+    private Path tlsDirectory;
+
+    @Option(
+            names = "--listen",
+            defaultValue = "127.0.0.1:7100",
+            paramLabel = "HOST:PORT",
+            description = "Address of the HTTP API. Default: ${DEFAULT-VALUE}.")
+    private String listenAddress;
+
+    @Option(
+            names = "--memory-limit",
+            defaultValue = "1GiB",
+            converter = SizeConverter.class,
+            paramLabel = "SIZE",
+            description = "Resident memory at which cold keys move to disk. Default: ${DEFAULT-VALUE}.")
+    private long memoryLimitBytes;
+
+    @Option(
+            names = "--link-kbit",
+            defaultValue = "256",
+            paramLabel = "N",
+            description = "Capacity of the link to the coordinator in kbit/s. Default: ${DEFAULT-VALUE}.")
+    private int linkKilobitsPerSecond;
+
+    @Option(
+            names = "--http-threads",
+            defaultValue = "1",
+            paramLabel = "N",
+            description = "Threads that read and parse requests. Default: ${DEFAULT-VALUE}.")
+    private int httpThreadCount;
+
+    @Mixin
+    private HttpServerOptions httpOptions;
+
+    /** Needs no shutdown hook: an acknowledged event is durable, so every stop is handled like a crash. */
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        int linkBytesPerSecond = (int) Math.min((long) linkKilobitsPerSecond * BYTES_PER_KILOBIT, Integer.MAX_VALUE);
+        var settings = new SiteServerSettings(
+                new SiteSettings(id, linkBytesPerSecond),
+                dataDirectory,
+                StoreSettings.forMemoryLimit(memoryLimitBytes),
+                tlsDirectory,
+                coordinators.stream().map(Addresses::parse).toList(),
+                httpOptions.createSettings(listenAddress, tlsDirectory),
+                httpThreadCount);
+        new SiteServer(settings).run(address -> {});
+        return 0;
+    }
+}

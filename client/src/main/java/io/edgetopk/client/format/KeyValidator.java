@@ -1,0 +1,39 @@
+package io.edgetopk.client.format;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** The rule for keys, which clients and sites share: 1 to 8,192 bytes of UTF-8 without a line feed. Not thread-safe. */
+public final class KeyValidator {
+    public static final int MAX_KEY_LENGTH = 8192;
+
+    private final CharsetDecoder utf8Decoder = StandardCharsets.UTF_8.newDecoder();
+    private CharBuffer decodedKey = CharBuffer.allocate(0);
+
+    /** Returns null if {@code bytes[start..end)} is a valid key, otherwise the cause. */
+    public @Nullable Rejection validateKey(byte[] bytes, int start, int end) {
+        if (start == end) {
+            return Rejection.EMPTY_KEY;
+        } else if (end - start > MAX_KEY_LENGTH) {
+            return Rejection.KEY_TOO_LONG;
+        } else if (ByteArrays.find(bytes, start, end, '\n') < end) {
+            return Rejection.KEY_HAS_LINE_FEED;
+        }
+        return ByteArrays.isAscii(bytes, start, end) || isUtf8(bytes, start, end - start)
+                ? null
+                : Rejection.KEY_NOT_UTF8;
+    }
+
+    private boolean isUtf8(byte[] bytes, int offset, int length) {
+        if (decodedKey.capacity() < length) {
+            decodedKey = CharBuffer.allocate(2 * length);
+        }
+        return !utf8Decoder
+                .reset()
+                .decode(ByteBuffer.wrap(bytes, offset, length), decodedKey.clear(), true)
+                .isError();
+    }
+}

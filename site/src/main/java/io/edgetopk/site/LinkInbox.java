@@ -1,0 +1,48 @@
+package io.edgetopk.site;
+
+import io.edgetopk.transport.link.Link;
+import io.edgetopk.transport.link.LinkListener;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+
+/** Passes the events of links from their I/O thread to the writer thread. A link is not read while a frame waits. */
+final class LinkInbox implements LinkListener {
+    private final Queue<Consumer<LinkListener>> events = new ConcurrentLinkedQueue<>();
+    private final WakeupSignal wakeup;
+
+    LinkInbox(WakeupSignal wakeup) {
+        this.wakeup = wakeup;
+    }
+
+    @Override
+    public void handleConnected(Link link) {
+        addEvent(listener -> listener.handleConnected(link));
+    }
+
+    @Override
+    public void handleMessage(Link link, byte[] frame) {
+        link.setReading(false);
+        addEvent(listener -> {
+            listener.handleMessage(link, frame);
+            link.setReading(true);
+        });
+    }
+
+    @Override
+    public void handleDisconnected(Link link, String reason) {
+        addEvent(listener -> listener.handleDisconnected(link, reason));
+    }
+
+    /** Delivers the queued events to {@code listener}, in order, on the calling thread. */
+    void deliverEvents(LinkListener listener) {
+        for (Consumer<LinkListener> event = events.poll(); event != null; event = events.poll()) {
+            event.accept(listener);
+        }
+    }
+
+    private void addEvent(Consumer<LinkListener> event) {
+        events.add(event);
+        wakeup.sendSignal();
+    }
+}

@@ -1,0 +1,125 @@
+package io.edgetopk.site;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.transport.link.Link;
+import io.edgetopk.transport.link.LinkListener;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link SiteProtocol} over the coordinator links, on the writer thread. */
+final class ProtocolDriver implements LinkListener {
+    private static final Logger LOG = LoggerFactory.getLogger(ProtocolDriver.class);
+    private static final long RELAY_POLL_INTERVAL_MS = 100;
+
+    private final SiteProtocol protocol;
+    private final LinkInbox inbox;
+    private final RelayConnector relay;
+    private final Map<Long, Link> links = new LinkedHashMap<>();
+    private volatile Status status = new Status(null, false, null);
+
+    /**
+     * The site's standing with the coordinator.
+     *
+     * @param leaderId the replica that the site reports to
+     * @param refusal why that replica does not count the site's events
+     */
+    record Status(
+            @Nullable String leaderId,
+            boolean isRelayed,
+            @Nullable String refusal) {}
+
+    ProtocolDriver(SiteProtocol protocol, LinkInbox inbox, RelayConnector relay) {
+        this.protocol = protocol;
+        this.inbox = inbox;
+        this.relay = relay;
+    }
+
+    void handlePendingEvents(long nowMs) {
+        inbox.deliverEvents(this);
+        if (nowMs >= protocol.getNextDeadlineMs()) {
+            handleOutput(protocol.handleTimer(SiteWriter.getNowMs()));
+        }
+        OptionalLong leaderLinkId = protocol.getLeaderLinkId();
+        relay.closeUnusedLink(leaderLinkId, nowMs);
+        if (protocol.needsRelay(nowMs)) {
+            relay.openLink(
+                    links.values().stream()
+                            .filter(link -> !link.isRelayed() && link.getId() != leaderLinkId.orElse(0))
+                            .map(Link::getRemoteAddress)
+                            .toList(),
+                    nowMs);
+        }
+        updateStatus(links.get(leaderLinkId.orElse(0)));
+    }
+
+    long getNextDeadlineMs(long nowMs) {
+        boolean isSearching = protocol.needsRelay(nowMs + SiteWriter.MAINTENANCE_INTERVAL_MS);
+        return Math.min(protocol.getNextDeadlineMs(), isSearching ? nowMs + RELAY_POLL_INTERVAL_MS : Long.MAX_VALUE);
+    }
+
+    Optional<String> getIngestRefusal() {
+        return protocol.getIngestRefusal();
+    }
+
+    /** Thread-safe. */
+    Status getStatus() {
+        return status;
+    }
+
+    @Override
+    public void handleConnected(Link link) {
+        links.put(link.getId(), link);
+        handleOutput(protocol.handleConnected(link.getId(), SiteWriter.getNowMs()));
+    }
+
+    @Override
+    public void handleMessage(Link link, byte[] frame) {
+        handleOutput(protocol.handleMessage(link.getId(), frame, SiteWriter.getNowMs()));
+    }
+
+    @Override
+    public void handleDisconnected(Link link, String reason) {
+        links.remove(link.getId());
+        handleOutput(protocol.handleDisconnected(link.getId(), SiteWriter.getNowMs()));
+    }
+
+    private void handleOutput(Output output) {
+        for (Output.Send send : output.sends()) {
+            Link link = links.get(send.linkId());
+            if (link != null) {
+                link.send(send.frame());
+            }
+        }
+        for (Output.Close close : output.closes()) {
+            Link link = links.get(close.linkId());
+            if (link != null) {
+                LOG.warn("Closing the link to {}: {}", link.getPeer(), close.reason());
+                link.close(close.reason());
+            }
+        }
+    }
+
+    private void updateStatus(@Nullable Link leader) {
+        var current = new Status(
+                leader == null ? null : leader.getPeer().id(),
+                leader != null && leader.isRelayed(),
+                protocol.getCoordinatorRefusal().orElse(null));
+        if (current.equals(status)) {
+            return;
+        }
+        status = current;
+        if (current.refusal() != null) {
+            LOG.error("The coordinator refuses this site: {}", current.refusal());
+        } else if (current.leaderId() == null) {
+            LOG.warn("Lost the leader; events are still saved, and are reported when a leader is reachable");
+        } else {
+            LOG.info("Reporting to leader {}{}", current.leaderId(), current.isRelayed() ? " through a follower" : "");
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.edgetopk.site;
+
+import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.site.ingest.IngestHandler;
+import io.edgetopk.site.storage.Disk;
+import io.edgetopk.site.storage.FileDisk;
+import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.EventLoops;
+import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.HttpLimits;
+import io.edgetopk.transport.http.HttpServer;
+import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.Router;
+import io.edgetopk.transport.http.Scope;
+import io.edgetopk.transport.link.LinkClient;
+import io.edgetopk.transport.link.LinkCounters;
+import io.edgetopk.transport.tls.NodeCredentials;
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.NodeRole;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site: the HTTP API, the store and the links to the coordinator.
+ *
+ * <p>HTTP threads parse requests and queue batches. One link thread does TLS. The thread that calls {@link #run} is the
+ * writer, which owns the store and the protocol; it must never be interrupted, as that would close the store's files.
+ */
+public final class SiteServer {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteServer.class);
+    private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+    private final SiteServerSettings settings;
+    private final String siteId;
+    private final Metrics metrics = new Metrics();
+    private final LinkCounters wan = new LinkCounters();
+    private final WakeupSignal wakeup = new WakeupSignal();
+    private final IngestQueue queue = new IngestQueue(wakeup);
+    private final LinkInbox inbox = new LinkInbox(wakeup);
+    private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
+    private volatile @Nullable SiteMonitor monitor;
+
+    public SiteServer(SiteServerSettings settings) {
+        this.settings = settings;
+        this.siteId = settings.protocol().siteId();
+    }
+
+    /**
+     * Runs the site until {@link #requestStop()}. The sockets are opened before the log is recovered, so that errors in
+     * the settings show at once and the TLS handshakes overlap the recovery.
+     *
+     * @param addressConsumer receives the address of the HTTP API once it listens
+     * @throws IOException if the site cannot start. Any later exception is a failed sync or invariant.
+     */
+    public void run(Consumer<InetSocketAddress> addressConsumer) throws IOException, InterruptedException {
+        NodeCredentials credentials =
+                NodeCredentials.load(settings.tlsDirectory(), new NodeIdentity(NodeRole.SITE, siteId));
+        credentials.registerMetrics(metrics);
+        ExecutorService storeThreads = Executors.newCachedThreadPool(task -> new Thread(task, "store"));
+        try (Disk disk = FileDisk.open(settings.dataDirectory());
+                var httpLoops = new EventLoops("http", settings.httpThreadCount());
+                var linkLoop = new EventLoops("link", 1)) {
+            addressConsumer.accept(startHttpServer(httpLoops));
+            var client = new LinkClient(linkLoop, credentials, NodeRole.COORDINATOR, wan);
+            settings.coordinators().forEach(address -> client.connectPersistently(address, inbox));
+            try (SiteStore store = SiteStore.open(disk, settings.store(), storeThreads, new SecureRandom())) {
+                runWriter(store, new RelayConnector(address -> client.connectThroughRelay(address, inbox)));
+            }
+        } finally {
+            storeThreads.shutdown();
+        }
+    }
+
+    /** Makes {@link #run} return after the group that it is saving. Thread-safe. */
+    public void requestStop() {
+        stopRequested.complete(null);
+    }
+
+    private InetSocketAddress startHttpServer(EventLoops loops) throws IOException {
+        wan.registerMetrics(metrics, "edgetopk_site_wan");
+        metrics.addGauge(
+                "edgetopk_site_ready",
+                "1 if the site accepts events.",
+                () -> queue.getRefusal().isEmpty() ? 1 : 0);
+        Router router = new Router()
+                .addAsyncRoute("POST", "/v1/events", Scope.INGEST, new IngestHandler(siteId, queue, metrics))
+                .addRoute("GET", "/v1/status", Scope.ANY, request -> getStatus())
+                .addMonitoringRoutes(metrics, queue::getRefusal);
+        HttpLimits limits = settings.http().limits().withBodyLimits(IngestHandler.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
+        InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)
+                .getAddress();
+        LOG.info("Site {} listens on {}", siteId, Addresses.format(address));
+        return address;
+    }
+
+    private Response getStatus() {
+        SiteMonitor current = monitor;
+        return current != null ? current.getStatus() : Response.error(503, "not_ready", IngestQueue.RECOVERING);
+    }
+
+    private void runWriter(SiteStore store, RelayConnector relay) throws InterruptedException {
+        LOG.info("Opened {} at watermark={}", settings.dataDirectory(), store.getWatermark());
+        var protocol = new SiteProtocol(settings.protocol(), store, SiteWriter.getNowMs());
+        var driver = new ProtocolDriver(protocol, inbox, relay);
+        var writer = new SiteWriter(store, queue, driver, wakeup);
+        var started = new SiteMonitor(siteId, store.getLogId(), queue, writer, driver, wan);
+        started.registerMetrics(metrics);
+        monitor = started;
+        var unused = stopRequested.thenRun(writer::requestStop);
+        writer.runUntilStopped();
+        LOG.info("Stopped at watermark={}", store.getWatermark());
+    }
+}

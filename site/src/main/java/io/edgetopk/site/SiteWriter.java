@@ -1,0 +1,92 @@
+package io.edgetopk.site;
+
+import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.site.storage.StoreStatistics;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The loop of the one thread that owns the store and the protocol. Each iteration runs the protocol, then saves the
+ * batches that arrived during the previous sync as one group. Any exception ends the loop, and with it the process.
+ */
+final class SiteWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteWriter.class);
+    static final long MAINTENANCE_INTERVAL_MS = 1000;
+    private static final long CAPACITY_POLL_INTERVAL_MS = 2;
+    private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
+
+    private final SiteStore store;
+    private final IngestQueue queue;
+    private final ProtocolDriver driver;
+    private final WakeupSignal wakeup;
+    private long nextMaintenanceMs;
+    private volatile StoreStatistics statistics;
+    private volatile boolean isStopping;
+
+    SiteWriter(SiteStore store, IngestQueue queue, ProtocolDriver driver, WakeupSignal wakeup) {
+        this.store = store;
+        this.queue = queue;
+        this.driver = driver;
+        this.wakeup = wakeup;
+        statistics = store.getStatistics();
+        queue.raiseWatermark(store.getWatermark());
+    }
+
+    /** Returns the monotonic clock of the protocol. */
+    static long getNowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - CLOCK_ORIGIN_NANOS);
+    }
+
+    void runUntilStopped() throws InterruptedException {
+        while (!isStopping) {
+            driver.handlePendingEvents(getNowMs());
+            updateRefusal(driver.getIngestRefusal());
+            if (queue.appendGroup(store)) {
+                store.commit();
+            }
+            boolean hasCapacity = store.hasCapacity();
+            if (getNowMs() >= nextMaintenanceMs || !hasCapacity) {
+                maintainStore();
+            }
+            if (!hasCapacity) {
+                wakeup.awaitSignal(CAPACITY_POLL_INTERVAL_MS);
+            } else if (queue.isEmpty()) {
+                long nowMs = getNowMs();
+                wakeup.awaitSignal(Math.min(nextMaintenanceMs, driver.getNextDeadlineMs(nowMs)) - nowMs);
+            }
+        }
+    }
+
+    /** Makes the loop return after the current group. Thread-safe, like the getter below. */
+    void requestStop() {
+        isStopping = true;
+        wakeup.sendSignal();
+    }
+
+    /** Returns the store's statistics, at most a second old. */
+    StoreStatistics getStatistics() {
+        return statistics;
+    }
+
+    private void maintainStore() {
+        store.maintain();
+        StoreStatistics current = store.getStatistics();
+        if (current.diskFull() && !statistics.diskFull()) {
+            LOG.error("The data directory cannot be written; events are refused with 503 until space returns");
+        } else if (!current.diskFull() && statistics.diskFull()) {
+            LOG.info("The data directory can be written again");
+        }
+        statistics = current;
+        nextMaintenanceMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
+    }
+
+    private void updateRefusal(Optional<String> refusal) {
+        if (!refusal.equals(queue.getRefusal())) {
+            queue.setRefusal(refusal);
+            refusal.ifPresentOrElse(
+                    reason -> LOG.info("Refusing events: {}", reason), () -> LOG.info("Accepting events"));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.edgetopk.site.ingest;
+
+import io.edgetopk.client.api.IngestAck.RecordError;
+import io.edgetopk.client.format.AccessLogParser;
+import io.edgetopk.client.format.KeyValidator;
+import io.edgetopk.client.format.Rejection;
+import io.edgetopk.site.storage.EventBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the valid keys of one request in an {@link EventBatch}, and the causes of its invalid records. */
+final class BatchBuilder {
+    static final int MAX_REPORTED_ERRORS = 10;
+
+    private static final int EVENTS_PER_RESERVATION = 256;
+    /** An event's slice, with room for the growth of the array. */
+    private static final int BYTES_PER_EVENT = 16;
+    /** An event's source range object and the reference to it. */
+    private static final int BYTES_PER_SOURCE_RANGE = 40;
+
+    private final EventBatch batch = new EventBatch();
+    private final KeyValidator validator = new KeyValidator();
+    private final List<RecordError> errors = new ArrayList<>();
+    private final @Nullable AccessLogParser accessLogParser;
+    private final LongConsumer memoryReserver;
+    private final int bytesPerEvent;
+    private final boolean copiesKeys;
+    private int copiedLength;
+    private int rejectedCount;
+
+    /**
+     * Creates an empty batch. Plain keys stay in {@code body}; extracted ones are copied to an array of the batch.
+     *
+     * @param memoryReserver is told of the memory that the batch takes as it grows, and may throw to refuse it
+     */
+    BatchBuilder(IngestOptions options, byte[] body, LongConsumer memoryReserver) {
+        this.memoryReserver = memoryReserver;
+        accessLogParser = options.accessLogKeyPart() == null ? null : new AccessLogParser(options.accessLogKeyPart());
+        bytesPerEvent = BYTES_PER_EVENT + (options.sourceFields() == null ? 0 : BYTES_PER_SOURCE_RANGE);
+        copiesKeys = options.syntax() != IngestOptions.Syntax.LINES || accessLogParser != null;
+        batch.reset(copiesKeys ? new byte[0] : body);
+    }
+
+    /** Adds the event in {@code bytes[start..end)}, a key or an access-log line. Returns false if it is invalid. */
+    boolean addRecord(int line, byte[] bytes, int start, int end) {
+        Rejection rejection;
+        if (accessLogParser == null) {
+            rejection = addKey(bytes, start, end);
+        } else {
+            rejection = accessLogParser.parse(bytes, start, end);
+            if (rejection == null) {
+                int keyStart = accessLogParser.getKeyOffset();
+                rejection = addKey(accessLogParser.getKeyBuffer(), keyStart, keyStart + accessLogParser.getKeyLength());
+            }
+        }
+        if (rejection != null) {
+            rejectRecord(line, rejection.getDescription());
+        }
+        return rejection == null;
+    }
+
+    void rejectRecord(int line, String cause) {
+        if (rejectedCount++ < MAX_REPORTED_ERRORS) {
+            errors.add(new RecordError(line, cause));
+        }
+    }
+
+    void reserveMemory(long byteCount) {
+        memoryReserver.accept(byteCount);
+    }
+
+    EventBatch getBatch() {
+        return batch;
+    }
+
+    int getRejectedCount() {
+        return rejectedCount;
+    }
+
+    /** Returns the first {@link #MAX_REPORTED_ERRORS} invalid records. */
+    List<RecordError> getErrors() {
+        return errors;
+    }
+
+    private @Nullable Rejection addKey(byte[] bytes, int start, int end) {
+        Rejection rejection = validator.validateKey(bytes, start, end);
+        if (rejection == null) {
+            if ((batch.getEventCount() + 1) % EVENTS_PER_RESERVATION == 0) {
+                reserveMemory((long) EVENTS_PER_RESERVATION * bytesPerEvent);
+            }
+            batch.addKey(copiesKeys ? copyKey(bytes, start, end - start) : start, end - start);
+        }
+        return rejection;
+    }
+
+    /** Returns the offset of the copy. */
+    private int copyKey(byte[] bytes, int start, int length) {
+        byte[] keys = batch.getBytes();
+        if (copiedLength + length > keys.length) {
+            int capacity = 2 * (copiedLength + length);
+            reserveMemory(capacity - keys.length);
+            keys = Arrays.copyOf(keys, capacity);
+            batch.setBytes(keys);
+        }
+        System.arraycopy(bytes, start, keys, copiedLength, length);
+        copiedLength += length;
+        return copiedLength - length;
+    }
+}

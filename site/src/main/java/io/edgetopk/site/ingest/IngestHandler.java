@@ -1,0 +1,171 @@
+package io.edgetopk.site.ingest;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.edgetopk.client.api.IngestAck.RecordError;
+import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.HttpException;
+import io.edgetopk.transport.http.Request;
+import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.Router;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.LongAdder;
+
+/** {@code POST /v1/events}: parses a body on the I/O thread, and answers when its batch is durable. */
+public final class IngestHandler implements Router.Handler {
+    public static final int MAX_BODY_BYTES = 32 << 20;
+
+    private static final int MAX_PRODUCER_ID_LENGTH = 256;
+    /** Fingerprints are stored in the log, so this function must never change. */
+    private static final Hasher64 BODY_HASHER = Hashing.komihash5_0();
+
+    private final String siteId;
+    private final BatchSink sink;
+    private final LongAdder rejectedRecords = new LongAdder();
+    private final LongAdder duplicateBatches = new LongAdder();
+    private final LongAdder repeatedEvents = new LongAdder();
+    private final LongAdder expiredEvents = new LongAdder();
+    private final Metrics.Histogram ackSeconds;
+
+    public IngestHandler(String siteId, BatchSink sink, Metrics metrics) {
+        this.siteId = siteId;
+        this.sink = sink;
+        metrics.addCounter("edgetopk_site_rejected_records", "Invalid records, not counted.", rejectedRecords::sum);
+        metrics.addCounter(
+                "edgetopk_site_duplicate_batches", "Retries of a saved producer sequence.", duplicateBatches::sum);
+        metrics.addCounter(
+                "edgetopk_site_repeated_events", "Events skipped as their offset was counted.", repeatedEvents::sum);
+        metrics.addCounter(
+                "edgetopk_site_expired_events", "Events skipped as their offset is too old.", expiredEvents::sum);
+        ackSeconds = metrics.addHistogram(
+                "edgetopk_site_ack_seconds",
+                "Time from the end of a request to its acknowledgement.",
+                new double[] {0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1});
+    }
+
+    @Override
+    public CompletionStage<Response> handleRequest(Request request) {
+        long startNanos = System.nanoTime();
+        BatchBuilder parsed =
+                BodyParser.parseBody(IngestOptions.fromRequest(request), request.getBody(), request::reserveMemory);
+        EventBatch batch = parsed.getBatch();
+        setProducer(batch, request);
+        if (batch.getEventCount() == 0 && parsed.getRejectedCount() > 0) {
+            return CompletableFuture.completedFuture(refuseInvalidRecords(parsed));
+        }
+        return sink.submitBatch(batch)
+                .thenApplyAsync(
+                        result -> {
+                            if (result instanceof AppendResult.Saved saved) {
+                                ackSeconds.recordValue((System.nanoTime() - startNanos) * 1e-9);
+                                return acknowledgeBatch(saved, parsed);
+                            }
+                            return refuseBatch((AppendResult.Refused) result);
+                        },
+                        request.getExecutor());
+    }
+
+    private static void setProducer(EventBatch batch, Request request) {
+        Optional<String> id = request.getHeader("Producer-Id");
+        Optional<String> sequence = request.getHeader("Producer-Sequence");
+        if (id.isPresent() != sequence.isPresent()) {
+            throw createProducerError("Producer-Id and Producer-Sequence must be sent together");
+        }
+        if (id.isEmpty()) {
+            return;
+        }
+        if (id.get().isEmpty() || id.get().length() > MAX_PRODUCER_ID_LENGTH) {
+            throw createProducerError(
+                    "Producer-Id length=" + id.get().length() + " must be in 1.." + MAX_PRODUCER_ID_LENGTH);
+        }
+        ByteBuffer body = request.getBody();
+        long fingerprint =
+                BODY_HASHER.hashBytesToLong(body.array(), body.arrayOffset() + body.position(), body.remaining());
+        batch.setProducer(id.get(), parseSequence(sequence.get()), fingerprint);
+    }
+
+    private static long parseSequence(String text) {
+        long sequence;
+        try {
+            sequence = Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            sequence = 0;
+        }
+        if (sequence < 1) {
+            throw createProducerError("Producer-Sequence='" + text + "' must be an integer of at least 1");
+        }
+        return sequence;
+    }
+
+    private static HttpException createProducerError(String message) {
+        return new HttpException(400, "invalid_producer", message);
+    }
+
+    private Response acknowledgeBatch(AppendResult.Saved saved, BatchBuilder parsed) {
+        if (saved.duplicate()) {
+            duplicateBatches.increment();
+        } else {
+            rejectedRecords.add(parsed.getRejectedCount());
+            repeatedEvents.add(saved.repeatedEventCount());
+            expiredEvents.add(saved.expiredEventCount());
+        }
+        return Response.json(200, json -> {
+            json.writeStartObject();
+            json.writeStringField("site", siteId);
+            json.writeNumberField("first", saved.first());
+            json.writeNumberField("watermark", saved.watermark());
+            json.writeBooleanField("duplicate", saved.duplicate());
+            if (saved.repeatedEventCount() > 0) {
+                json.writeNumberField("repeated", saved.repeatedEventCount());
+            }
+            if (saved.expiredEventCount() > 0) {
+                json.writeNumberField("expired", saved.expiredEventCount());
+            }
+            writeRejections(json, parsed);
+            json.writeEndObject();
+        });
+    }
+
+    private Response refuseInvalidRecords(BatchBuilder parsed) {
+        rejectedRecords.add(parsed.getRejectedCount());
+        RecordError first = parsed.getErrors().get(0);
+        return Response.json(400, json -> {
+            json.writeStartObject();
+            json.writeStringField("code", "invalid_records");
+            json.writeStringField("message", "no record is valid; line " + first.line() + ": " + first.cause());
+            writeRejections(json, parsed);
+            json.writeEndObject();
+        });
+    }
+
+    private static Response refuseBatch(AppendResult.Refused refused) {
+        int status = switch (refused.reason()) {
+            case SEQUENCE_CONFLICT, SEQUENCE_GAP, SEQUENCE_TOO_OLD -> 409;
+            case OVERLOADED -> 429;
+            case DISK_FULL -> 503;
+        };
+        return Response.error(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
+    }
+
+    private static void writeRejections(JsonGenerator json, BatchBuilder parsed) throws IOException {
+        json.writeNumberField("rejected", parsed.getRejectedCount());
+        if (parsed.getRejectedCount() > 0) {
+            json.writeArrayFieldStart("errors");
+            for (RecordError error : parsed.getErrors()) {
+                json.writeStartObject();
+                json.writeNumberField("line", error.line());
+                json.writeStringField("cause", error.cause());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.edgetopk.site.ingest;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.edgetopk.client.format.Rejection;
+import io.edgetopk.site.ingest.IngestOptions.SourceFields;
+import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.transport.http.HttpException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the JSON records of one request into a {@link BatchBuilder}.
+ *
+ * <p>nginx's {@code escape=json} copies invalid UTF-8 from any client's headers into its log. Such bytes are decoded to
+ * a lone surrogate and encoded back to 0xFF, so they invalidate a record only if they are part of its key.
+ */
+final class JsonRecordReader {
+    static final int MAX_NESTING_DEPTH = 64;
+
+    private static final String INVALID_BYTES_MARK = "\uDC00";
+    private static final int MAX_BYTES_PER_CHAR = 3;
+    private static final int MAX_SOURCE_CHARS = EventBatch.MAX_SENDER_NAME_BYTES / MAX_BYTES_PER_CHAR;
+    private static final long MAX_OFFSET = 1L << 61;
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(MAX_NESTING_DEPTH)
+                    .maxStringLength(BodyParser.MAX_LINE_BYTES)
+                    .build())
+            .build();
+
+    private final String keyField;
+    private final @Nullable SourceFields sourceFields;
+    private final BatchBuilder builder;
+    private final CharsetDecoder decoder = StandardCharsets.UTF_8
+            .newDecoder()
+            .onMalformedInput(CodingErrorAction.REPLACE)
+            .replaceWith(INVALID_BYTES_MARK);
+    private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
+    private CharBuffer lineChars = CharBuffer.allocate(0);
+
+    // The fields of the current record.
+    private ByteBuffer value = ByteBuffer.allocate(0);
+    private boolean hasValue;
+    private String source = "";
+    private long offset;
+    private long length;
+
+    // The previous record with a source. The range is that of its event and the invalid records after it, if any.
+    private String previousSource = "";
+    private long previousStart;
+    private long previousEnd = -1;
+
+    JsonRecordReader(IngestOptions options, BatchBuilder builder) {
+        this.keyField = options.keyField();
+        this.sourceFields = options.sourceFields();
+        this.builder = builder;
+    }
+
+    /** Reads one line of NDJSON. A syntax error rejects this line only. */
+    void readLine(int line, byte[] bytes, int start, int end) {
+        if (lineChars.capacity() < end - start) {
+            lineChars = CharBuffer.allocate(2 * (end - start));
+        }
+        decoder.reset().decode(ByteBuffer.wrap(bytes, start, end - start), lineChars.clear(), true);
+        try (JsonParser json = FACTORY.createParser(lineChars.array(), 0, lineChars.position())) {
+            JsonToken first = json.nextToken();
+            if (first == null) {
+                return;
+            }
+            if (first == JsonToken.START_OBJECT) {
+                readFields(json);
+                if (json.nextToken() == null) {
+                    addRecord(line);
+                    return;
+                }
+            }
+            builder.rejectRecord(line, Rejection.INVALID_JSON.getDescription());
+        } catch (JsonProcessingException e) {
+            builder.rejectRecord(line, Rejection.INVALID_JSON.getDescription() + ": " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Reads arrays of records and records back to back. A syntax error is 400, as the next record cannot be found. */
+    void readDocument(byte[] bytes, int start, int end) {
+        var reader = new InputStreamReader(new ByteArrayInputStream(bytes, start, end - start), decoder);
+        int recordNumber = 0;
+        try (JsonParser json = FACTORY.createParser(reader)) {
+            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+                if (token != JsonToken.START_ARRAY) {
+                    readRecord(json, ++recordNumber);
+                    continue;
+                }
+                while (json.nextToken() != JsonToken.END_ARRAY) {
+                    readRecord(json, ++recordNumber);
+                }
+            }
+        } catch (JsonProcessingException e) {
+            JsonLocation location = e.getLocation();
+            String position =
+                    location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+            throw new HttpException(400, "invalid_json", "invalid JSON" + position + ": " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void readRecord(JsonParser json, int recordNumber) throws IOException {
+        if (json.hasToken(JsonToken.START_OBJECT)) {
+            readFields(json);
+            addRecord(recordNumber);
+        } else {
+            json.skipChildren();
+            builder.rejectRecord(recordNumber, Rejection.INVALID_JSON.getDescription());
+        }
+    }
+
+    private void readFields(JsonParser json) throws IOException {
+        hasValue = false;
+        source = "";
+        offset = -1;
+        length = sourceFields == null || sourceFields.length() == null ? 1 : -1;
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            JsonToken token = json.nextToken();
+            boolean isText = token == JsonToken.VALUE_STRING || token.isNumeric();
+            if (name.equals(keyField)) {
+                hasValue = isText;
+                if (isText) {
+                    encodeValue(CharBuffer.wrap(json.getTextCharacters(), json.getTextOffset(), json.getTextLength()));
+                }
+            } else if (sourceFields != null && isText) {
+                if (name.equals(sourceFields.source())) {
+                    source = json.getText();
+                } else if (name.equals(sourceFields.offset())) {
+                    offset = readOffset(json);
+                } else if (name.equals(sourceFields.length())) {
+                    length = readOffset(json);
+                }
+            }
+            json.skipChildren();
+        }
+    }
+
+    /** Returns the current token if it is an integer of at most {@link #MAX_OFFSET}, otherwise -1. */
+    private static long readOffset(JsonParser json) throws IOException {
+        boolean isLong =
+                json.hasToken(JsonToken.VALUE_NUMBER_INT) && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+        return isLong && json.getLongValue() <= MAX_OFFSET ? json.getLongValue() : -1;
+    }
+
+    private void encodeValue(CharBuffer text) {
+        if (value.capacity() < MAX_BYTES_PER_CHAR * text.remaining()) {
+            value = ByteBuffer.allocate(2 * MAX_BYTES_PER_CHAR * text.remaining());
+        }
+        value.clear();
+        while (encoder.reset().encode(text, value, true).isError()) {
+            text.get();
+            value.put((byte) 0xFF);
+        }
+    }
+
+    private void addRecord(int line) {
+        if (sourceFields == null) {
+            addValue(line);
+        } else if (source.isEmpty() || source.length() > MAX_SOURCE_CHARS) {
+            builder.rejectRecord(
+                    line, "field '" + sourceFields.source() + "' must have 1 to " + MAX_SOURCE_CHARS + " characters");
+        } else if (offset < 0) {
+            builder.rejectRecord(line, "field '" + sourceFields.offset() + "' must be a non-negative integer");
+        } else if (length < 1) {
+            builder.rejectRecord(line, "field '" + sourceFields.length() + "' must be a positive integer");
+        } else {
+            addValueWithSource(line);
+        }
+    }
+
+    private boolean addValue(int line) {
+        if (!hasValue) {
+            builder.rejectRecord(line, "field '" + keyField + "' is missing, or is not a string or a number");
+            return false;
+        }
+        return builder.addRecord(line, value.array(), 0, value.position());
+    }
+
+    /** An invalid record extends the range of the event before it, as the store remembers a limited number of gaps. */
+    private void addValueWithSource(int line) {
+        if (!source.equals(previousSource)) {
+            builder.reserveMemory(2L * source.length());
+            previousSource = source;
+            previousEnd = -1;
+        }
+        if (addValue(line)) {
+            previousStart = offset;
+        } else if (offset != previousEnd) {
+            return;
+        }
+        previousEnd = offset + length;
+        builder.getBatch().setLastEventSource(previousSource, previousStart, previousEnd);
+    }
+}

@@ -1,0 +1,265 @@
+package io.edgetopk.site.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.client.api.IngestAck.RecordError;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.format.AccessLogParser.KeyPart;
+import io.edgetopk.site.ingest.IngestOptions.SourceFields;
+import io.edgetopk.site.ingest.IngestOptions.Syntax;
+import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.transport.http.HttpException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class BodyParserTest {
+    private static final String LOG_LINE =
+            "10.0.0.1 - - [07/Jan/2027:23:00:00 +0000] \"GET /a?b=1 HTTP/1.1\" 200 5 \"-\" \"curl\"";
+
+    @Test
+    void plainKeysAreExactAndEndOnlyAtLfOrCrLf() {
+        BatchBuilder parsed = parseText(Syntax.LINES, "\uFEFFa\r\n\n\r\n A\t\nb\rc\n\uFEFFé\nd\r\r\ne\r");
+        assertThat(getKeys(parsed)).containsExactly("a", " A\t", "b\rc", "\uFEFFé", "d\r", "e\r");
+        assertThat(parsed.getRejectedCount()).isZero();
+    }
+
+    @Test
+    void invalidKeysAreRejectedWithLineAndCause() {
+        String longest = "x".repeat(8192);
+        byte[] body = ("ÿþ\n" + longest + "\r\n\n" + longest + "y\nÀ¯\nok").getBytes(ISO_8859_1);
+        BatchBuilder parsed = parseBytes(createOptions(Syntax.LINES), body);
+        assertThat(getKeys(parsed)).containsExactly(longest, "ok");
+        assertThat(parsed.getErrors())
+                .containsExactly(
+                        new RecordError(1, "the key is not valid UTF-8"),
+                        new RecordError(4, "the key is longer than 8192 bytes"),
+                        new RecordError(5, "the key is not valid UTF-8"));
+    }
+
+    @Test
+    void reportsFewErrorsButCountsAll() {
+        BatchBuilder parsed = parseText(Syntax.JSON_LINES, "{}\n".repeat(1000));
+        assertThat(parsed.getRejectedCount()).isEqualTo(1000);
+        assertThat(parsed.getErrors()).hasSize(BatchBuilder.MAX_REPORTED_ERRORS);
+    }
+
+    @Test
+    void refusesUtf16AndUndeclaredGzip() {
+        IngestOptions options = createOptions(Syntax.LINES);
+        assertThatThrownBy(() -> parseBytes(options, "a\nb\n".getBytes(UTF_16))).hasMessageContaining("UTF-16");
+        assertThatThrownBy(() -> parseBytes(options, "\uFEFFa\nb\n".getBytes(UTF_16LE)))
+                .hasMessageContaining("UTF-16");
+        assertThatThrownBy(() -> parseBytes(options, new byte[] {0x1f, (byte) 0x8b, 8, '\n', 'a'}))
+                .hasMessageContaining("Content-Encoding: gzip");
+    }
+
+    @Test
+    void brokenJsonLineRejectsOnlyItself() {
+        String deep = "{\"key\":\"deep\",\"x\":" + "[".repeat(64) + "]".repeat(64) + "}";
+        BatchBuilder parsed = parseText(
+                Syntax.JSON_LINES,
+                String.join(
+                        "\n",
+                        "{\"x\":{\"key\":\"nested\"},\"key\":\"\\u00e9\\ud83d\\ude00\"}",
+                        "{\"key\":\"truncated\",\"x\":",
+                        "{\"key\":12.50}",
+                        "  ",
+                        "{\"key\":null}",
+                        "{\"key\":\"a\"}{\"key\":\"b\"}",
+                        "{\"key\":\"\\ud800\"}",
+                        "{\"key\":\"a\\nb\"}",
+                        "[{\"key\":\"a\"}]",
+                        deep,
+                        "{\"key\":\"a\",",
+                        "\"x\":1}",
+                        "{\"key\":\"last\"}"));
+        assertThat(getKeys(parsed)).containsExactly("é😀", "12.50", "last");
+        assertThat(parsed.getErrors())
+                .extracting(RecordError::line)
+                .containsExactly(2L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L);
+    }
+
+    @Test
+    void jsonIsAnArrayOrObjectsBackToBack() {
+        assertThat(getKeys(parseText(Syntax.JSON, "\uFEFF[{\"key\":\"a\"},\r\n{\"key\":\"b\"}]")))
+                .containsExactly("a", "b");
+        assertThat(getKeys(parseText(Syntax.JSON, "{\"key\":\"a\"}{\n\"key\":\"b\"\n}")))
+                .containsExactly("a", "b");
+        BatchBuilder parsed = parseText(Syntax.JSON, "[1,[{\"key\":\"x\"}],{\"key\":\"\"},{\"key\":\"a\"}]");
+        assertThat(getKeys(parsed)).containsExactly("a");
+        assertThat(parsed.getErrors()).extracting(RecordError::line).containsExactly(1L, 2L, 3L);
+        assertThatThrownBy(() -> parseText(Syntax.JSON, "[{\"key\":\"a\"},\n{\"key\""))
+                .hasMessageContaining("line 2");
+        assertThatThrownBy(() -> parseText(Syntax.JSON, "[".repeat(100_000))).hasMessageContaining("nesting depth");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "JSON_LINES"})
+    void invalidUtf8MattersOnlyInsideTheKey(Syntax syntax) {
+        String line = LOG_LINE.replace("\"", "\\\"");
+        String body = "{\"agent\":\"Ã\",\"key\":\"" + line.replace("curl", "ÿ") + "\"}\n{\"key\":\""
+                + line.replace("/a", "/ÿ") + "\"}";
+        BatchBuilder parsed =
+                parseBytes(new IngestOptions(syntax, "key", KeyPart.TARGET, null), body.getBytes(ISO_8859_1));
+        assertThat(getKeys(parsed)).containsExactly("/a?b=1");
+        assertThat(parsed.getErrors()).containsExactly(new RecordError(2, "the key is not valid UTF-8"));
+    }
+
+    @Test
+    void accessLogLinesGiveTheChosenPart() {
+        byte[] body = ("example.org:443 " + LOG_LINE + "\r\nnonsense\n").getBytes(UTF_8);
+        Map.of(KeyPart.TARGET, "/a?b=1", KeyPart.PATH, "/a", KeyPart.HOST_PATH, "example.org/a")
+                .forEach((part, expected) -> {
+                    BatchBuilder parsed = parseBytes(new IngestOptions(Syntax.LINES, "key", part, null), body);
+                    assertThat(getKeys(parsed)).containsExactly(expected);
+                    assertThat(parsed.getRejectedCount()).isEqualTo(1);
+                });
+    }
+
+    @Test
+    void chargesTheMemoryOfManySmallEvents() {
+        var reservedBytes = new AtomicLong();
+        ByteBuffer body = ByteBuffer.wrap("a\n".repeat(100_000).getBytes(UTF_8));
+        BodyParser.parseBody(createOptions(Syntax.LINES), body, reservedBytes::addAndGet);
+        assertThat(reservedBytes.get()).isGreaterThanOrEqualTo(100_000L * 2 * Integer.BYTES);
+    }
+
+    @Test
+    void randomLinesMatchAReferenceSplit() {
+        String[] pieces = {"\n", "\r", "\r\n", "a", "\u000b", "\0", "Ã©", "Ã", "\u008a", "0123456", "x".repeat(4096)};
+        for (int seed = 0; seed < 5000; seed++) {
+            String body = joinRandomPieces(new Random(seed), pieces);
+            List<String> expected = new ArrayList<>();
+            int expectedRejections = 0;
+            for (String line : body.split("\r?\n", -1)) {
+                byte[] bytes = line.getBytes(ISO_8859_1);
+                String key = new String(bytes, UTF_8);
+                if (bytes.length > 8192 || !Arrays.equals(key.getBytes(UTF_8), bytes)) {
+                    expectedRejections++;
+                } else if (!key.isEmpty()) {
+                    expected.add(key);
+                }
+            }
+            BatchBuilder parsed = parseBytes(createOptions(Syntax.LINES), body.getBytes(ISO_8859_1));
+            assertThat(getKeys(parsed)).as("seed=%d", seed).isEqualTo(expected);
+            assertThat(parsed.getRejectedCount()).as("seed=%d", seed).isEqualTo(expectedRejections);
+        }
+    }
+
+    @Test
+    void randomKeysSurviveJsonEncoding() {
+        String[] pieces = {"\"", "\\", "\r", "\0", "é", "😀", "\uFEFF", "\uFFFD", "key", "}", "x".repeat(200)};
+        for (int seed = 0; seed < 1000; seed++) {
+            var random = new Random(seed);
+            List<String> keys = IntStream.range(0, 5)
+                    .mapToObj(index -> "/" + joinRandomPieces(random, pieces))
+                    .toList();
+            List<String> records = keys.stream()
+                    .map(key -> new String(Json.toBytes(Map.of("key", key)), UTF_8))
+                    .toList();
+            assertThat(getKeys(parseText(Syntax.JSON_LINES, String.join("\n", records))))
+                    .as("seed=%d", seed)
+                    .isEqualTo(keys);
+            assertThat(getKeys(parseText(Syntax.JSON, "[" + String.join(",", records) + "]")))
+                    .as("seed=%d", seed)
+                    .isEqualTo(keys);
+        }
+    }
+
+    /** A mutated line is counted or rejected, and has no effect on the lines around it. */
+    @Test
+    void mutatedJsonLinesAreCountedOrRejectedOneByOne() {
+        var options = new IngestOptions(Syntax.JSON_LINES, "log", KeyPart.PATH, new SourceFields("s", "o", "n"));
+        String record =
+                "{\"s\":\"f\",\"o\":7,\"n\":1,\"x\":[{},1e5],\"log\":\"" + LOG_LINE.replace("\"", "\\\"") + "\"}";
+        for (int seed = 0; seed < 20_000; seed++) {
+            String mutated = mutateText(new Random(seed), record);
+            BatchBuilder alone = parseBytes(options, (" " + mutated).getBytes(ISO_8859_1));
+            BatchBuilder parsed = parseBytes(
+                    options, String.join("\n", record, mutated, record).getBytes(ISO_8859_1));
+            List<String> expected = new ArrayList<>(List.of("/a", "/a"));
+            expected.addAll(1, getKeys(alone));
+            assertThat(getKeys(parsed)).as("seed=%d", seed).isEqualTo(expected);
+            assertThat(expected.size() + parsed.getRejectedCount())
+                    .as("seed=%d", seed)
+                    .isEqualTo(3);
+        }
+    }
+
+    @Test
+    void mutatedJsonDocumentIsParsedOrRefusedWith400() {
+        String document = "[{\"key\":\"a\\u00e9\",\"x\":[{},null,-1.5e3]},{\"key\":7}] {\"key\":\"b\"}";
+        int refusedCount = 0;
+        for (int seed = 0; seed < 20_000; seed++) {
+            try {
+                parseBytes(
+                        createOptions(Syntax.JSON),
+                        mutateText(new Random(seed), document).getBytes(ISO_8859_1));
+            } catch (HttpException e) {
+                assertThat(e.getStatus()).as("seed=%d", seed).isEqualTo(400);
+                refusedCount++;
+            }
+        }
+        assertThat(refusedCount).isBetween(1, 19_999);
+    }
+
+    private static String mutateText(Random random, String text) {
+        String alphabet = "{}[]\",:\\ -.e09u\0\rÃÿ";
+        var mutated = new StringBuilder(text);
+        for (int count = 1 + random.nextInt(3); count > 0; count--) {
+            int start = random.nextInt(mutated.length());
+            String inserted = String.valueOf(alphabet.charAt(random.nextInt(alphabet.length())));
+            mutated.replace(
+                    start,
+                    start + random.nextInt(3),
+                    inserted.repeat(random.nextInt(10) == 0 ? 25 : random.nextInt(2)));
+        }
+        return random.nextInt(10) == 0
+                ? mutated.substring(0, 1 + random.nextInt(mutated.length()))
+                : mutated.toString();
+    }
+
+    private static String joinRandomPieces(Random random, String[] pieces) {
+        var text = new StringBuilder();
+        random.ints(random.nextInt(40), 0, pieces.length).forEach(index -> text.append(pieces[index]));
+        return text.toString();
+    }
+
+    private static IngestOptions createOptions(Syntax syntax) {
+        return new IngestOptions(syntax, "key", null, null);
+    }
+
+    private static BatchBuilder parseText(Syntax syntax, String body) {
+        return parseBytes(createOptions(syntax), body.getBytes(UTF_8));
+    }
+
+    /** Surrounds the body with other bytes, as a pooled buffer does. */
+    private static BatchBuilder parseBytes(IngestOptions options, byte[] body) {
+        byte[] padding = "\nz\r".getBytes(UTF_8);
+        ByteBuffer buffer = ByteBuffer.allocate(body.length + 2 * padding.length);
+        buffer.put(padding).put(body).put(padding);
+        return BodyParser.parseBody(options, buffer.slice(padding.length, body.length), byteCount -> {});
+    }
+
+    private static List<String> getKeys(BatchBuilder parsed) {
+        EventBatch batch = parsed.getBatch();
+        return IntStream.range(0, batch.getEventCount())
+                .mapToObj(index ->
+                        new String(batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index), UTF_8))
+                .toList();
+    }
+}
