@@ -1,0 +1,30 @@
+package io.edgetopk.benchmarks.wan;
+
+/**
+ * What the production protocol did in the measured part of one scenario. Lost sites are left out of costs and delays.
+ *
+ * @param delay from acknowledgement to the main answer
+ * @param reachableDelay from acknowledgement to the ranking over reachable sites; zero if no site is lost
+ * @param provedShare the share of ticks whose cuts appeared in the main answer
+ * @param leaderCores the real time spent in the leader's protocol class, over the simulated time
+ * @param truncatedSearchShare the share of searches that the traffic model could not answer in full
+ */
+record ProtocolResult(
+        double tickSeconds,
+        Cost cost,
+        long roundCount,
+        long planCount,
+        long maxTrackedEntries,
+        long finalTrackedEntries,
+        long finalWatchedKeys,
+        Delay delay,
+        Delay reachableDelay,
+        double provedShare,
+        double longestBlockSeconds,
+        double leaderCores,
+        long checkedAnswerCount,
+        double truncatedSearchShare) {
+
+    /** The longest delay of any event, and the 99th percentile at the site where it is highest. */
+    record Delay(double maxSeconds, double p99Seconds) {}
+}

@@ -1,0 +1,115 @@
+package io.edgetopk.benchmarks.wan;
+
+import io.edgetopk.benchmarks.wan.traffic.TrafficSpec.ExtraKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The named scenarios. Each is a list of changes to the defaults of {@link Scenario}, and belongs to one group. */
+@SuppressWarnings("UnnecessaryLambda") // The constants are data, which the table below combines.
+final class Scenarios {
+    private record Definition(String group, String name, List<Consumer<Scenario>> changes) {}
+
+    private static final Consumer<Scenario> IDENTICAL = s -> {
+        s.traffic.regionSigma = 0;
+        s.traffic.siteSigma = 0;
+        s.traffic.siteSizeSigma = 0;
+        s.traffic.loadSigma = 0;
+    };
+    private static final Consumer<Scenario> YOUNG = s -> s.traffic.initialAgeSeconds = 0;
+    private static final Consumer<Scenario> DRIFTING = s -> s.traffic.driftSigma = 0.5;
+    private static final Consumer<Scenario> FLASH_CROWD = addKeys(ExtraKeys.FLASH_CROWD);
+    private static final Consumer<Scenario> SLOW_LINKS = s -> s.minRoundTripMs = s.maxRoundTripMs = 300;
+
+    private static final List<Definition> DEFINITIONS = List.of(
+            define("core", "identical", IDENTICAL),
+            define("core", "regional"),
+            define("core", "regional-young", YOUNG),
+            define("core", "drifting", DRIFTING),
+            define("core", "flash-crowd", FLASH_CROWD),
+            define("links", "regional-300ms", SLOW_LINKS),
+            define("links", "drifting-300ms", DRIFTING, SLOW_LINKS),
+            define("links", "flash-crowd-300ms", FLASH_CROWD, SLOW_LINKS),
+            define("links", "drifting-80-300ms", DRIFTING, s -> s.maxRoundTripMs = 300),
+            define("links", "drifting-few-600ms", DRIFTING, s -> s.distantSiteCount = 4),
+            define("links", "drifting-loss", DRIFTING, s -> s.lossRate = 0.01),
+            define("links", "drifting-300ms-loss", DRIFTING, SLOW_LINKS, s -> s.lossRate = 0.01),
+            define("lost", "lost-8", DRIFTING, s -> s.lostSiteCount = 8),
+            define("lost", "lost-40", DRIFTING, s -> s.lostSiteCount = 40),
+            define("lost", "lost-8-young", DRIFTING, YOUNG, s -> s.lostSiteCount = 8),
+            define("lost", "lost-1-flash-crowd", FLASH_CROWD, s -> s.lostSiteCount = 1),
+            define("shapes", "from-empty", YOUNG, measure(0, 120)),
+            define("shapes", "zipf-0.6", s -> s.traffic.zipfExponent = 0.6, s -> s.traffic.modelledKeyCount = 12_000),
+            define("shapes", "zipf-1.2", s -> s.traffic.zipfExponent = 1.2),
+            define("shapes", "k-10", s -> s.traffic.k = 10),
+            define("shapes", "k-1000", s -> s.traffic.k = 1_000, s -> s.traffic.modelledKeyCount = 25_000),
+            define("shapes", "long-keys", DRIFTING, s -> s.traffic.keyLength = 200),
+            define("shapes", "long-keys-flash-crowd", FLASH_CROWD, s -> s.traffic.keyLength = 200),
+            define("shapes", "single-site-keys", s -> s.traffic.extraKeys = ExtraKeys.SINGLE_SITE),
+            define("shapes", "evenly-spread-keys", s -> {
+                s.traffic.extraKeys = ExtraKeys.EVENLY_SPREAD;
+                s.traffic.regionSigma = 2;
+            }),
+            define("shapes", "live-segments", addKeys(ExtraKeys.LIVE_SEGMENTS)),
+            define("shapes", "flash-crowd-ends", FLASH_CROWD, measure(120, 1_500), s -> {
+                s.traffic.extraKeysDurationSeconds = 60;
+            }),
+            define("shapes", "exact-counts", s -> s.exactCounts = true),
+            define("flat", "flat-2000", flatten(2_000)),
+            define("flat", "flat-20000", flatten(20_000)),
+            define("large", "sites-4000", s -> s.traffic.siteCount = 4_000, measure(120, 180)),
+            define("large", "drifting-24h", DRIFTING, measure(120, 86_400)));
+
+    private Scenarios() {}
+
+    /**
+     * Returns new instances of the scenarios that {@code selector} names: one scenario, a group, or {@code all}.
+     *
+     * @throws IllegalArgumentException if it names none
+     */
+    static List<Scenario> select(String selector) {
+        var scenarios = new ArrayList<Scenario>();
+        for (Definition definition : DEFINITIONS) {
+            if (List.of("all", definition.group(), definition.name()).contains(selector)) {
+                var scenario = new Scenario(definition.name());
+                definition.changes().forEach(change -> change.accept(scenario));
+                scenarios.add(scenario);
+            }
+        }
+        if (scenarios.isEmpty()) {
+            throw new IllegalArgumentException("unknown scenario=" + selector + "; use one of "
+                    + DEFINITIONS.stream().map(Definition::group).distinct().toList() + ", all, or "
+                    + DEFINITIONS.stream().map(Definition::name).toList());
+        }
+        return scenarios;
+    }
+
+    @SafeVarargs
+    private static Definition define(String group, String name, Consumer<Scenario>... changes) {
+        return new Definition(group, name, List.of(changes));
+    }
+
+    private static Consumer<Scenario> measure(int warmUpSeconds, int durationSeconds) {
+        return s -> {
+            s.warmUpSeconds = warmUpSeconds;
+            s.durationSeconds = durationSeconds;
+        };
+    }
+
+    /** The keys appear when the measurement starts and the counts are 10 minutes old. */
+    private static Consumer<Scenario> addKeys(ExtraKeys keys) {
+        return s -> {
+            s.traffic.extraKeys = keys;
+            s.traffic.initialAgeSeconds = 480;
+        };
+    }
+
+    /** Every key is equally popular everywhere, and there is no tail. */
+    private static Consumer<Scenario> flatten(int keyCount) {
+        return IDENTICAL.andThen(YOUNG).andThen(measure(60, 120)).andThen(s -> {
+            s.traffic.zipfExponent = 0;
+            s.traffic.catalogueSize = keyCount;
+            s.traffic.modelledKeyCount = keyCount;
+        });
+    }
+}

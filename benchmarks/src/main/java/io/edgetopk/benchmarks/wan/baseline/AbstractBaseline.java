@@ -1,0 +1,77 @@
+package io.edgetopk.benchmarks.wan.baseline;
+
+import io.edgetopk.benchmarks.wan.traffic.Catalogue;
+import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.simulator.network.WireCost;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
+
+/** The accounting and the ranking step that all baselines share. */
+abstract class AbstractBaseline implements Baseline {
+    /** A message type. */
+    private static final int DOWN_HEADER_BYTES = 1;
+
+    /** A message type and the increase of the watermark. */
+    private static final int UP_HEADER_BYTES = 4;
+
+    final Traffic traffic;
+    final Catalogue catalogue;
+    final int siteCount;
+    final int keyCount;
+    final int k;
+    private CostTotals totals = CostTotals.ZERO;
+
+    AbstractBaseline(Traffic traffic) {
+        this.traffic = traffic;
+        this.catalogue = traffic.getCatalogue();
+        this.siteCount = traffic.getSpec().siteCount;
+        this.keyCount = catalogue.getKeyCount();
+        this.k = traffic.getSpec().k;
+    }
+
+    @Override
+    public final CostTotals getCostTotals() {
+        return totals;
+    }
+
+    final void sendUp(long bodyBytes) {
+        long length = UP_HEADER_BYTES + bodyBytes;
+        totals = totals.add(new CostTotals(1, getWireBytes(length), length, 0));
+    }
+
+    final void sendDown(long bodyBytes) {
+        long length = DOWN_HEADER_BYTES + bodyBytes;
+        totals = totals.add(new CostTotals(1, getWireBytes(length), 0, length));
+    }
+
+    /** Returns the first k of {@code candidates} by {@code values} descending and then by key, without zeros. */
+    final int[] rank(IntStream candidates, long[] values) {
+        int[] keys = candidates.filter(key -> values[key] > 0).toArray();
+        IntArrays.quickSort(
+                keys,
+                (a, b) -> values[a] != values[b]
+                        ? Long.compare(values[b], values[a])
+                        : catalogue.getKey(a).compareTo(catalogue.getKey(b)));
+        return IntArrays.trim(keys, k);
+    }
+
+    /** Ranks the sums of all counts, for a coordinator that has received them all. */
+    final int[] rankAllCounts() {
+        var sums = new long[keyCount];
+        for (int site = 0; site < siteCount; site++) {
+            long[] counts = traffic.getCounts(site);
+            for (int key = 0; key < keyCount; key++) {
+                sums[key] += counts[key];
+            }
+        }
+        return rank(IntStream.range(0, keyCount), sums);
+    }
+
+    final long sumWatermarks() {
+        return IntStream.range(0, siteCount).mapToLong(traffic::getWatermark).sum();
+    }
+
+    private static long getWireBytes(long length) {
+        return WireCost.getSenderBytes(length) + WireCost.getAckBytes(length);
+    }
+}

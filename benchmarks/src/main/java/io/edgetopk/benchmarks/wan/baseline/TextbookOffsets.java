@@ -1,0 +1,207 @@
+package io.edgetopk.benchmarks.wan.baseline;
+
+import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.simulator.network.WireCost;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/**
+ * Babcock and Olston's algorithm with constant offsets, extended to the order, with violations batched per tick.
+ *
+ * <p>A site whose adjusted counts leave the order reports the top k and its violators. The coordinator tries to repair
+ * each report from its own reserve (the paper's phase 2), and otherwise polls all sites once (phase 3). It keeps half
+ * of the slack, and divides the rest in proportion to the sites' events.
+ *
+ * <p>The coordinator's values are scaled by {@code keyCount}, and their low digits hold the order of the keys. Totals
+ * are therefore distinct, and non-strict constraints give the exact order, ties included.
+ */
+final class TextbookOffsets extends AbstractBaseline {
+    private static final double COORDINATOR_SHARE = 0.5;
+    private static final int BORDER_BYTES = 3;
+
+    private final CountEncoding encoding;
+    private final long[][] offsets;
+    private final long[] coordinatorValues;
+    private int[] ranking;
+
+    TextbookOffsets(Traffic traffic) {
+        super(traffic);
+        encoding = new CountEncoding(traffic);
+        offsets = new long[siteCount][keyCount];
+        coordinatorValues = new long[keyCount];
+        int[] keys = IntStream.range(0, keyCount).toArray();
+        IntArrays.quickSort(keys, (a, b) -> catalogue.getKey(a).compareTo(catalogue.getKey(b)));
+        for (int i = 0; i < keyCount; i++) {
+            coordinatorValues[keys[i]] = keyCount - 1L - i;
+        }
+        ranking = Arrays.copyOf(keys, k);
+    }
+
+    @Override
+    public String getName() {
+        return "textbook offsets";
+    }
+
+    @Override
+    public int[] runTick() {
+        var ranked = new BitSet();
+        Arrays.stream(ranking).forEach(ranked::set);
+        var reports = new BitSet[siteCount];
+        var allReported = new BitSet();
+        for (int site = 0; site < siteCount; site++) {
+            reports[site] = findViolation(site, ranked);
+            sendUp(encodeReport(site, reports[site], ranked));
+            allReported.or(reports[site]);
+        }
+        int[] violators = IntStream.range(0, siteCount)
+                .filter(site -> !reports[site].isEmpty())
+                .toArray();
+        var replyBytes = new long[siteCount];
+        if (Arrays.stream(violators).allMatch(site -> reallocate(new int[] {site}, reports[site], replyBytes))) {
+            Arrays.stream(violators).forEach(site -> sendDown(replyBytes[site]));
+        } else {
+            resolveGlobally(reports, allReported, ranked);
+        }
+        return ranking;
+    }
+
+    /** Returns the top k and the keys that have passed one of them, or no key if the local constraints hold. */
+    private BitSet findViolation(int site, BitSet ranked) {
+        long[] counts = traffic.getCounts(site);
+        long[] siteOffsets = offsets[site];
+        boolean ordered = true;
+        long lowest = Long.MAX_VALUE;
+        for (int key : ranking) {
+            ordered &= counts[key] + siteOffsets[key] <= lowest;
+            lowest = Math.min(lowest, counts[key] + siteOffsets[key]);
+        }
+        var keys = new BitSet();
+        for (int key = 0; key < keyCount; key++) {
+            if (counts[key] + siteOffsets[key] > lowest && !ranked.get(key)) {
+                keys.set(key);
+            }
+        }
+        if (!ordered || !keys.isEmpty()) {
+            keys.or(ranked);
+        }
+        return keys;
+    }
+
+    private long encodeReport(int site, BitSet keys, BitSet ranked) {
+        return keys.isEmpty() ? 0 : encodeKeyList(site, keys, ranked) + encodeCounts(site, keys);
+    }
+
+    /** Both ends know the ranking, so only the other keys are named. */
+    private long encodeKeyList(int site, BitSet keys, BitSet ranked) {
+        return keys.stream()
+                .filter(key -> !ranked.get(key))
+                .mapToLong(key -> encoding.encodeKey(site, key))
+                .sum();
+    }
+
+    private long encodeCounts(int site, BitSet keys) {
+        return BORDER_BYTES
+                + keys.stream()
+                        .mapToLong(key -> encoding.encodeCount(site, key))
+                        .sum();
+    }
+
+    private void resolveGlobally(BitSet[] reports, BitSet keys, BitSet ranked) {
+        for (int site = 0; site < siteCount; site++) {
+            var missing = (BitSet) keys.clone();
+            missing.andNot(reports[site]);
+            if (!missing.isEmpty()) {
+                sendDown(encodeKeyList(site, missing, ranked));
+                sendUp(encodeCounts(site, missing));
+            }
+        }
+        var planBytes = new long[siteCount];
+        int[] previous = ranking;
+        reallocate(IntStream.range(0, siteCount).toArray(), keys, planBytes);
+        long movedCount =
+                IntStream.range(0, k).filter(i -> ranking[i] != previous[i]).count();
+        Arrays.stream(planBytes).forEach(bytes -> sendDown(bytes + movedCount));
+    }
+
+    /**
+     * Pools the slack of {@code keys} at the coordinator and {@code sites}, and divides it anew. Unless these are all
+     * sites, it changes nothing and returns false if the pooled values do not keep the ranking.
+     */
+    private boolean reallocate(int[] sites, BitSet keys, long[] planBytes) {
+        int[] order = keys.stream().toArray();
+        var leeways = new long[keyCount];
+        var borders = new long[siteCount];
+        long borderSum = findBorder(coordinatorValues, new long[keyCount], keys);
+        for (int site : sites) {
+            borders[site] = findBorder(traffic.getCounts(site), offsets[site], keys);
+            borderSum += borders[site] * keyCount;
+            for (int key : order) {
+                leeways[key] += (traffic.getCounts(site)[key] + offsets[site][key]) * keyCount;
+            }
+        }
+        for (int key : order) {
+            leeways[key] += coordinatorValues[key] - borderSum;
+        }
+        IntArrays.quickSort(order, (a, b) -> Long.compare(leeways[b], leeways[a]));
+        if (sites.length < siteCount && !Arrays.equals(order, 0, k, ranking, 0, k)) {
+            return false;
+        }
+        ranking = Arrays.copyOf(order, k);
+        double sharePerEvent = (1 - COORDINATOR_SHARE) / Math.max(1, sumWatermarks());
+        double shareSum = COORDINATOR_SHARE
+                + sharePerEvent
+                        * Arrays.stream(sites).mapToLong(traffic::getWatermark).sum();
+        for (int site : sites) {
+            double share = sharePerEvent * traffic.getWatermark(site) / shareSum;
+            planBytes[site] = assignOffsets(site, order, leeways, borders[site], share);
+        }
+        return true;
+    }
+
+    /** Returns the smaller of the lowest adjusted count in the ranking and the highest one outside {@code keys}. */
+    private long findBorder(long[] counts, long[] nodeOffsets, BitSet keys) {
+        long highest = Long.MIN_VALUE;
+        for (int key = keys.nextClearBit(0); key < keyCount; key = keys.nextClearBit(key + 1)) {
+            highest = Math.max(highest, counts[key] + nodeOffsets[key]);
+        }
+        long lowest = Arrays.stream(ranking)
+                .mapToLong(key -> counts[key] + nodeOffsets[key])
+                .min()
+                .orElseThrow();
+        return highest == Long.MIN_VALUE ? lowest : Math.min(lowest, highest);
+    }
+
+    /**
+     * Gives {@code site} its share of each gap between neighbouring leeways, rounded down so that the coordinator's
+     * remainders keep the order too. Returns the size of the plan, which lists those shares.
+     */
+    private long assignOffsets(int site, int[] order, long[] leeways, long border, double share) {
+        var gaps = new long[order.length];
+        long bytes = 0;
+        for (int i = 0; i < order.length; i++) {
+            // Index k - 1 holds the distance of rank k from the border. Keys below it hold their distance from rank k.
+            long gap = i < k - 1
+                    ? leeways[order[i]] - leeways[order[i + 1]]
+                    : i == k - 1 ? leeways[order[i]] : leeways[order[k - 1]] - leeways[order[i]];
+            gaps[i] = (long) (share * gap / keyCount);
+            bytes += WireCost.getVarintLength(gaps[i]);
+        }
+        long adjusted = border;
+        for (int i = k - 1; i >= 0; i--) {
+            adjusted += gaps[i];
+            setAdjustedCount(site, order[i], adjusted);
+        }
+        for (int i = k; i < order.length; i++) {
+            setAdjustedCount(site, order[i], border + gaps[k - 1] - gaps[i]);
+        }
+        return bytes;
+    }
+
+    private void setAdjustedCount(int site, int key, long adjusted) {
+        long offset = adjusted - traffic.getCounts(site)[key];
+        coordinatorValues[key] -= (offset - offsets[site][key]) * keyCount;
+        offsets[site][key] = offset;
+    }
+}

@@ -1,0 +1,102 @@
+package io.edgetopk.simulator.cluster;
+
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.simulator.core.Clock;
+import io.edgetopk.simulator.core.Scheduler;
+import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.LinkProfile;
+import io.edgetopk.simulator.network.Network;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/** Coordinators and sites on one simulated network. A run depends only on its inputs and the seed of {@code random}. */
+public final class Cluster {
+    private static final double MAX_CLOCK_DRIFT_PPM = 100;
+    private static final long INITIALIZATION_TIMEOUT_US = 30 * SECOND_US;
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final ClusterObserver observer;
+    private final Network network;
+    private final ReplicatedLog log;
+    private final List<CoordinatorNode> coordinators = new ArrayList<>();
+    private final List<SiteNode> sites = new ArrayList<>();
+
+    public Cluster(
+            Scheduler scheduler, RandomGenerator random, LongSupplier commitLatencyUs, ClusterObserver observer) {
+        this.scheduler = scheduler;
+        this.random = random;
+        this.observer = observer;
+        this.network = new Network(scheduler, random);
+        this.log = new ReplicatedLog(scheduler, random, commitLatencyUs);
+    }
+
+    /** Adds a coordinator that is not started. Add all of them before any site starts. */
+    public CoordinatorNode addCoordinator(String id) {
+        var node = new CoordinatorNode(this, new Host(id, LinkProfile.LOCAL), createClock());
+        coordinators.add(node);
+        log.addReplica(node);
+        return node;
+    }
+
+    /** Adds a site that is not started. */
+    public SiteNode addSite(String id, LinkProfile link) {
+        var node = new SiteNode(this, new Host(id, link), createClock());
+        sites.add(node);
+        return node;
+    }
+
+    /** Runs the simulation until the started coordinators have formed the cluster, and returns the leader. */
+    public CoordinatorNode initialize(List<String> roster) {
+        byte[] command = Commands.initialize(random.nextLong() | 1, roster);
+        long deadlineUs = scheduler.getNowUs() + INITIALIZATION_TIMEOUT_US;
+        while (scheduler.getNowUs() < deadlineUs) {
+            scheduler.runFor(SECOND_US);
+            CoordinatorNode leader = log.getLeader();
+            if (leader != null) {
+                leader.submit(command, applied -> {}, () -> {});
+                if (scheduler.runUntil(() -> leader.getProtocol().getClusterId().isPresent(), 5 * SECOND_US)) {
+                    return leader;
+                }
+            }
+        }
+        throw new IllegalStateException("the cluster did not form within timeoutUs=" + INITIALIZATION_TIMEOUT_US);
+    }
+
+    public List<CoordinatorNode> getCoordinators() {
+        return Collections.unmodifiableList(coordinators);
+    }
+
+    public List<SiteNode> getSites() {
+        return Collections.unmodifiableList(sites);
+    }
+
+    public ReplicatedLog getLog() {
+        return log;
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    RandomGenerator getRandom() {
+        return random;
+    }
+
+    Network getNetwork() {
+        return network;
+    }
+
+    ClusterObserver getObserver() {
+        return observer;
+    }
+
+    private Clock createClock() {
+        return new Clock(scheduler, random, MAX_CLOCK_DRIFT_PPM);
+    }
+}

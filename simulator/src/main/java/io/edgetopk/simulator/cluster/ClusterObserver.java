@@ -1,0 +1,15 @@
+package io.edgetopk.simulator.cluster;
+
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.simulator.network.Host;
+
+/** Watches a simulated cluster without influencing it. */
+public interface ClusterObserver {
+    /** Called after {@code protocol}, the state machine of {@code replica}, has applied the entry at {@code index}. */
+    void handleApplied(CoordinatorNode replica, CoordinatorProtocol protocol, long index, ReplicatedLog.Entry entry);
+
+    default void handleFrameSent(Host sender, long linkId, byte[] frame) {}
+
+    /** Called when a protocol class asks for the closure of a link. */
+    default void handleLinkClosed(Host host, long linkId, String reason) {}
+}

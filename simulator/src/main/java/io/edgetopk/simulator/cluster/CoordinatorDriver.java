@@ -1,0 +1,163 @@
+package io.edgetopk.simulator.cluster;
+
+import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.simulator.network.Socket;
+import java.util.IdentityHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a coordinator replica: its state machine, its position in the log and its belief about the leader. */
+final class CoordinatorDriver extends ProtocolDriver {
+    private static final long SUBMISSION_TIMEOUT_US = 2 * SECOND_US;
+    private static final long MAX_SUBMISSION_DELAY_US = MILLISECOND_US;
+    private static final long MIN_LEADER_TIMEOUT_US = 300 * MILLISECOND_US;
+    private static final long MAX_LEADER_TIMEOUT_US = 3 * SECOND_US;
+
+    private final Cluster cluster;
+    private final CoordinatorNode node;
+    private final CoordinatorProtocol protocol;
+    private final IdentityHashMap<byte[], Consumer<CoordinatorProtocol>> applyHandlers = new IdentityHashMap<>();
+    private long appliedCount;
+    private long believedTerm;
+    private @Nullable CoordinatorNode believedLeader;
+    private long leaderDeadlineUs;
+
+    CoordinatorDriver(Cluster cluster, CoordinatorNode node, SimulatedProcess process, CoordinatorProtocol protocol) {
+        super(node.getHost(), process, cluster.getObserver());
+        this.cluster = cluster;
+        this.node = node;
+        this.protocol = protocol;
+    }
+
+    CoordinatorProtocol getProtocol() {
+        return protocol;
+    }
+
+    @Nullable
+    CoordinatorNode getBelievedLeader() {
+        return believedLeader;
+    }
+
+    Socket.Listener accept(Socket socket, String siteId) {
+        long linkId = allocateLinkId();
+        Socket.Listener listener = attach(linkId, socket, () -> {});
+        process.execute(() -> call(nowMs -> protocol.handleConnected(linkId, siteId, nowMs)));
+        return listener;
+    }
+
+    void handleHeartbeat(long term, @Nullable CoordinatorNode leader) {
+        leaderDeadlineUs = process.getScheduler().getNowUs()
+                + cluster.getRandom().nextLong(MIN_LEADER_TIMEOUT_US, MAX_LEADER_TIMEOUT_US);
+        if (term != believedTerm || leader != believedLeader) {
+            changeLeader(term, leader);
+        }
+    }
+
+    void handleMissedHeartbeat() {
+        if (believedLeader != null && process.getScheduler().getNowUs() >= leaderDeadlineUs) {
+            cluster.getLog().handleResignation(node);
+            changeLeader(believedTerm, null);
+        }
+    }
+
+    private void changeLeader(long term, @Nullable CoordinatorNode leader) {
+        believedTerm = term;
+        believedLeader = leader;
+        call(nowMs -> protocol.handleLeaderChanged(term, leader == node, nowMs));
+    }
+
+    ReplicatedLog.Snapshot createSnapshot() {
+        return new ReplicatedLog.Snapshot(appliedCount, protocol.createSnapshot());
+    }
+
+    void restoreSnapshot(ReplicatedLog.Snapshot snapshot) {
+        protocol.restoreSnapshot(snapshot.state());
+        appliedCount = snapshot.entryCount();
+    }
+
+    long getAppliedCount() {
+        return appliedCount;
+    }
+
+    /** Applies the log up to {@code entryCount} entries, starting with a snapshot if the next entry is compacted. */
+    void applyEntries(long entryCount) {
+        ReplicatedLog.Snapshot snapshot = cluster.getLog().findSnapshotCovering(appliedCount);
+        if (snapshot != null) {
+            restoreSnapshot(snapshot);
+        }
+        while (appliedCount < entryCount) {
+            long index = appliedCount++;
+            ReplicatedLog.Entry entry = cluster.getLog().getEntry(index);
+            call(nowMs -> protocol.handleCommitted(entry.stamp(), entry.command(), nowMs));
+            observer.handleApplied(node, protocol, index, entry);
+            Consumer<CoordinatorProtocol> applyHandler = applyHandlers.remove(entry.command());
+            if (applyHandler != null) {
+                applyHandler.accept(protocol);
+            }
+        }
+    }
+
+    /**
+     * Sends {@code command} to the log through {@code target}. Exactly one handler runs if this process survives. A
+     * command that failed by timeout can still be committed.
+     */
+    void submit(
+            @Nullable CoordinatorNode target,
+            byte[] command,
+            Consumer<CoordinatorProtocol> applyHandler,
+            Runnable failureHandler) {
+        byte[] entryCommand = command.clone(); // The array's identity tells this submission from an equal one.
+        applyHandlers.put(entryCommand, applyHandler);
+        Runnable failure = () -> {
+            if (applyHandlers.remove(entryCommand) != null) {
+                failureHandler.run();
+            }
+        };
+        process.schedule(SUBMISSION_TIMEOUT_US, failure);
+        process.schedule(cluster.getRandom().nextLong(MAX_SUBMISSION_DELAY_US), () -> {
+            boolean reachable = target == node || (target != null && target.isInQuorum() && node.isInQuorum());
+            if (target == null || !reachable || !target.getDriver().append(entryCommand)) {
+                failure.run();
+            }
+        });
+    }
+
+    private boolean append(byte[] command) {
+        if (believedLeader == node) {
+            cluster.getLog().append(node, believedTerm, command);
+        }
+        return believedLeader == node;
+    }
+
+    @Override
+    void handleOutput(Output output) {
+        for (Output.Proposal proposal : output.proposals()) {
+            submit(node, proposal.command(), applied -> {}, () -> call(protocol::handleProposalFailed));
+        }
+    }
+
+    @Override
+    Output handleMessage(long linkId, byte[] frame, long nowMs) {
+        return protocol.handleMessage(linkId, frame, nowMs);
+    }
+
+    @Override
+    Output handleDisconnected(long linkId, long nowMs) {
+        return protocol.handleDisconnected(linkId, nowMs);
+    }
+
+    @Override
+    Output handleTimer(long nowMs) {
+        return protocol.handleTimer(nowMs);
+    }
+
+    @Override
+    long getNextDeadlineMs() {
+        return protocol.getNextDeadlineMs();
+    }
+}

@@ -1,0 +1,123 @@
+package io.edgetopk.simulator.cluster;
+
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.simulator.core.Clock;
+import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.Network;
+import io.edgetopk.simulator.network.Route;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator machine, which runs the production {@link CoordinatorProtocol} on the {@link ReplicatedLog}. */
+public final class CoordinatorNode extends Node {
+    /** An apply delay with which a replica keeps its links and votes, but applies nothing. */
+    public static final long NEVER_APPLY = Long.MAX_VALUE;
+
+    private final Cluster cluster;
+    private @Nullable CoordinatorDriver driver;
+    private ReplicatedLog.@Nullable Snapshot savedSnapshot;
+    private boolean isolated;
+    private long maxApplyDelayUs;
+
+    CoordinatorNode(Cluster cluster, Host host, Clock clock) {
+        super(cluster.getScheduler(), host, clock);
+        this.cluster = cluster;
+    }
+
+    /** Starts a process that restores the saved snapshot and replays the log from there. */
+    public void start(CoordinatorSettings settings) {
+        driver = new CoordinatorDriver(cluster, this, startProcess(), new CoordinatorProtocol(settings));
+        if (savedSnapshot != null) {
+            driver.restoreSnapshot(savedSnapshot);
+        }
+    }
+
+    @Override
+    public void kill(boolean powerLoss) {
+        super.kill(powerLoss);
+        cluster.getLog().handleResignation(this);
+    }
+
+    /** Cuts the replica off from the other replicas, or reconnects it. Its links to sites are not affected. */
+    public void setIsolated(boolean isolated) {
+        this.isolated = isolated;
+    }
+
+    /** Sets the upper bound of the random delay between the commit of an entry and its application here. */
+    public void setMaxApplyDelayUs(long maxApplyDelayUs) {
+        this.maxApplyDelayUs = maxApplyDelayUs;
+    }
+
+    /** Saves a snapshot. With {@code compactLog}, replicas that are further behind must then install it. */
+    public void saveSnapshot(boolean compactLog) {
+        savedSnapshot = getDriver().createSnapshot();
+        if (compactLog) {
+            cluster.getLog().compact(savedSnapshot);
+        }
+    }
+
+    /** Deletes the saved snapshot, so that the next start has to catch up from nothing. */
+    public void deleteSnapshot() {
+        savedSnapshot = null;
+    }
+
+    /** Submits {@code command} through the believed leader. {@code applyHandler} runs once it is applied here. */
+    public void submit(byte[] command, Consumer<CoordinatorProtocol> applyHandler, Runnable failureHandler) {
+        CoordinatorDriver current = getDriver();
+        getProcess().execute(() -> current.submit(current.getBelievedLeader(), command, applyHandler, failureHandler));
+    }
+
+    /** Returns the state machine of the latest process, for inspection. */
+    public CoordinatorProtocol getProtocol() {
+        return getDriver().getProtocol();
+    }
+
+    /** Returns the real time that the latest process has spent in the protocol class. */
+    public long getBusyNanos() {
+        return getDriver().getBusyNanos();
+    }
+
+    CoordinatorDriver getDriver() {
+        return Objects.requireNonNull(driver, "the coordinator was never started");
+    }
+
+    boolean isInQuorum() {
+        return getProcess().isRunning() && !isolated;
+    }
+
+    @Nullable
+    CoordinatorNode getBelievedLeader() {
+        return getProcess().isAlive() ? getDriver().getBelievedLeader() : null;
+    }
+
+    Network.Endpoint createEndpoint(String siteId) {
+        return new Network.Endpoint(getProcess(), socket -> getDriver().accept(socket, siteId));
+    }
+
+    Route.Relay createRelay() {
+        return new Route.Relay(getHost(), getProcess());
+    }
+
+    void handleHeartbeat(long term, @Nullable CoordinatorNode leader) {
+        getDriver().handleHeartbeat(term, leader);
+    }
+
+    void handleMissedHeartbeat() {
+        if (getProcess().isRunning()) {
+            getDriver().handleMissedHeartbeat();
+        }
+    }
+
+    void scheduleCatchUp() {
+        CoordinatorDriver current = getDriver();
+        long committedCount = cluster.getLog().getCommittedCount();
+        if (current.getAppliedCount() < committedCount && maxApplyDelayUs != NEVER_APPLY) {
+            getProcess()
+                    .schedule(
+                            cluster.getRandom().nextLong(maxApplyDelayUs + 1),
+                            () -> current.applyEntries(committedCount));
+        }
+    }
+}

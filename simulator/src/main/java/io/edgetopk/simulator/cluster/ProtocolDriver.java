@@ -1,0 +1,106 @@
+package io.edgetopk.simulator.cluster;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.simulator.core.DeadlineTimer;
+import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.Socket;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongFunction;
+
+/** Connects one instance of a protocol class to sockets and a timer, for the lifetime of one process. */
+abstract class ProtocolDriver {
+    static final int MAX_FRAME_BYTES = 4 << 20;
+
+    final Host host;
+    final SimulatedProcess process;
+    final ClusterObserver observer;
+    private final DeadlineTimer timer;
+    private final Map<Long, Socket> sockets = new HashMap<>();
+    private long lastLinkId;
+    private long busyNanos;
+
+    ProtocolDriver(Host host, SimulatedProcess process, ClusterObserver observer) {
+        this.host = host;
+        this.process = process;
+        this.observer = observer;
+        this.timer = new DeadlineTimer(process, () -> call(this::handleTimer));
+    }
+
+    abstract Output handleMessage(long linkId, byte[] frame, long nowMs);
+
+    abstract Output handleDisconnected(long linkId, long nowMs);
+
+    abstract Output handleTimer(long nowMs);
+
+    abstract long getNextDeadlineMs();
+
+    /** Does whatever else the node does after a call into the protocol. */
+    abstract void handleOutput(Output output);
+
+    /** Returns the real time spent inside the protocol class. It never influences the simulation. */
+    final long getBusyNanos() {
+        return busyNanos;
+    }
+
+    /** Calls {@code handler} with the monotonic clock, carries out its output and re-arms the timer. */
+    final void call(LongFunction<Output> handler) {
+        long startNanos = System.nanoTime();
+        Output output = handler.apply(process.getClock().getMonotonicMs());
+        long deadlineMs = getNextDeadlineMs();
+        busyNanos += System.nanoTime() - startNanos;
+        for (Output.Send send : output.sends()) {
+            if (send.frame().length > MAX_FRAME_BYTES) {
+                throw new IllegalStateException(
+                        host.getName() + ": frame length=" + send.frame().length + " exceeds " + MAX_FRAME_BYTES);
+            }
+            Socket socket = sockets.get(send.linkId());
+            if (socket != null) {
+                observer.handleFrameSent(host, send.linkId(), send.frame());
+                socket.send(send.frame());
+            }
+        }
+        for (Output.Close close : output.closes()) {
+            observer.handleLinkClosed(host, close.linkId(), close.reason());
+            closeLink(close.linkId());
+        }
+        timer.arm(deadlineMs);
+        handleOutput(output);
+    }
+
+    final long allocateLinkId() {
+        return ++lastLinkId;
+    }
+
+    final void closeLink(long linkId) {
+        Socket socket = sockets.remove(linkId);
+        if (socket != null) {
+            socket.close();
+        }
+    }
+
+    /** Routes the events of {@code socket} to the protocol. {@code closeHandler} runs after its disconnection. */
+    final Socket.Listener attach(long linkId, Socket socket, Runnable closeHandler) {
+        sockets.put(linkId, socket);
+        return new Socket.Listener() {
+            @Override
+            public void handleFrame(byte[] frame) {
+                process.execute(() -> {
+                    if (sockets.containsKey(linkId)) {
+                        call(nowMs -> handleMessage(linkId, frame, nowMs));
+                    }
+                });
+            }
+
+            @Override
+            public void handleClosed() {
+                process.execute(() -> {
+                    sockets.remove(linkId);
+                    call(nowMs -> handleDisconnected(linkId, nowMs));
+                    closeHandler.run();
+                });
+            }
+        };
+    }
+}

@@ -1,0 +1,119 @@
+package io.edgetopk.simulator.cluster;
+
+import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.Network;
+import io.edgetopk.simulator.network.Route;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a site: it keeps a link to every replica, and one through a relay while the protocol needs that. */
+final class SiteDriver extends ProtocolDriver {
+    private static final long MIN_RECONNECT_DELAY_US = 100 * MILLISECOND_US;
+    private static final long MAX_RECONNECT_DELAY_US = 500 * MILLISECOND_US;
+    private static final long RELAY_CHECK_INTERVAL_US = 250 * MILLISECOND_US;
+    private static final long RELAY_TIMEOUT_US = 3 * SECOND_US;
+
+    private final Cluster cluster;
+    private final SiteProtocol protocol;
+    private boolean relayInUse;
+    private int nextRelayIndex;
+
+    SiteDriver(Cluster cluster, Host host, SimulatedProcess process, SiteProtocol protocol) {
+        super(host, process, cluster.getObserver());
+        this.cluster = cluster;
+        this.protocol = protocol;
+    }
+
+    SiteProtocol getProtocol() {
+        return protocol;
+    }
+
+    void start() {
+        cluster.getCoordinators().forEach(this::scheduleConnect);
+        checkRelay();
+        call(protocol::handleTimer);
+    }
+
+    private void scheduleConnect(CoordinatorNode replica) {
+        process.schedule(
+                cluster.getRandom().nextLong(MIN_RECONNECT_DELAY_US, MAX_RECONNECT_DELAY_US),
+                () -> connect(replica, null, linkId -> {}, () -> scheduleConnect(replica)));
+    }
+
+    private void connect(
+            CoordinatorNode replica, Route.@Nullable Relay relay, LongConsumer linkHandler, Runnable endHandler) {
+        var client = new Network.Endpoint(process, socket -> {
+            long linkId = allocateLinkId();
+            var listener = attach(linkId, socket, endHandler);
+            call(nowMs -> protocol.handleConnected(linkId, nowMs));
+            linkHandler.accept(linkId);
+            return listener;
+        });
+        cluster.getNetwork()
+                .connect(
+                        new Route(host, relay, replica.getHost()),
+                        client,
+                        replica.createEndpoint(host.getName()),
+                        endHandler);
+    }
+
+    private void checkRelay() {
+        if (!relayInUse && protocol.needsRelay(process.getClock().getMonotonicMs())) {
+            List<CoordinatorNode> replicas = cluster.getCoordinators();
+            CoordinatorNode follower = replicas.get(nextRelayIndex++ % replicas.size());
+            CoordinatorNode leader = follower.getBelievedLeader();
+            if (leader != null && leader != follower) {
+                relayInUse = true;
+                connect(
+                        leader,
+                        follower.createRelay(),
+                        linkId -> process.schedule(RELAY_TIMEOUT_US, () -> checkRelayLink(linkId)),
+                        () -> relayInUse = false);
+            }
+        }
+        process.schedule(RELAY_CHECK_INTERVAL_US, this::checkRelay);
+    }
+
+    private void checkRelayLink(long linkId) {
+        if (protocol.getLeaderLinkId().equals(OptionalLong.of(linkId))) {
+            process.schedule(RELAY_CHECK_INTERVAL_US, () -> checkRelayLink(linkId));
+        } else {
+            closeLink(linkId);
+        }
+    }
+
+    @Override
+    Output handleMessage(long linkId, byte[] frame, long nowMs) {
+        return protocol.handleMessage(linkId, frame, nowMs);
+    }
+
+    @Override
+    Output handleDisconnected(long linkId, long nowMs) {
+        return protocol.handleDisconnected(linkId, nowMs);
+    }
+
+    @Override
+    Output handleTimer(long nowMs) {
+        return protocol.handleTimer(nowMs);
+    }
+
+    @Override
+    long getNextDeadlineMs() {
+        return protocol.getNextDeadlineMs();
+    }
+
+    @Override
+    void handleOutput(Output output) {
+        if (!output.proposals().isEmpty()) {
+            throw new IllegalStateException("site=" + host.getName() + " made a proposal");
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.edgetopk.simulator.core;
+
+import java.util.random.RandomGenerator;
+
+/** One machine's clocks: a monotonic clock with an arbitrary origin and a rate error, and a steppable wall clock. */
+public final class Clock {
+    private static final long START_EPOCH_MS = 1_800_000_000_000L;
+    private static final long MAX_ORIGIN_US = 1_000_000 * Scheduler.SECOND_US;
+
+    private final Scheduler scheduler;
+    private final long originUs;
+    private final double rate;
+    private long epochOffsetMs = START_EPOCH_MS;
+
+    /** Draws the origin, and a rate error of at most {@code maxDriftPpm} parts per million in either direction. */
+    public Clock(Scheduler scheduler, RandomGenerator random, double maxDriftPpm) {
+        this.scheduler = scheduler;
+        this.originUs = random.nextLong(MAX_ORIGIN_US);
+        this.rate = 1 + (2 * random.nextDouble() - 1) * maxDriftPpm * 1e-6;
+    }
+
+    public long getMonotonicMs() {
+        return (originUs + (long) (scheduler.getNowUs() * rate)) / Scheduler.MILLISECOND_US;
+    }
+
+    public long getEpochMs() {
+        return epochOffsetMs + scheduler.getNowUs() / Scheduler.MILLISECOND_US;
+    }
+
+    /** Moves the wall clock by {@code stepMs}, which can be negative. */
+    public void stepEpoch(long stepMs) {
+        epochOffsetMs += stepMs;
+    }
+
+    /** Returns a true time at which the monotonic clock has just reached {@code monotonicMs}, saturating. */
+    long toTrueTimeUs(long monotonicMs) {
+        return (long) (((double) monotonicMs * Scheduler.MILLISECOND_US - originUs) / rate + 2);
+    }
+}

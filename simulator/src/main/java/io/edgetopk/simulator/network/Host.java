@@ -1,0 +1,103 @@
+package io.edgetopk.simulator.network;
+
+import io.edgetopk.simulator.core.Scheduler;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A machine on the simulated network, with its access link and its open sockets. */
+public final class Host {
+    private final String name;
+    private final WireCounters sent = new WireCounters();
+    private final WireCounters received = new WireCounters();
+    private final Set<Socket> sockets = new LinkedHashSet<>();
+    private final Map<Host, Integer> blockCounts = new HashMap<>();
+    private LinkProfile profile;
+    private boolean poweredOn = true;
+    private long uplinkIdleUs;
+    private long downlinkIdleUs;
+
+    public Host(String name, LinkProfile profile) {
+        this.name = name;
+        this.profile = profile;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public LinkProfile getProfile() {
+        return profile;
+    }
+
+    public void setProfile(LinkProfile profile) {
+        this.profile = profile;
+    }
+
+    public WireCounters getSent() {
+        return sent;
+    }
+
+    public WireCounters getReceived() {
+        return received;
+    }
+
+    /** Returns the open sockets, and those that this host relays, in the order of their creation. */
+    public List<Socket> getSockets() {
+        return List.copyOf(sockets);
+    }
+
+    /** Drops the packets from this host to {@code destination} until a matching {@link #unblock}. Calls nest. */
+    public void block(Host destination) {
+        blockCounts.merge(destination, 1, Integer::sum);
+    }
+
+    public void unblock(Host destination) {
+        blockCounts.computeIfPresent(destination, (host, count) -> count == 1 ? null : count - 1);
+    }
+
+    /** Resets every connection, as the kernel does when their process dies. */
+    public void resetSockets() {
+        getSockets().forEach(Socket::reset);
+    }
+
+    /** Drops every connection without a packet to its peer, and answers nothing until {@link #powerOn}. */
+    public void powerOff() {
+        poweredOn = false;
+        resetSockets();
+    }
+
+    public void powerOn() {
+        poweredOn = true;
+    }
+
+    boolean canReach(Host destination) {
+        return poweredOn && destination.poweredOn && !blockCounts.containsKey(destination);
+    }
+
+    void addSocket(Socket socket) {
+        sockets.add(socket);
+    }
+
+    void removeSocket(Socket socket) {
+        sockets.remove(socket);
+    }
+
+    /** Queues {@code byteCount} bytes on the uplink at {@code timeUs}, and returns when the last one has left. */
+    long occupyUplink(long timeUs, long byteCount) {
+        uplinkIdleUs = Math.max(uplinkIdleUs, timeUs) + getTransmissionUs(byteCount);
+        return uplinkIdleUs;
+    }
+
+    /** Queues {@code byteCount} bytes on the downlink at {@code timeUs}, and returns when the last one has passed. */
+    long occupyDownlink(long timeUs, long byteCount) {
+        downlinkIdleUs = Math.max(downlinkIdleUs, timeUs) + getTransmissionUs(byteCount);
+        return downlinkIdleUs;
+    }
+
+    private long getTransmissionUs(long byteCount) {
+        return byteCount * Scheduler.SECOND_US / profile.bytesPerSecond();
+    }
+}

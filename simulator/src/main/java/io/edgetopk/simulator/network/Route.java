@@ -1,0 +1,58 @@
+package io.edgetopk.simulator.network;
+
+import io.edgetopk.simulator.core.SimulatedProcess;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One direction of a connection: direct, or through a process that relays bytes. */
+public record Route(Host source, @Nullable Relay relay, Host destination) {
+    /** A process that copies the bytes of a connection without reading them. */
+    public record Relay(Host host, SimulatedProcess process) {}
+
+    Route reverse() {
+        return new Route(destination, relay, source);
+    }
+
+    boolean isOpen() {
+        if (relay == null) {
+            return source.canReach(destination);
+        }
+        return source.canReach(relay.host())
+                && relay.host().canReach(destination)
+                && (relay.process().isRunning() || !relay.process().isAlive());
+    }
+
+    long getLatencyUs() {
+        long relayUs = relay == null ? 0 : 2 * relay.host().getProfile().latencyUs();
+        return source.getProfile().latencyUs()
+                + relayUs
+                + destination.getProfile().latencyUs();
+    }
+
+    long drawJitterUs(RandomGenerator random) {
+        return random.nextLong(
+                source.getProfile().jitterUs() + destination.getProfile().jitterUs() + 1);
+    }
+
+    boolean drawLoss(RandomGenerator random) {
+        double lossRate = Math.max(
+                source.getProfile().lossRate(), destination.getProfile().lossRate());
+        return lossRate > 0 && random.nextDouble() < lossRate;
+    }
+
+    void countMessage(int frameLength) {
+        source.getSent().addMessage(frameLength);
+        destination.getReceived().addMessage(frameLength);
+    }
+
+    /** Counts {@code byteCount} bytes, queues them on both access links, and returns their arrival time. */
+    long transmit(long nowUs, long byteCount) {
+        source.getSent().addWireBytes(byteCount);
+        if (isOpen()) {
+            destination.getReceived().addWireBytes(byteCount);
+        }
+        // The two links work as a pipeline, so the slower one decides.
+        return Math.max(source.occupyUplink(nowUs, byteCount), destination.occupyDownlink(nowUs, byteCount))
+                + getLatencyUs();
+    }
+}

@@ -1,0 +1,237 @@
+package io.edgetopk.simulator.network;
+
+import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+
+import io.edgetopk.simulator.core.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a TCP-like connection that carries frames reliably and in order.
+ *
+ * <p>Packet loss delays a frame, and all frames behind it, by retransmission timeouts. On a blocked route the sender
+ * retransmits with exponential backoff and gives up after the user timeout. Its peer learns of that only from a reset
+ * in reply to its own next frame or keepalive probe. Congestion control is not modelled: on the links of interest the
+ * bandwidth-delay product is below TCP's initial window.
+ */
+public final class Socket {
+    /** Receives a socket's events. Calls come from the scheduler, never from within a method of the socket. */
+    public interface Listener {
+        void handleFrame(byte[] frame);
+
+        /** Called once when the connection ends, whichever end ended it. */
+        void handleClosed();
+    }
+
+    public static final long USER_TIMEOUT_US = 4 * SECOND_US;
+    public static final long KEEPALIVE_IDLE_US = 120 * SECOND_US;
+    private static final long MIN_RETRANSMISSION_TIMEOUT_US = 200 * MILLISECOND_US;
+    private static final long NOT_WAITING = -1;
+
+    /** Queued data. {@code delivery} runs at the peer on arrival. */
+    private record Segment(long arrivalUs, Runnable delivery) {}
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Route route;
+    private final Socket peer;
+    private final ArrayDeque<Segment> sendQueue = new ArrayDeque<>();
+    private @Nullable Listener listener;
+    private boolean closed;
+    private boolean blackHoled;
+    private long lastReceivedUs;
+    private long unacknowledgedSinceUs = NOT_WAITING;
+
+    /** Creates both ends of a connection. */
+    Socket(Scheduler scheduler, RandomGenerator random, Route route, @Nullable Socket peer) {
+        this.scheduler = scheduler;
+        this.random = random;
+        this.route = route;
+        this.lastReceivedUs = scheduler.getNowUs();
+        this.peer = peer != null ? peer : new Socket(scheduler, random, route.reverse(), this);
+    }
+
+    Socket getPeer() {
+        return peer;
+    }
+
+    /** Registers the socket with its host and starts its keepalive timer. */
+    void open(Listener newListener) {
+        listener = newListener;
+        route.source().addSocket(this);
+        if (route.relay() != null) {
+            route.relay().host().addSocket(this);
+        }
+        scheduler.schedule(KEEPALIVE_IDLE_US, this::handleKeepaliveTimer);
+    }
+
+    /** Sends the last flight of the handshake. {@code acceptance} runs at the peer before any frame arrives. */
+    void sendHandshake(Runnable acceptance) {
+        enqueue(scheduler.getNowUs() + route.getLatencyUs(), acceptance);
+    }
+
+    /** Sends {@code frame} in its own TLS records and segments. Does nothing on a closed socket. */
+    public void send(byte[] frame) {
+        if (closed) {
+            return;
+        }
+        route.countMessage(frame.length);
+        long arrivalUs = route.transmit(scheduler.getNowUs(), WireCost.getSenderBytes(frame.length))
+                + route.drawJitterUs(random)
+                + drawLossDelayUs(frame.length);
+        enqueue(arrivalUs, () -> peer.receive(frame));
+    }
+
+    /** Closes the connection after the frames already sent. */
+    public void close() {
+        if (!closed) {
+            enqueue(route.transmit(scheduler.getNowUs(), WireCost.PACKET_HEADER_BYTES), peer::abort);
+            markClosed();
+        }
+    }
+
+    /** Ends the connection at once and drops the frames in flight. The peer is told if the route is open. */
+    public void reset() {
+        if (!closed) {
+            sendReset();
+            abort();
+        }
+    }
+
+    /** Drops all later packets of this connection in both directions, as a NAT does that has forgotten it. */
+    public void dropSilently() {
+        blackHoled = true;
+        peer.blackHoled = true;
+    }
+
+    private void receive(byte[] frame) {
+        route.transmit(scheduler.getNowUs(), WireCost.getAckBytes(frame.length));
+        Objects.requireNonNull(listener).handleFrame(frame);
+    }
+
+    private long drawLossDelayUs(int frameLength) {
+        long packetBytes = Math.min(
+                WireCost.getSenderBytes(frameLength), WireCost.MAX_SEGMENT_BYTES + WireCost.PACKET_HEADER_BYTES);
+        long frameDelayUs = 0;
+        for (long i = WireCost.getSegmentCount(frameLength); i > 0; i--) {
+            long delayUs = 0;
+            for (long timeoutUs = getRetransmissionTimeoutUs(); route.drawLoss(random); timeoutUs *= 2) {
+                delayUs += timeoutUs;
+                route.transmit(scheduler.getNowUs(), packetBytes);
+            }
+            frameDelayUs = Math.max(frameDelayUs, delayUs);
+        }
+        if (route.drawLoss(random)) { // The last ACK is lost: one packet and its ACK are repeated, with no delay.
+            route.transmit(scheduler.getNowUs(), packetBytes);
+            peer.route.transmit(scheduler.getNowUs(), WireCost.PACKET_HEADER_BYTES);
+        }
+        return frameDelayUs;
+    }
+
+    private void enqueue(long arrivalUs, Runnable delivery) {
+        sendQueue.add(new Segment(arrivalUs, delivery));
+        if (sendQueue.size() == 1) {
+            scheduleArrival(arrivalUs, getRetransmissionTimeoutUs());
+        }
+    }
+
+    private void scheduleArrival(long timeUs, long retransmissionTimeoutUs) {
+        scheduler.scheduleAt(timeUs, () -> handleArrival(retransmissionTimeoutUs));
+    }
+
+    private void handleArrival(long retransmissionTimeoutUs) {
+        if (sendQueue.isEmpty()) {
+            return;
+        }
+        if (!isRouteOpen()) {
+            awaitAcknowledgement();
+            route.transmit(scheduler.getNowUs(), WireCost.getSenderBytes(0));
+            scheduleArrival(scheduler.getNowUs() + retransmissionTimeoutUs, 2 * retransmissionTimeoutUs);
+            return;
+        }
+        Segment segment = sendQueue.remove();
+        if (!sendQueue.isEmpty()) {
+            scheduleArrival(sendQueue.element().arrivalUs(), getRetransmissionTimeoutUs());
+        }
+        if (peer.isRouteOpen()) {
+            unacknowledgedSinceUs = NOT_WAITING;
+            lastReceivedUs = scheduler.getNowUs();
+        } else {
+            awaitAcknowledgement();
+        }
+        if (peer.closed) {
+            peer.sendReset();
+        } else {
+            peer.lastReceivedUs = scheduler.getNowUs();
+            segment.delivery().run();
+        }
+    }
+
+    /** Starts the user timeout unless it is running. */
+    private void awaitAcknowledgement() {
+        if (unacknowledgedSinceUs != NOT_WAITING) {
+            return;
+        }
+        long sinceUs = scheduler.getNowUs();
+        unacknowledgedSinceUs = sinceUs;
+        scheduler.schedule(USER_TIMEOUT_US, () -> {
+            if (unacknowledgedSinceUs == sinceUs) {
+                unacknowledgedSinceUs = NOT_WAITING;
+                if (!sendQueue.isEmpty() || !isRouteOpen() || !peer.isRouteOpen() || peer.closed) {
+                    abort();
+                }
+            }
+        });
+    }
+
+    private void handleKeepaliveTimer() {
+        if (closed) {
+            return;
+        }
+        long nowUs = scheduler.getNowUs();
+        if (nowUs - lastReceivedUs >= KEEPALIVE_IDLE_US) {
+            lastReceivedUs = nowUs;
+            enqueue(
+                    route.transmit(nowUs, WireCost.PACKET_HEADER_BYTES),
+                    () -> peer.route.transmit(scheduler.getNowUs(), WireCost.PACKET_HEADER_BYTES));
+        }
+        scheduler.scheduleAt(lastReceivedUs + KEEPALIVE_IDLE_US, this::handleKeepaliveTimer);
+    }
+
+    private void sendReset() {
+        if (isRouteOpen()) {
+            scheduler.scheduleAt(route.transmit(scheduler.getNowUs(), WireCost.PACKET_HEADER_BYTES), peer::abort);
+        }
+    }
+
+    /** Ends this end without a packet to the peer. */
+    void abort() {
+        sendQueue.clear();
+        markClosed();
+    }
+
+    private void markClosed() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        route.source().removeSocket(this);
+        if (route.relay() != null) {
+            route.relay().host().removeSocket(this);
+        }
+        if (listener != null) {
+            scheduler.schedule(0, listener::handleClosed);
+        }
+    }
+
+    private boolean isRouteOpen() {
+        return !blackHoled && route.isOpen();
+    }
+
+    private long getRetransmissionTimeoutUs() {
+        return 2 * route.getLatencyUs() + MIN_RETRANSMISSION_TIMEOUT_US;
+    }
+}
