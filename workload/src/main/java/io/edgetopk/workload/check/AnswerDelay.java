@@ -69,8 +69,9 @@ final class AnswerDelay {
         long lateEventCount = 0;
         for (int index = 0; index < log.getBatchCount(); index++) {
             SavedBatch batch = log.getBatch(index);
-            Map.Entry<Long, Long> arrival = arrivals.ceilingEntry(batch.watermark());
-            if (arrival != null && batch.acknowledgedAtMs() >= fromMs && batch.acknowledgedAtMs() < toMs) {
+            boolean isInInterval = batch.acknowledgedAtMs() >= fromMs && batch.acknowledgedAtMs() < toMs;
+            Map.Entry<Long, Long> arrival = isInInterval ? arrivals.ceilingEntry(batch.watermark()) : null;
+            if (arrival != null) {
                 long delayMs = Math.max(0, arrival.getValue() - batch.acknowledgedAtMs());
                 long eventCount = batch.watermark() - batch.first() + 1;
                 delaysMs.recordValueWithCount(delayMs, eventCount);

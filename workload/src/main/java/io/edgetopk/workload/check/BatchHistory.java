@@ -17,7 +17,8 @@ final class BatchHistory {
             return batch.log() + " positions " + batch.first() + ".." + batch.watermark() + " ("
                     + (site == null
                             ? "site not listed"
-                            : "generation=" + site.generation() + " watermark=" + site.watermark())
+                            : "generation=" + site.generation() + " watermark=" + site.watermark() + " reachable="
+                                    + site.reachable())
                     + ")";
         }
     }

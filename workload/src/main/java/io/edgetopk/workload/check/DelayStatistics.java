@@ -19,7 +19,7 @@ public record DelayStatistics(
         long longestGapMs) {
 
     /** Returns the statistics of the union of disjoint sets of sites. */
-    public static DelayStatistics merge(List<DelayStatistics> parts) {
+    static DelayStatistics merge(List<DelayStatistics> parts) {
         DelayStatistics worst = parts.stream()
                 .max(Comparator.comparingLong(DelayStatistics::worstSiteP99Ms))
                 .orElse(new DelayStatistics(0, "", 0, 0, 0, 0));

@@ -35,7 +35,7 @@ public final class HistoryChecker {
     /** Held while the oracles run, which is without the lock on {@code this}. */
     private final Object rankingLock = new Object();
 
-    private final @Nullable RankingChecker rankingChecker;
+    private final RankingChecker rankingChecker;
     private @Nullable TopK latestAnswer;
     private long checkedVersionCount;
 
@@ -44,12 +44,8 @@ public final class HistoryChecker {
         this.rankingChecker = new RankingChecker(recordedEvents, 1);
     }
 
-    /**
-     * Creates a checker for batches that are passed to {@link #recordBatch(SavedBatch, long, long)} without their keys.
-     *
-     * @param rankingChecker null to check everything but the rankings
-     */
-    public HistoryChecker(@Nullable RankingChecker rankingChecker) {
+    /** Creates a checker for batches that are passed to {@link #recordBatch(SavedBatch, long, long)} without keys. */
+    public HistoryChecker(RankingChecker rankingChecker) {
         this.rankingChecker = rankingChecker;
     }
 
@@ -151,10 +147,8 @@ public final class HistoryChecker {
         synchronized (rankingLock) {
             TopK answer;
             while ((answer = pollAnswer(beforeMs, isFinal)) != null) {
-                if (rankingChecker != null) {
-                    violations.addAll(rankingChecker.check(answer));
-                    countCheckedVersion();
-                }
+                violations.addAll(rankingChecker.check(answer));
+                countCheckedVersion();
             }
             for (TopK reachableAnswer : pollReachableAnswers(isFinal)) {
                 violations.addAll(reachableRankingChecker.check(reachableAnswer));
@@ -166,7 +160,7 @@ public final class HistoryChecker {
         Read read = uncheckedReads.peek();
         if (read == null
                 || read.completedAtMs() >= beforeMs
-                || (!isFinal && rankingChecker != null && !rankingChecker.isCheckable(read.answer()))) {
+                || (!isFinal && !rankingChecker.isCheckable(read.answer()))) {
             return null;
         }
         uncheckedReads.remove();

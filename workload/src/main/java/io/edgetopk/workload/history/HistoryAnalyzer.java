@@ -1,0 +1,195 @@
+package io.edgetopk.workload.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.workload.check.HistoryChecker;
+import io.edgetopk.workload.check.LogId;
+import io.edgetopk.workload.check.RankingChecker;
+import io.edgetopk.workload.check.Read;
+import io.edgetopk.workload.check.ReplayedEvents;
+import io.edgetopk.workload.check.SavedBatch;
+import io.edgetopk.workload.check.Violation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Turns the entries of a run, live or from files, into a {@link LoadReport}. Thread-safe. */
+public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
+    /** Readers deliver versions slightly out of order, and the oracle is faster on increasing ones. */
+    private static final long REORDER_WINDOW_MS = 1000;
+
+    /** Below this rate a site's keepalives alone come close to 1% of its events, so P5 is not checked. */
+    private static final long MIN_RATE_FOR_MESSAGE_BOUND = 1000;
+
+    private static final long NO_TIME = Long.MIN_VALUE;
+
+    private final RunDescription run;
+    private final AnalysisSettings settings;
+    private final ReplayedEvents events;
+    private final RankingChecker rankingChecker;
+    private final HistoryChecker checker;
+
+    /** The number of events that each site's log is known to hold. */
+    private final long[] savedEventCounts;
+
+    private final FigureAccumulator summary = new FigureAccumulator();
+    private final List<FigureAccumulator> intervals = new ArrayList<>();
+    private final List<String> errors = new ArrayList<>();
+    private long firstAckMs = NO_TIME;
+    private long lastAckMs = NO_TIME;
+
+    /** @param threadCount the parallelism of the oracle */
+    public HistoryAnalyzer(RunDescription run, AnalysisSettings settings, int threadCount) {
+        this.run = run;
+        this.settings = settings;
+        events = new ReplayedEvents(run.createWorkload(), run.logs());
+        rankingChecker = new RankingChecker(events, threadCount);
+        checker = new HistoryChecker(rankingChecker);
+        savedEventCounts = new long[run.logs().size()];
+    }
+
+    /** Replays the seeded streams against the history files of all processes of a run. */
+    public static LoadReport analyzeFiles(List<Path> files, AnalysisSettings settings, int threadCount)
+            throws IOException {
+        try (HistoryFiles history = new HistoryFiles(files)) {
+            HistoryAnalyzer analyzer = new HistoryAnalyzer(history.getRun(), settings, threadCount);
+            HistoryEntry entry;
+            while ((entry = history.readEntry()) != null) {
+                analyzer.accept(entry);
+                if (entry instanceof HistoryEntry.Answer) {
+                    analyzer.checkRankings(entry.timeMs());
+                }
+            }
+            return analyzer.finish();
+        }
+    }
+
+    /** Returns whether {@code answer} is right if each site holds a prefix of its stream. Call it before any entry. */
+    public boolean isExplainedByWorkload(TopK answer) {
+        LogId.getWatermarks(answer).forEach(events::extendLog);
+        return rankingChecker.check(answer).isEmpty();
+    }
+
+    @Override
+    public synchronized void accept(HistoryEntry entry) {
+        if (entry instanceof HistoryEntry.LogExtent extent) {
+            events.extendLog(run.logs().get(extent.site()), extent.eventCount());
+            if (extent.isCertain()) {
+                savedEventCounts[extent.site()] = Math.max(savedEventCounts[extent.site()], extent.eventCount());
+            }
+        } else if (entry instanceof HistoryEntry.Acknowledgement ack) {
+            addAcknowledgement(ack);
+        } else if (entry instanceof HistoryEntry.Answer answer) {
+            addAnswer(answer);
+        } else if (entry instanceof HistoryEntry.Failure failure) {
+            errors.add(failure.message());
+        } else {
+            accumulateFigures(entry);
+        }
+    }
+
+    private void addAcknowledgement(HistoryEntry.Acknowledgement ack) {
+        LogId log = run.logs().get(ack.site());
+        SavedBatch batch = new SavedBatch(log, ack.first(), ack.watermark(), ack.timeMs());
+        if (checker.recordBatch(batch, savedEventCounts[ack.site()], ack.eventCount())) {
+            savedEventCounts[ack.site()] = ack.watermark();
+            events.extendLog(log, ack.watermark());
+        }
+        firstAckMs = firstAckMs == NO_TIME ? ack.timeMs() : firstAckMs;
+        lastAckMs = Math.max(lastAckMs, ack.timeMs());
+        accumulateFigures(ack);
+    }
+
+    private void addAnswer(HistoryEntry.Answer entry) {
+        long startedAtMs = entry.startedAtMs() - settings.clockSkew().toMillis();
+        if (checker.recordRead(
+                new Read(entry.readerId(), startedAtMs, entry.timeMs(), requireNonNull(entry.answer())))) {
+            accumulateFigures(entry);
+        }
+    }
+
+    private void accumulateFigures(HistoryEntry entry) {
+        if (firstAckMs == NO_TIME) {
+            return;
+        }
+        long elapsedMs = Math.max(0, entry.timeMs() - firstAckMs);
+        int index = Math.toIntExact(elapsedMs / settings.reportInterval().toMillis());
+        while (intervals.size() <= index) {
+            intervals.add(new FigureAccumulator());
+        }
+        intervals.get(index).addEntry(entry);
+        if (elapsedMs >= settings.warmup().toMillis()) {
+            summary.addEntry(entry);
+        }
+    }
+
+    /** Compares the versions received a little before {@code nowMs} with the oracle. Returns all violations so far. */
+    public List<Violation> checkRankings(long nowMs) {
+        return checker.checkRankings(nowMs - REORDER_WINDOW_MS);
+    }
+
+    public boolean isEveryBatchCounted() {
+        return checker.isEveryBatchCounted();
+    }
+
+    public long getCheckedVersionCount() {
+        return checker.getCheckedVersionCount();
+    }
+
+    /** Returns the figures so far, without the warm-up. */
+    public synchronized Figures getSummary() {
+        long warmupMs = settings.warmup().toMillis();
+        return summary.createFigures(
+                warmupMs,
+                Math.max(0, lastAckMs - firstAckMs - warmupMs),
+                checker.getDelayStatistics(firstAckMs + warmupMs, Long.MAX_VALUE));
+    }
+
+    /** Call this after the last entry. */
+    public synchronized LoadReport finish() {
+        Figures figures = getSummary();
+        if (figures.eventCount() == 0) {
+            errors.add("no event was acknowledged after the warm-up");
+        }
+        Duration maxDelay = settings.maxDelay();
+        if (maxDelay != null) {
+            checker.checkDelay(firstAckMs + settings.warmup().toMillis(), Long.MAX_VALUE, maxDelay.toMillis());
+        }
+        if (run.workload().kind().hasStableRanking()
+                && figures.eventsPerSecond()
+                        >= MIN_RATE_FOR_MESSAGE_BOUND * run.logs().size()) {
+            checker.checkMessageCount(figures.wanMessageCount(), figures.eventCount());
+        }
+        List<Violation> violations = checker.finish();
+        return new LoadReport(
+                run.workload(),
+                run.logs().size(),
+                run.k(),
+                checker.getCheckedVersionCount(),
+                violations,
+                List.copyOf(errors),
+                figures,
+                createIntervalFigures());
+    }
+
+    private List<Figures> createIntervalFigures() {
+        long intervalMs = settings.reportInterval().toMillis();
+        long runMs = lastAckMs - firstAckMs;
+        List<Figures> figures = new ArrayList<>();
+        // A remainder of less than half a second is too short for rates.
+        for (long startMs = 0; startMs + 500 < runMs; startMs += intervalMs) {
+            long fromMs = firstAckMs + startMs;
+            figures.add(intervals
+                    .get(figures.size())
+                    .createFigures(
+                            startMs,
+                            Math.min(intervalMs, runMs - startMs),
+                            checker.getDelayStatistics(fromMs, fromMs + intervalMs)));
+        }
+        return figures;
+    }
+}

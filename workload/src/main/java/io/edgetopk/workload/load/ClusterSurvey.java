@@ -1,0 +1,91 @@
+package io.edgetopk.workload.load;
+
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.TopKReader;
+import io.edgetopk.client.api.SiteStatus;
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.workload.check.LogId;
+import io.edgetopk.workload.history.RunDescription;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The state of a cluster before a run.
+ *
+ * @param answer counts all events that {@code sites} hold
+ * @param sites the sites to feed
+ */
+record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
+    private static final long POLL_INTERVAL_MS = 200;
+
+    /** Puts s2 before s10. */
+    private static final Comparator<String> SITE_ORDER =
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+    /** @param index the index of the site's stream: its rank among all registered sites, by ID */
+    record Site(URI url, int index, SiteStatus status) {}
+
+    /** Waits until an answer lists at least {@code minSiteCount} sites, and counts the events of the sites to feed. */
+    static ClusterSurvey fetch(LoadSettings settings, int minSiteCount) throws IOException, InterruptedException {
+        ClientOptions siteOptions = settings.siteClients()
+                .createBuilder()
+                .retryTimeout(settings.recoveryTimeout())
+                .build();
+        List<SiteStatus> statuses = new ArrayList<>();
+        for (URI url : settings.siteUrls()) {
+            SiteStatus status = new SiteClient(url, siteOptions).getStatus();
+            if (statuses.stream().anyMatch(other -> other.site().equals(status.site()))) {
+                throw new IOException("url=" + url + " is site " + status.site() + ", which is already in the list");
+            }
+            statuses.add(status);
+        }
+        TopK answer = waitForAnswer(settings, statuses, minSiteCount);
+        List<LogId> logs = answer.sites().stream()
+                .map(LogId::of)
+                .sorted(Comparator.comparing(LogId::siteId, SITE_ORDER))
+                .toList();
+        List<String> siteIds = logs.stream().map(LogId::siteId).toList();
+        List<Site> sites = new ArrayList<>();
+        for (SiteStatus status : statuses) {
+            sites.add(new Site(settings.siteUrls().get(sites.size()), siteIds.indexOf(status.site()), status));
+        }
+        return new ClusterSurvey(new RunDescription(settings.workload(), answer.k(), logs), answer, sites);
+    }
+
+    private static TopK waitForAnswer(LoadSettings settings, List<SiteStatus> statuses, int minSiteCount)
+            throws IOException, InterruptedException {
+        TopKReader reader = new TopKReader(
+                settings.coordinatorUrls(),
+                settings.coordinatorClients()
+                        .createBuilder()
+                        .retryTimeout(settings.recoveryTimeout())
+                        .build());
+        long deadlineMs = RunClock.getTimeMs() + settings.recoveryTimeout().toMillis();
+        while (true) {
+            TopK answer = reader.getTopK();
+            Optional<String> gap = findGap(answer, statuses, minSiteCount);
+            if (gap.isEmpty()) {
+                return answer;
+            } else if (RunClock.getTimeMs() >= deadlineMs) {
+                throw new IOException("the cluster is not ready: its answer " + gap.get());
+            }
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+    }
+
+    private static Optional<String> findGap(TopK answer, List<SiteStatus> statuses, int minSiteCount) {
+        if (answer.sites().size() < minSiteCount) {
+            return Optional.of("lists " + answer.sites().size() + " of " + minSiteCount + " sites");
+        }
+        return statuses.stream()
+                .filter(status -> answer.sites().stream()
+                        .noneMatch(site -> site.id().equals(status.site()) && site.watermark() >= status.watermark()))
+                .map(status -> "does not list site " + status.site() + " with its watermark=" + status.watermark())
+                .findFirst();
+    }
+}

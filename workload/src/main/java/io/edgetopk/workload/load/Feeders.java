@@ -1,0 +1,59 @@
+package io.edgetopk.workload.load;
+
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.workload.history.HistoryEntry;
+import io.edgetopk.workload.stream.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The feeders of all sites of one process. */
+final class Feeders {
+    /** The JDK's HTTP client does all socket I/O of an instance on one thread. */
+    private static final int SITES_PER_HTTP_CLIENT = 8;
+
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    private final List<SiteFeeder> feeders = new ArrayList<>();
+    private final ClusterSurvey survey;
+    private final long batchIntervalMs;
+
+    Feeders(LoadSettings settings, ClusterSurvey survey, Consumer<HistoryEntry> history) throws IOException {
+        this.survey = survey;
+        batchIntervalMs = settings.batchInterval().toMillis();
+        Workload workload = survey.run().createWorkload();
+        ClientOptions.Builder builder = settings.siteClients()
+                .createBuilder()
+                .requestTimeout(REQUEST_TIMEOUT)
+                .retryTimeout(ClientOptions.UNLIMITED);
+        ClientOptions options = builder.build();
+        for (ClusterSurvey.Site site : survey.sites()) {
+            if (!feeders.isEmpty() && feeders.size() % SITES_PER_HTTP_CLIENT == 0) {
+                options = builder.build();
+            }
+            SiteClient client = new SiteClient(site.url(), options);
+            feeders.add(
+                    new SiteFeeder(site, client, workload.openStream(site.index()), workload.getKeyFormat(), history));
+        }
+    }
+
+    /** Returns the latest stream time that a site has reached in earlier runs. */
+    long getStreamTimeMs() {
+        return feeders.stream().mapToLong(SiteFeeder::getStreamTimeMs).max().orElseThrow();
+    }
+
+    /** Starts the feeders, with their batches spread over the batch interval. Stream time is 0 at {@code originMs}. */
+    void startFeeding(Workers workers, long originMs) {
+        long startMs = Math.max(originMs, RunClock.getTimeMs());
+        for (int index = 0; index < feeders.size(); index++) {
+            SiteFeeder feeder = feeders.get(index);
+            long firstBatchMs = startMs + batchIntervalMs * index / feeders.size();
+            workers.startTask(
+                    "feeder of " + survey.sites().get(index).status().site(),
+                    () -> feeder.feedSite(workers, originMs, firstBatchMs, batchIntervalMs));
+        }
+    }
+}

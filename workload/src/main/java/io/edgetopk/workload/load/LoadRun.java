@@ -1,0 +1,146 @@
+package io.edgetopk.workload.load;
+
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.workload.check.Violation;
+import io.edgetopk.workload.history.AnalysisSettings;
+import io.edgetopk.workload.history.Figures;
+import io.edgetopk.workload.history.HistoryAnalyzer;
+import io.edgetopk.workload.history.HistoryEntry;
+import io.edgetopk.workload.history.LoadReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds a workload to a cluster, reads its answers and checks them, all in the background of this process. Requests are
+ * retried without limit, so nodes may fail meanwhile. They must be back when {@link #finish} is called.
+ */
+public final class LoadRun implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadRun.class);
+    private static final long POLL_INTERVAL_MS = 100;
+
+    /** A third of what one thread replays, which leaves time for peaks and for a busy machine. */
+    private static final long EVENTS_PER_SECOND_PER_ORACLE_THREAD = 10_000_000;
+
+    private final LoadSettings settings;
+    private final HistoryAnalyzer analyzer;
+    private final Workers feederWorkers;
+    private final Workers readerWorkers;
+    private final AtomicReference<TopK> latestAnswer;
+    private final long startMs = RunClock.getTimeMs();
+    private volatile List<Violation> violations = List.of();
+
+    private LoadRun(LoadSettings settings, HistoryAnalyzer analyzer, TopK initialAnswer) {
+        this.settings = settings;
+        this.analyzer = analyzer;
+        feederWorkers = new Workers(analyzer);
+        readerWorkers = new Workers(analyzer);
+        latestAnswer = new AtomicReference<>(initialAnswer);
+    }
+
+    /**
+     * Starts a run. On a cluster that holds the events of an earlier run of the same workload, the streams continue.
+     *
+     * @throws IOException if the cluster is not ready within the recovery timeout, or holds other events
+     */
+    public static LoadRun start(LoadSettings settings, AnalysisSettings analysis)
+            throws IOException, InterruptedException {
+        ClusterSurvey survey = ClusterSurvey.fetch(settings, 1);
+        long eventsPerSecond =
+                (long) settings.workload().eventsPerSecond() * survey.sites().size();
+        int threadCount = (int) Math.min(
+                Runtime.getRuntime().availableProcessors(), 1 + eventsPerSecond / EVENTS_PER_SECOND_PER_ORACLE_THREAD);
+        HistoryAnalyzer analyzer = new HistoryAnalyzer(survey.run(), analysis, threadCount);
+        checkExistingEvents(survey.answer(), analyzer);
+        Feeders feeders = new Feeders(settings, survey, analyzer);
+        LoadRun run = new LoadRun(settings, analyzer, survey.answer());
+        AnswerReaders.startReading(
+                run.readerWorkers, settings.coordinatorUrls(), settings.coordinatorClients(), run::recordAnswer);
+        run.readerWorkers.startTask("oracle", run::checkRankingsUntilStopped);
+        feeders.startFeeding(run.feederWorkers, RunClock.getTimeMs() - feeders.getStreamTimeMs());
+        return run;
+    }
+
+    private static void checkExistingEvents(TopK answer, HistoryAnalyzer analyzer) throws IOException {
+        long eventCount =
+                answer.sites().stream().mapToLong(TopK.Site::watermark).sum();
+        if (eventCount == 0) {
+            return;
+        }
+        if (!analyzer.isExplainedByWorkload(answer)) {
+            throw new IOException("the cluster already holds " + eventCount + " events that this workload does not"
+                    + " account for, so its answers cannot be checked; use an empty cluster, or the workload options"
+                    + " of the run that sent them");
+        }
+        LOG.info("The cluster holds {} events of this workload; continuing after them", eventCount);
+    }
+
+    private void recordAnswer(HistoryEntry entry) {
+        analyzer.accept(entry);
+        if (entry instanceof HistoryEntry.Answer read) {
+            TopK answer = read.answer();
+            latestAnswer.updateAndGet(
+                    latest -> answer != null && answer.version() > latest.version() ? answer : latest);
+        }
+    }
+
+    private void checkRankingsUntilStopped() throws InterruptedException {
+        while (readerWorkers.sleepUntil(RunClock.getTimeMs() + POLL_INTERVAL_MS)) {
+            violations = analyzer.checkRankings(RunClock.getTimeMs());
+        }
+    }
+
+    /** Waits until {@code elapsed} has passed since the start of the run, or {@link #hasFailed} is true. */
+    public void waitUntilElapsed(Duration elapsed) throws InterruptedException {
+        long endMs = startMs + elapsed.toMillis();
+        while (RunClock.getTimeMs() < endMs && !hasFailed()) {
+            Thread.sleep(Math.max(0, Math.min(POLL_INTERVAL_MS, endMs - RunClock.getTimeMs())));
+        }
+    }
+
+    /** Returns the highest version that a reader has received. */
+    public TopK getLatestAnswer() {
+        return Objects.requireNonNull(latestAnswer.get());
+    }
+
+    /** Returns the violations found so far. */
+    public List<Violation> getViolations() {
+        return violations;
+    }
+
+    public long getCheckedVersionCount() {
+        return analyzer.getCheckedVersionCount();
+    }
+
+    /** Returns the figures so far. It takes time in proportion to the number of batches. */
+    public Figures getSummary() {
+        return analyzer.getSummary();
+    }
+
+    /** Returns whether a feeder or reader has ended with an error that a retry cannot fix. */
+    public boolean hasFailed() {
+        return feederWorkers.hasFailed() || readerWorkers.hasFailed();
+    }
+
+    /** Stops feeding, waits for an answer that counts every acknowledged event, and completes the checks. */
+    public LoadReport finish() throws InterruptedException {
+        long deadlineMs = RunClock.getTimeMs() + settings.recoveryTimeout().toMillis();
+        feederWorkers.stopTasks(settings.recoveryTimeout());
+        while (!analyzer.isEveryBatchCounted() && RunClock.getTimeMs() < deadlineMs) {
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+        readerWorkers.stopTasks(Duration.ZERO);
+        return analyzer.finish();
+    }
+
+    /** Abandons the run, if it has not finished. */
+    @Override
+    public void close() {
+        feederWorkers.interruptTasks();
+        readerWorkers.interruptTasks();
+    }
+}

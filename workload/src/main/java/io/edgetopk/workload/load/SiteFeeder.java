@@ -1,0 +1,141 @@
+package io.edgetopk.workload.load;
+
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.client.api.WanCounters;
+import io.edgetopk.workload.history.HistoryEntry;
+import io.edgetopk.workload.stream.KeyFormat;
+import io.edgetopk.workload.stream.SiteStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The only producer of one site. It has one batch in flight, so the site's log is a prefix of the stream. A batch holds
+ * the events that are due, so a slow or absent site gets larger batches and catches up.
+ */
+final class SiteFeeder {
+    private static final int MAX_BODY_BYTES = 4 << 20;
+    private static final long WAN_SAMPLE_INTERVAL_MS = 1000;
+
+    private final ClusterSurvey.Site site;
+    private final SiteClient client;
+    private final SiteStream stream;
+    private final KeyFormat keyFormat;
+    private final Consumer<HistoryEntry> history;
+    private final String producerId = "load-" + UUID.randomUUID();
+    private long sequence;
+    private long position;
+    private int[] keyIds = new int[0];
+    private byte[] buffer = new byte[0];
+    private WanCounters wanCounters;
+    private long wanSampleMs;
+
+    SiteFeeder(
+            ClusterSurvey.Site site,
+            SiteClient client,
+            SiteStream stream,
+            KeyFormat keyFormat,
+            Consumer<HistoryEntry> history) {
+        this.site = site;
+        this.client = client;
+        this.stream = stream;
+        this.keyFormat = keyFormat;
+        this.history = history;
+        position = site.status().watermark();
+        wanCounters = site.status().wan();
+    }
+
+    /** Returns the stream time of the events that the site already holds. Call it before {@link #feedSite}. */
+    long getStreamTimeMs() {
+        return stream.getTimeMsAt(position);
+    }
+
+    /** Sends batches from {@code firstBatchMs} until the workers are stopped. Stream time is 0 at {@code originMs}. */
+    void feedSite(Workers workers, long originMs, long firstBatchMs, long batchIntervalMs)
+            throws IOException, InterruptedException {
+        history.accept(new HistoryEntry.LogExtent(RunClock.getTimeMs(), site.index(), position, true));
+        if (!workers.sleepUntil(firstBatchMs)) {
+            return;
+        }
+        wanCounters = client.getStatus().wan();
+        wanSampleMs = RunClock.getTimeMs();
+        int maxEventCount = MAX_BODY_BYTES / keyFormat.getMaxWriteLength();
+        long nextBatchMs = firstBatchMs;
+        while (workers.sleepUntil(nextBatchMs)) {
+            long nowMs = RunClock.getTimeMs();
+            long dueEventCount = stream.getPositionAt(nowMs - originMs) - position;
+            if (dueEventCount > 0) {
+                sendBatch(workers, (int) Math.min(dueEventCount, maxEventCount));
+            }
+            if (dueEventCount <= maxEventCount) {
+                nextBatchMs = nowMs + batchIntervalMs - (nowMs - firstBatchMs) % batchIntervalMs;
+            }
+            if (nowMs >= wanSampleMs + WAN_SAMPLE_INTERVAL_MS) {
+                sampleWanCounters();
+            }
+        }
+        sampleWanCounters();
+    }
+
+    private void sendBatch(Workers workers, int eventCount) throws IOException {
+        byte[] body = encodeEvents(eventCount);
+        long startNs = System.nanoTime();
+        IngestAck ack;
+        try {
+            ack = client.send(producerId, ++sequence, body);
+        } catch (IOException e) {
+            history.accept(
+                    new HistoryEntry.LogExtent(RunClock.getTimeMs(), site.index(), position + eventCount, false));
+            if (Thread.currentThread().isInterrupted()) {
+                workers.recordFailure("site " + site.status().site() + " did not acknowledge its last batch");
+            }
+            throw e;
+        }
+        long latencyUs = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs);
+        history.accept(new HistoryEntry.Acknowledgement(
+                RunClock.getTimeMs(), site.index(), ack.first(), ack.watermark(), eventCount, body.length, latencyUs));
+        position += eventCount;
+        if (ack.watermark() != position) {
+            throw new IOException("watermark=" + ack.watermark() + " after " + position + " events were sent");
+        }
+    }
+
+    private byte[] encodeEvents(int eventCount) {
+        if (keyIds.length < eventCount) {
+            keyIds = new int[eventCount + eventCount / 4];
+            buffer = new byte[keyIds.length * keyFormat.getMaxWriteLength()];
+        }
+        stream.readKeyIds(position, keyIds, eventCount);
+        int length = 0;
+        for (int index = 0; index < eventCount; index++) {
+            length = keyFormat.writeLine(keyIds[index], buffer, length);
+        }
+        return Arrays.copyOf(buffer, length);
+    }
+
+    private void sampleWanCounters() throws IOException {
+        WanCounters current = client.getStatus().wan();
+        long nowMs = RunClock.getTimeMs();
+        long messageCount = sumMessages(current) - sumMessages(wanCounters);
+        long byteCount = sumBytes(current) - sumBytes(wanCounters);
+        boolean hasRestarted = messageCount < 0 || byteCount < 0;
+        history.accept(new HistoryEntry.WanTraffic(
+                nowMs,
+                nowMs - wanSampleMs,
+                hasRestarted ? sumMessages(current) : messageCount,
+                hasRestarted ? sumBytes(current) : byteCount));
+        wanCounters = current;
+        wanSampleMs = nowMs;
+    }
+
+    private static long sumMessages(WanCounters counters) {
+        return counters.messagesSent() + counters.messagesReceived();
+    }
+
+    private static long sumBytes(WanCounters counters) {
+        return counters.bytesSent() + counters.bytesReceived();
+    }
+}
