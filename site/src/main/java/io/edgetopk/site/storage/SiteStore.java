@@ -17,18 +17,17 @@ import java.util.random.RandomGenerator;
  * <p>A failed sync or read throws {@link java.io.UncheckedIOException}. After that or any other exception the process
  * must exit, and the next start recovers from the disk.
  */
-public interface SiteStore extends SiteLog, Closeable {
+public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
     /**
      * Recovers the store from {@code disk}, or creates it there, and durably starts a new incarnation.
      *
-     * @param backgroundExecutor runs snapshots and merges, up to three at a time, and must not interrupt them
+     * @param backgroundExecutor runs snapshots, merges and deletions, each on its own thread, and must not interrupt them
      * @param random the source of the log id, the incarnation id and the hash seed
      * @throws IOException if acknowledged data is corrupt or missing, or has an unknown format version
      */
-    @SuppressWarnings("DoNotCallSuggester")
     static SiteStore open(Disk disk, StoreSettings settings, Executor backgroundExecutor, RandomGenerator random)
             throws IOException {
-        throw new UnsupportedOperationException("the store is not implemented yet");
+        return DurableSiteStore.open(new StoreDirectory(disk, backgroundExecutor), settings, random);
     }
 
     /** Returns false while {@link #append} would refuse with {@link AppendResult.Reason#OVERLOADED}. */

@@ -1,0 +1,13 @@
+package io.edgetopk.site.storage;
+
+import java.io.IOException;
+
+/** Acknowledged data is damaged or missing. Retrying does not help, and the data is never skipped. */
+public final class CorruptDataException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    CorruptDataException(String cause) {
+        super("saved data is corrupt: " + cause
+                + ". Restore the data directory from a mirror, or empty it and run `edgetopk sites reset`");
+    }
+}

@@ -1,0 +1,92 @@
+package io.edgetopk.site.storage;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The exact count of every key: the sum of its count in the table and its cold count.
+ *
+ * <p>When the table is full it is frozen and written to disk, and a new one starts. Only the hot keys are retained, so
+ * cold counts stay far below the border and queries rarely read them.
+ */
+final class Counts {
+    /** How many keys a spill retains by total count, and again by their count since the previous spill. */
+    private static final int MAX_RETAINED_KEYS = 8192;
+    /** Each of the two retained sets is at most this fraction of the table. */
+    private static final int RETAINED_DIVISOR = 16;
+
+    private final PageMemory memory = new PageMemory();
+    private final ColdCounts cold;
+    private CountTable table;
+    /** The totals of the table's first ids when they were retained. It only guides the next selection. */
+    private long[] retainedTotals = new long[0];
+
+    private long cutWatermark;
+
+    Counts(RunSet runs, KeyHasher hasher) {
+        cold = new ColdCounts(runs, hasher);
+        table = new CountTable(memory, hasher);
+    }
+
+    CountTable getTable() {
+        return table;
+    }
+
+    ColdCounts getCold() {
+        return cold;
+    }
+
+    /** Returns the direct memory of the table and the frozen table. */
+    long getUsedBytes() {
+        return memory.getUsedBytes();
+    }
+
+    void seal(long watermark) {
+        table.getCounts().seal();
+        cutWatermark = watermark;
+    }
+
+    /** Returns the ascending ids of the keys that are the largest, or that grow the fastest. */
+    int[] selectRetainedIds() {
+        CountArray counts = table.getCounts();
+        int capacity = Math.max(1, Math.min(MAX_RETAINED_KEYS, counts.getSize() / RETAINED_DIVISOR));
+        // A single event shows nothing about a key.
+        var byTotal = new Largest<Integer>(capacity, 1);
+        var byGrowth = new Largest<Integer>(capacity, 1);
+        for (int id = 0; id < counts.getSize(); id++) {
+            long total = counts.getTotal(id);
+            long growth = id < retainedTotals.length ? total - retainedTotals[id] : total;
+            if (total > byTotal.getFloor()) {
+                byTotal.add(id, total);
+            }
+            if (growth > byGrowth.getFloor()) {
+                byGrowth.add(id, growth);
+            }
+        }
+        return Stream.concat(limitKeyBytes(byTotal.getItems()), limitKeyBytes(byGrowth.getItems()))
+                .mapToInt(Integer::intValue)
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+
+    /** Freezes the table, and starts a new one with {@code retainedIds}. The previous spill must have finished. */
+    void spill(int[] retainedIds) {
+        cold.addFrozenTable(new FrozenTable(table, retainedIds, cutWatermark));
+        table = table.copyEntries(retainedIds);
+        retainedTotals = new long[retainedIds.length];
+        Arrays.setAll(retainedTotals, table.getCounts()::getTotal);
+    }
+
+    /** Truncates {@code ids} so that long keys cannot fill the next table. */
+    private Stream<Integer> limitKeyBytes(List<Integer> ids) {
+        KeyArena arena = table.getArena();
+        long remainingBytes = arena.getKeyBytes() / RETAINED_DIVISOR;
+        int count = 0;
+        while (count < ids.size() && (remainingBytes -= arena.getLength(arena.findAddress(ids.get(count)))) >= 0) {
+            count++;
+        }
+        return ids.stream().limit(count);
+    }
+}

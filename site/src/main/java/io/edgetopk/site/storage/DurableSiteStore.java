@@ -1,0 +1,319 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.protocol.site.Cut;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The origin of a log's frames: turns batches into frames, and decides when the table spills. */
+final class DurableSiteStore implements SiteStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DurableSiteStore.class);
+    private static final AppendResult.Refused DISK_FULL = new AppendResult.Refused(
+            AppendResult.Reason.DISK_FULL, "the site cannot write to its data directory, whose disk may be full");
+    private static final AppendResult.Refused OVERLOADED = new AppendResult.Refused(
+            AppendResult.Reason.OVERLOADED, "the site is at its memory limit while cold keys move to disk");
+
+    private enum Phase {
+        APPENDING,
+        WRITTEN,
+        SYNCED
+    }
+
+    private final StoreSettings settings;
+    private final LoggedState logged;
+    private final StoreState state;
+    private final WriteAheadLog log;
+    private final CommitGroup group;
+    private final ColdScanner scanner;
+    private final ByteWriter frame = new ByteWriter();
+    private Phase phase = Phase.APPENDING;
+    /** The ids from this one on have no {@code KEYS} record yet. */
+    private int loggedKeyCount;
+
+    private boolean writeFailed;
+    private @Nullable StoreCut cut;
+    private long commitCount;
+    private long spillCount;
+
+    private DurableSiteStore(LoggedState logged, StoreSettings settings) {
+        this.settings = settings;
+        this.logged = logged;
+        state = logged.getState();
+        log = logged.getLog();
+        group = new CommitGroup(state);
+        scanner = new ColdScanner(state.getCounts());
+        loggedKeyCount = getTable().getKeyCount();
+    }
+
+    static SiteStore open(StoreDirectory directory, StoreSettings settings, RandomGenerator random) throws IOException {
+        if (LoggedState.isEmpty(directory)) {
+            LoggedState.create(directory, generateId(random), random.nextLong());
+        }
+        var store = new DurableSiteStore(LoggedState.recover(directory, settings), settings);
+        var incarnation = new History.Incarnation(generateId(random), store.getWatermark(), store.log.getEndPosition());
+        if (!store.trySaveRecord(output -> LogRecords.writeIncarnation(output, incarnation))) {
+            store.close();
+            throw new IOException("cannot start a new incarnation: " + DISK_FULL.message());
+        }
+        return store;
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return !isAtMemoryLimit() || isDiskFull();
+    }
+
+    @Override
+    public void append(EventBatch batch, Consumer<AppendResult> callback) {
+        checkPhase(Phase.APPENDING);
+        // While writes fail, a batch could only add keys that have to be logged later.
+        if (writeFailed && !tryWriteFrame(new ByteWriter())) {
+            group.addResult(DISK_FULL, callback);
+        } else if (isAtMemoryLimit()) {
+            group.addResult(isDiskFull() ? DISK_FULL : OVERLOADED, callback);
+        } else {
+            try {
+                group.addBatch(batch, callback);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read a sender's state", e);
+            }
+        }
+    }
+
+    @Override
+    public void write() {
+        checkPhase(Phase.APPENDING);
+        if (group.getRecords().getSize() > 0 && !tryWriteFrame(group.getRecords())) {
+            group.refuseAll(DISK_FULL);
+        }
+        phase = Phase.WRITTEN;
+    }
+
+    @Override
+    public void sync() {
+        checkPhase(Phase.WRITTEN);
+        log.sync();
+        phase = Phase.SYNCED;
+    }
+
+    @Override
+    public void apply() {
+        checkPhase(Phase.SYNCED);
+        commitCount += group.getRecords().getSize() > 0 ? 1 : 0;
+        applyRecords(group.getRecords());
+        phase = Phase.APPENDING;
+        group.complete();
+        runMaintenance(false);
+    }
+
+    @Override
+    public void maintain() {
+        runMaintenance(true);
+    }
+
+    @Override
+    public Cut sealCut() {
+        if (cut == null || cut.getWatermark() != getWatermark()) {
+            if (cut != null) {
+                cut.markReplaced();
+            }
+            state.getCounts().seal(getWatermark());
+            cut = new StoreCut(state.getCounts(), scanner, getWatermark());
+        }
+        return cut;
+    }
+
+    @Override
+    public long getWatermark() {
+        return state.getWatermark();
+    }
+
+    @Override
+    public long getLogId() {
+        return state.getLogId();
+    }
+
+    @Override
+    public long getIncarnationId() {
+        return state.getHistory().getIncarnationId();
+    }
+
+    @Override
+    public boolean containsHistory(long incarnationId, long watermark) {
+        return logged.findIncarnationEnd(incarnationId)
+                .filter(end -> watermark <= end.watermark())
+                .isPresent();
+    }
+
+    @Override
+    public Optional<Registration> getRegistration() {
+        return state.getHistory().getRegistration();
+    }
+
+    @Override
+    public void saveRegistrationAndSync(Registration registration) {
+        if (!trySaveRecord(output -> LogRecords.writeRegistration(output, registration))) {
+            throw new UncheckedIOException(new IOException("cannot save the registration: " + DISK_FULL.message()));
+        }
+    }
+
+    @Override
+    public Point getEnd() {
+        return logged.getEnd();
+    }
+
+    @Override
+    public boolean containsPoint(Point point) {
+        return logged.containsPoint(point);
+    }
+
+    @Override
+    public Optional<byte[]> readFrames(long position, int maxBytes) throws IOException {
+        return logged.readFrames(position, maxBytes);
+    }
+
+    @Override
+    public List<ExportedFile> exportFiles() throws IOException {
+        return logged.exportFiles();
+    }
+
+    @Override
+    public StoreStatistics getStatistics() {
+        ColdCounts cold = state.getCounts().getCold();
+        return new StoreStatistics(
+                getWatermark(),
+                getTable().getKeyCount(),
+                state.getCounts().getUsedBytes(),
+                cold.getRuns().getRuns().stream().mapToLong(Run::getEntryCount).sum(),
+                cold.getRuns().getRuns().stream().mapToLong(Run::getSize).sum(),
+                log.getEndPosition() - logged.getSnapshotter().getSavedPosition(),
+                state.getSenders().getSenderCount(),
+                isDiskFull(),
+                logged.getWrittenBytes(),
+                commitCount,
+                logged.getSnapshotter().getSnapshotCount(),
+                spillCount,
+                cold.getLookupCount(),
+                scanner.getScanCount());
+    }
+
+    @Override
+    public void close() throws IOException {
+        logged.close();
+    }
+
+    /** Retries are left to {@link #maintain()}, so that a failing disk is not tried at every commit. */
+    private void runMaintenance(boolean withRetries) {
+        try {
+            logged.collectTasks();
+            if (withRetries) {
+                logged.retryTasks();
+            }
+            if (phase == Phase.APPENDING && group.isEmpty()) {
+                if (writeFailed && withRetries) {
+                    tryWriteFrame(new ByteWriter());
+                }
+                if (!writeFailed) {
+                    startSnapshotIfDue();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("background work on the data directory failed", e);
+        }
+    }
+
+    private void startSnapshotIfDue() throws IOException {
+        Snapshotter snapshotter = logged.getSnapshotter();
+        if (snapshotter.isPending()) {
+            return;
+        }
+        // The last quarter of the memory takes the new table until the frozen one is on disk.
+        if (state.getCounts().getUsedBytes() >= settings.tableBytes() / 4 * 3
+                || getTable().getKeyCount() >= settings.maxKeysInMemory()) {
+            int[] retainedIds = state.getCounts().selectRetainedIds();
+            if (trySaveRecord(output -> LogRecords.writeSpill(output, retainedIds))) {
+                loggedKeyCount = getTable().getKeyCount();
+                spillCount++;
+            }
+        } else if (snapshotter.isDue()) {
+            log.sync();
+            snapshotter.startSnapshot();
+        }
+    }
+
+    /** Writes the keys that are not logged yet, and {@code records}, as one frame. */
+    private boolean tryWriteFrame(ByteWriter records) {
+        int keyCount = getTable().getKeyCount();
+        boolean written = tryAppendFrame(output -> {
+            LogRecords.writeKeys(output, getTable().getArena().openCursor(loggedKeyCount, keyCount));
+            output.writeBytes(records.getBytes(), 0, records.getSize());
+        });
+        if (written) {
+            loggedKeyCount = keyCount;
+        }
+        if (written == writeFailed) {
+            LOGGER.warn(written ? "the log accepts writes again" : DISK_FULL.message());
+        }
+        writeFailed = !written;
+        return written;
+    }
+
+    /** Writes, syncs and applies one record in a frame of its own. */
+    private boolean trySaveRecord(Consumer<ByteWriter> recordWriter) {
+        if (!tryAppendFrame(recordWriter)) {
+            writeFailed = true;
+            return false;
+        }
+        log.sync();
+        var record = new ByteWriter();
+        recordWriter.accept(record);
+        applyRecords(record);
+        return true;
+    }
+
+    private boolean tryAppendFrame(Consumer<ByteWriter> payloadWriter) {
+        int start = Blocks.beginBlock(frame);
+        payloadWriter.accept(frame);
+        Blocks.endBlock(frame, start, log.getTag(log.getEndPosition()));
+        boolean written = log.tryAppend(frame.getBytes(), frame.getSize());
+        frame.clear();
+        return written;
+    }
+
+    private void applyRecords(ByteWriter records) {
+        try {
+            logged.applyFrame(records.toReader());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot apply the log at position=" + log.getEndPosition(), e);
+        }
+    }
+
+    private boolean isAtMemoryLimit() {
+        return state.getCounts().getUsedBytes() >= settings.tableBytes()
+                || state.getSenders().getUsedBytes() > 2 * settings.senderBytes();
+    }
+
+    private boolean isDiskFull() {
+        return writeFailed || logged.getSnapshotter().isWaitingForSpace();
+    }
+
+    private CountTable getTable() {
+        return state.getCounts().getTable();
+    }
+
+    private void checkPhase(Phase expected) {
+        if (phase != expected) {
+            throw new IllegalStateException("the commit group has phase=" + phase + ", expected " + expected);
+        }
+    }
+
+    private static long generateId(RandomGenerator random) {
+        return random.nextLong(1, Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,149 @@
+package io.edgetopk.site.storage;
+
+import java.util.Arrays;
+import java.util.Iterator;
+
+/**
+ * Assigns the ids 0, 1, 2... to keys in the order of their first use.
+ *
+ * <p>The index uses extendible hashing (Fagin et al., 1979): the hash's high bits select a page through a directory,
+ * and its low bits select a slot for linear probing within the page. A full page splits alone, so growth never pauses
+ * for longer than one page takes. A slot is {@code hash << 32 | record reference}, or 0 if it is empty.
+ */
+final class KeyDictionary {
+    static final int NO_ID = -1;
+
+    private static final int SLOTS_PER_PAGE = PageMemory.PAGE_BYTES / Long.BYTES;
+    private static final int MAX_KEYS_PER_PAGE = SLOTS_PER_PAGE / 5 * 4;
+
+    /** The slots of the keys whose hashes share {@code depth} high bits. */
+    private static final class IndexPage {
+        final long address;
+        int depth;
+        int keyCount;
+
+        IndexPage(long address, int depth) {
+            this.address = address;
+            this.depth = depth;
+        }
+
+        long getSlotAddress(int slotIndex) {
+            return address + (long) (slotIndex & (SLOTS_PER_PAGE - 1)) * Long.BYTES;
+        }
+    }
+
+    private final PageMemory memory;
+    private final KeyHasher hasher;
+    private final KeyArena arena;
+    private IndexPage[] directory;
+
+    KeyDictionary(PageMemory memory, KeyHasher hasher) {
+        this.memory = memory;
+        this.hasher = hasher;
+        this.arena = new KeyArena(memory);
+        this.directory = new IndexPage[] {new IndexPage(memory.allocatePage(), 0)};
+    }
+
+    KeyArena getArena() {
+        return arena;
+    }
+
+    /** Returns the id of {@code key}, or {@link #NO_ID}. */
+    int findId(int hash, byte[] key) {
+        long slot = memory.getLong(findSlotAddress(hash, key, 0, key.length));
+        return slot == 0 ? NO_ID : arena.getId(getRecordAddress(slot));
+    }
+
+    /** Stores the id of each event's key in {@code ids}, adding the keys that are new. */
+    void resolveIds(EventBatch batch, int[] ids) {
+        byte[] bytes = batch.getBytes();
+        for (int i = 0; i < batch.getEventCount(); i++) {
+            int offset = batch.getKeyOffset(i);
+            int length = batch.getKeyLength(i);
+            ids[i] = resolveId(hasher.computeHash(bytes, offset, length), bytes, offset, length);
+        }
+    }
+
+    int resolveId(int hash, byte[] bytes, int offset, int length) {
+        long slotAddress = findSlotAddress(hash, bytes, offset, length);
+        long slot = memory.getLong(slotAddress);
+        if (slot != 0) {
+            return arena.getId(getRecordAddress(slot));
+        }
+        long reference = arena.addKey(bytes, offset, length) / KeyArena.ALIGNMENT + 1;
+        memory.putLong(slotAddress, (long) hash << Integer.SIZE | reference);
+        IndexPage page = directory[getDirectoryIndex(hash)];
+        if (++page.keyCount >= MAX_KEYS_PER_PAGE) {
+            splitPage(page, hash);
+        }
+        return arena.getKeyCount() - 1;
+    }
+
+    static int getHash(long slot) {
+        return (int) (slot >> Integer.SIZE);
+    }
+
+    static long getRecordAddress(long slot) {
+        return ((slot & 0xFFFF_FFFFL) - 1) * KeyArena.ALIGNMENT;
+    }
+
+    /** Returns the index pages in the order of their signed hashes. The dictionary must not change meanwhile. */
+    Iterator<long[]> iterateSlotsByPage() {
+        return Arrays.stream(directory).distinct().map(this::copySlots).iterator();
+    }
+
+    void free() {
+        Arrays.stream(directory).distinct().forEach(page -> memory.freePage(page.address));
+        arena.free();
+    }
+
+    /** Returns the address of the slot that holds the key, or of the empty slot that would hold it. */
+    private long findSlotAddress(int hash, byte[] bytes, int offset, int length) {
+        IndexPage page = directory[getDirectoryIndex(hash)];
+        for (int slotIndex = hash; ; slotIndex++) {
+            long slotAddress = page.getSlotAddress(slotIndex);
+            long slot = memory.getLong(slotAddress);
+            if (slot == 0 || (getHash(slot) == hash && arena.hasKey(getRecordAddress(slot), bytes, offset, length))) {
+                return slotAddress;
+            }
+        }
+    }
+
+    /** Flipping the sign bit makes the directory's order the signed order of hashes. */
+    private int getDirectoryIndex(int hash) {
+        return (int) ((Integer.toUnsignedLong(hash ^ Integer.MIN_VALUE) * directory.length) >>> Integer.SIZE);
+    }
+
+    private void splitPage(IndexPage page, int hashInPage) {
+        if (1 << page.depth == directory.length) {
+            IndexPage[] previous = directory;
+            directory = new IndexPage[2 * previous.length];
+            Arrays.setAll(directory, index -> previous[index / 2]);
+        }
+        int span = directory.length >> page.depth;
+        int start = getDirectoryIndex(hashInPage) & -span;
+        long[] slots = copySlots(page);
+        page.depth++;
+        page.keyCount = 0;
+        memory.clearPage(page.address);
+        Arrays.fill(directory, start + span / 2, start + span, new IndexPage(memory.allocatePage(), page.depth));
+        for (long slot : slots) {
+            IndexPage target = directory[getDirectoryIndex(getHash(slot))];
+            int slotIndex = getHash(slot);
+            while (memory.getLong(target.getSlotAddress(slotIndex)) != 0) {
+                slotIndex++;
+            }
+            memory.putLong(target.getSlotAddress(slotIndex), slot);
+            target.keyCount++;
+        }
+    }
+
+    private long[] copySlots(IndexPage page) {
+        long[] slots = new long[page.keyCount];
+        for (int slotIndex = 0, count = 0; count < slots.length; slotIndex++) {
+            slots[count] = memory.getLong(page.getSlotAddress(slotIndex));
+            count += slots[count] == 0 ? 0 : 1;
+        }
+        return slots;
+    }
+}

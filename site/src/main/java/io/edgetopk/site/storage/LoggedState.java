@@ -1,0 +1,208 @@
+package io.edgetopk.site.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The state together with the files that make it durable: recovery, frame application and background work. */
+final class LoggedState implements ReplicaStore {
+    private static final List<String> FILE_PREFIXES =
+            List.of(Snapshot.PREFIX, WriteAheadLog.PREFIX, StoreState.COUNT_RUN_PREFIX, StoreState.SENDER_RUN_PREFIX);
+
+    private final StoreDirectory directory;
+    private final StoreState state;
+    private final WriteAheadLog log;
+    private final LogRecords records;
+    private final Snapshotter snapshotter;
+
+    private LoggedState(StoreDirectory directory, StoreSettings settings, StoreState state, long position)
+            throws IOException {
+        this.directory = directory;
+        this.state = state;
+        log = new WriteAheadLog(directory, state.getLogId(), position, settings.minSnapshotLogBytes());
+        records = new LogRecords(state);
+        snapshotter = new Snapshotter(directory, settings, state, log);
+    }
+
+    /** Returns true if no store has been created in {@code directory}. */
+    static boolean isEmpty(StoreDirectory directory) throws IOException {
+        return listStoreFiles(directory).allMatch(name -> name.endsWith(BlockFileWriter.TEMPORARY_SUFFIX));
+    }
+
+    /** Creates a store, which is the snapshot of an empty state. */
+    static void create(StoreDirectory directory, long logId, long hashSeed) throws IOException {
+        new Snapshot(new StoreState(directory, logId, hashSeed), 0, 0).writeAndSync(directory);
+    }
+
+    static LoggedState recover(StoreDirectory directory, StoreSettings settings) throws IOException {
+        // A killed process can leave names that are not durable yet, and older files are deleted in their favour.
+        directory.getDisk().syncDirectory();
+        List<String> snapshotNames = directory.listFiles(Snapshot.PREFIX);
+        if (snapshotNames.isEmpty()) {
+            throw new CorruptDataException("file " + Snapshot.PREFIX + "* is missing");
+        }
+        long position =
+                StoreDirectory.parseNumber(snapshotNames.get(snapshotNames.size() - 1), Snapshot.PREFIX.length());
+        StoreState state = Snapshot.read(directory, position);
+        LoggedState store = null;
+        try {
+            store = new LoggedState(directory, settings, state, position);
+            store.deleteUnusedFiles();
+            store.log.replay(store::applyFrame);
+            return store;
+        } catch (IOException e) {
+            (store == null ? state : store).close();
+            throw e;
+        }
+    }
+
+    StoreState getState() {
+        return state;
+    }
+
+    WriteAheadLog getLog() {
+        return log;
+    }
+
+    Snapshotter getSnapshotter() {
+        return snapshotter;
+    }
+
+    long getWrittenBytes() {
+        return directory.getWrittenBytes();
+    }
+
+    /** Applies the records of a synced frame. A spill must be the log's last frame. */
+    void applyFrame(ByteReader payload) throws IOException {
+        boolean isSpill = LogRecords.isSpill(payload);
+        if (isSpill && !snapshotter.finishPending()) {
+            throw new IOException("the disk has no space for the snapshot that must precede a spill");
+        }
+        records.applyRecords(payload);
+        if (isSpill) {
+            snapshotter.startSnapshot();
+        }
+    }
+
+    /** Installs finished background work, and starts the merges that it makes due. */
+    void collectTasks() throws IOException {
+        boolean snapshotInstalled = snapshotter.collectTask();
+        for (RunSet runs : state.getRunSets()) {
+            if (runs.collectMerge() || snapshotInstalled) {
+                runs.startMergeIfDue();
+            }
+        }
+    }
+
+    /** Starts the background work that has failed, or has been waiting for disk space. */
+    void retryTasks() throws IOException {
+        snapshotter.startTaskIfSpace();
+        for (RunSet runs : state.getRunSets()) {
+            runs.startMergeIfDue();
+        }
+    }
+
+    /** Returns where an incarnation ended, if the log holds it. */
+    Optional<History.Incarnation> findIncarnationEnd(long incarnationId) {
+        return state.getHistory()
+                .findEnd(incarnationId, new History.Incarnation(0, getWatermark(), log.getEndPosition()));
+    }
+
+    @Override
+    public boolean appendFramesAndSync(byte[] frames) throws IOException {
+        for (int offset = 0; offset < frames.length; ) {
+            long position = log.getEndPosition();
+            ByteReader payload = Blocks.parseBlock(frames, offset, frames.length - offset, log.getTag(position));
+            if (payload == null) {
+                throw new IllegalArgumentException(
+                        "frames has no valid frame for log position=" + position + " at offset=" + offset);
+            }
+            int length = Blocks.getBlockLength(frames, offset, frames.length - offset);
+            if ((LogRecords.isSpill(payload) && !snapshotter.finishPending())
+                    || !log.tryAppend(Arrays.copyOfRange(frames, offset, offset + length), length)) {
+                return false;
+            }
+            log.sync();
+            applyFrame(payload);
+            offset += length;
+        }
+        collectTasks();
+        if (snapshotter.isDue()) {
+            snapshotter.startSnapshot();
+        }
+        return true;
+    }
+
+    @Override
+    public void maintain() throws IOException {
+        collectTasks();
+        retryTasks();
+    }
+
+    @Override
+    public long getWatermark() {
+        return state.getWatermark();
+    }
+
+    @Override
+    public Point getEnd() {
+        return new Point(state.getLogId(), state.getHistory().getIncarnationId(), log.getEndPosition());
+    }
+
+    @Override
+    public boolean containsPoint(Point point) {
+        return point.logId() == state.getLogId()
+                && findIncarnationEnd(point.incarnationId())
+                        .filter(end -> point.position() <= end.position())
+                        .isPresent();
+    }
+
+    @Override
+    public Optional<byte[]> readFrames(long position, int maxBytes) throws IOException {
+        return log.readFrames(position, maxBytes);
+    }
+
+    @Override
+    public List<ExportedFile> exportFiles() throws IOException {
+        List<ExportedFile> files = new ArrayList<>();
+        for (String name : getUsedFileNames()) {
+            DiskFile file = directory.getDisk().openFile(name);
+            files.add(new ExportedFile(name, file.getSize(), file));
+        }
+        return files;
+    }
+
+    @Override
+    public void close() throws IOException {
+        directory.close();
+        try (state) {
+            log.close();
+        }
+    }
+
+    private List<String> getUsedFileNames() {
+        List<String> names = new ArrayList<>(log.getSegmentNames());
+        state.getRunSets().forEach(runs -> runs.getRuns().forEach(run -> names.add(run.getName())));
+        names.add(Snapshot.getFileName(snapshotter.getSavedPosition()));
+        return names;
+    }
+
+    /** Deletes unfinished and replaced files, before replay can start a task that writes the same names. */
+    private void deleteUnusedFiles() throws IOException {
+        log.removeSegmentsBefore(snapshotter.getSavedPosition());
+        List<String> usedNames = getUsedFileNames();
+        for (String name : listStoreFiles(directory).toList()) {
+            if (!usedNames.contains(name)) {
+                directory.getDisk().deleteFile(name);
+            }
+        }
+    }
+
+    private static Stream<String> listStoreFiles(StoreDirectory directory) throws IOException {
+        String pattern = "(" + String.join("|", FILE_PREFIXES) + ")[0-9a-f]{16}(-[0-9a-f]{16})?(\\.tmp)?";
+        return directory.getDisk().listFiles().stream().filter(name -> name.matches(pattern));
+    }
+}

@@ -1,0 +1,87 @@
+package io.edgetopk.site.storage;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Direct memory, handed out in zeroed pages of one size and addressed by a {@code long}.
+ *
+ * <p>Keys, index and counts all grow by single pages, so growth never copies a table, the garbage collector never sees
+ * them, and the page count is their exact size. Freed pages are reused, never returned to the system.
+ *
+ * <p>One thread allocates and writes. Another may read what was written before a task was handed to it.
+ */
+final class PageMemory {
+    static final int PAGE_SHIFT = 16;
+    static final int PAGE_BYTES = 1 << PAGE_SHIFT;
+    /** Every address is below 2^34. */
+    static final int ADDRESS_BITS = 34;
+
+    private static final int SLAB_SHIFT = 23;
+    private static final int FIRST_SLAB_SHIFT = 18;
+    private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
+
+    private final ByteBuffer[] slabs = new ByteBuffer[1 << (ADDRESS_BITS - SLAB_SHIFT)];
+    private final LongArrayList freePages = new LongArrayList();
+    private int slabCount;
+    private long usedBytes;
+
+    long allocatePage() {
+        if (freePages.isEmpty()) {
+            addSlab();
+        }
+        long address = freePages.popLong();
+        clearPage(address);
+        usedBytes += PAGE_BYTES;
+        return address;
+    }
+
+    void clearPage(long address) {
+        getSlab(address).put(getOffset(address), ZERO_PAGE);
+    }
+
+    void freePage(long address) {
+        freePages.push(address);
+        usedBytes -= PAGE_BYTES;
+    }
+
+    long getUsedBytes() {
+        return usedBytes;
+    }
+
+    /** Returns the buffer that holds {@code address} at {@link #getOffset}. */
+    ByteBuffer getSlab(long address) {
+        return slabs[(int) (address >>> SLAB_SHIFT)];
+    }
+
+    static int getOffset(long address) {
+        return (int) address & ((1 << SLAB_SHIFT) - 1);
+    }
+
+    int getInt(long address) {
+        return getSlab(address).getInt(getOffset(address));
+    }
+
+    void putInt(long address, int value) {
+        getSlab(address).putInt(getOffset(address), value);
+    }
+
+    long getLong(long address) {
+        return getSlab(address).getLong(getOffset(address));
+    }
+
+    void putLong(long address, long value) {
+        getSlab(address).putLong(getOffset(address), value);
+    }
+
+    /** Slabs double in size up to a limit, so that a site with few keys stays small. */
+    private void addSlab() {
+        int slabBytes = 1 << Math.min(FIRST_SLAB_SHIFT + slabCount, SLAB_SHIFT);
+        slabs[slabCount] = ByteBuffer.allocateDirect(slabBytes).order(ByteOrder.LITTLE_ENDIAN);
+        for (int page = slabBytes / PAGE_BYTES - 1; page >= 0; page--) {
+            freePages.push(((long) slabCount << SLAB_SHIFT) + (long) page * PAGE_BYTES);
+        }
+        slabCount++;
+    }
+}

@@ -1,0 +1,30 @@
+package io.edgetopk.site.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+
+/** A copy of a site's store that follows its frames. It takes its own snapshots, and needs as much memory. */
+public interface ReplicaStore extends ReplicatedLog, Closeable {
+    /**
+     * Opens a copy of {@link ReplicatedLog#exportFiles()}, or a site's own directory, without starting an incarnation.
+     *
+     * @throws IOException if {@code disk} holds no store, or a corrupt one
+     */
+    static ReplicaStore open(Disk disk, StoreSettings settings, Executor backgroundExecutor) throws IOException {
+        return LoggedState.recover(new StoreDirectory(disk, backgroundExecutor), settings);
+    }
+
+    /**
+     * Saves and applies frames that {@link #readFrames} returned for the position of {@link #getEnd()}.
+     *
+     * @return false if the disk is full. {@code getEnd} then tells which frames were saved.
+     * @throws IllegalArgumentException if a frame is damaged, or belongs to another log or position
+     */
+    boolean appendFramesAndSync(byte[] frames) throws IOException;
+
+    /** See {@link SiteStore#maintain()}. */
+    void maintain() throws IOException;
+
+    long getWatermark();
+}

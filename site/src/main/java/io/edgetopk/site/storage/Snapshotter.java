@@ -1,0 +1,127 @@
+package io.edgetopk.site.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a snapshot is due, runs one at a time in the background, and deletes what it makes obsolete. */
+final class Snapshotter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
+
+    private final StoreDirectory directory;
+    private final StoreSettings settings;
+    private final StoreState state;
+    private final WriteAheadLog log;
+    private long savedPosition;
+    /** The table's key bytes at the latest capture. */
+    private long capturedKeyBytes;
+
+    private long snapshotCount;
+    /** Captured and not saved yet. Without a task, it waits for disk space. */
+    private @Nullable Snapshot pending;
+
+    private @Nullable BackgroundTask<Snapshot> task;
+
+    Snapshotter(StoreDirectory directory, StoreSettings settings, StoreState state, WriteAheadLog log) {
+        this.directory = directory;
+        this.settings = settings;
+        this.state = state;
+        this.log = log;
+        this.savedPosition = log.getEndPosition();
+        this.capturedKeyBytes = getKeyBytes();
+    }
+
+    long getSavedPosition() {
+        return savedPosition;
+    }
+
+    long getSnapshotCount() {
+        return snapshotCount;
+    }
+
+    boolean isPending() {
+        return pending != null;
+    }
+
+    boolean isWaitingForSpace() {
+        return pending != null && task == null;
+    }
+
+    /**
+     * Returns true if the events in the log take half as much as the keys, or if senders must move to disk. New keys
+     * do not count as log growth, because a snapshot would hold the same bytes.
+     */
+    boolean isDue() {
+        long logBytes = log.getEndPosition() - savedPosition;
+        long eventBytes = logBytes - (getKeyBytes() - capturedKeyBytes);
+        return pending == null
+                && logBytes > 0
+                && (eventBytes >= Math.max(settings.minSnapshotLogBytes(), getKeyBytes() / 2)
+                        || state.getSenders().getUsedBytes() > settings.senderBytes());
+    }
+
+    /** Captures the state at the end of the log, which must be synced and applied. */
+    void startSnapshot() throws IOException {
+        pending = new Snapshot(state, log.getEndPosition(), settings.senderBytes());
+        capturedKeyBytes = getKeyBytes();
+        startTaskIfSpace();
+    }
+
+    void startTaskIfSpace() throws IOException {
+        if (pending != null && task == null && directory.hasSpaceFor(pending.getEstimatedBytes())) {
+            startTask(pending);
+        }
+    }
+
+    /** Installs the snapshot if it has been written. Returns true if it did. */
+    boolean collectTask() throws IOException {
+        if (task == null || !task.isDone()) {
+            return false;
+        }
+        Snapshot saved;
+        try {
+            saved = task.getResult();
+        } catch (IOException e) {
+            LOGGER.warn("cannot write a snapshot, will retry: {}", e.getMessage());
+            task = null;
+            return false;
+        }
+        install(saved);
+        return true;
+    }
+
+    /** Waits for the pending snapshot. Returns false if the disk does not take it. */
+    boolean finishPending() throws IOException {
+        startTaskIfSpace();
+        if (task != null) {
+            task.waitUntilDone();
+            collectTask();
+        }
+        return pending == null;
+    }
+
+    private void startTask(Snapshot snapshot) {
+        task = directory.startTask(() -> {
+            snapshot.writeAndSync(directory);
+            return snapshot;
+        });
+    }
+
+    private void install(Snapshot saved) throws IOException {
+        saved.installRuns();
+        List<String> obsoleteNames = new ArrayList<>(log.removeSegmentsBefore(saved.getPosition()));
+        obsoleteNames.add(Snapshot.getFileName(savedPosition));
+        directory.deleteInBackground(obsoleteNames);
+        savedPosition = saved.getPosition();
+        pending = null;
+        task = null;
+        snapshotCount++;
+    }
+
+    private long getKeyBytes() {
+        return state.getCounts().getTable().getArena().getKeyBytes();
+    }
+}

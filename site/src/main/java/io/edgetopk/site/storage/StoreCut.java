@@ -1,0 +1,111 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.site.Cut;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Queries on the sealed counts.
+ *
+ * <p>{@link #findLargest} is the threshold algorithm (Fagin, Lotem and Naor, 2001): it reads the table by descending
+ * count, and stops when the next count plus the bound on cold counts cannot enter the result. If that does not happen
+ * soon, it scans the cold keys.
+ */
+final class StoreCut implements Cut {
+    /** How many keys beyond its limit a query looks up on disk before it scans instead. */
+    private static final int MAX_EXTRA_LOOKUPS = 8192;
+
+    private final Counts counts;
+    private final ColdScanner scanner;
+    private final long watermark;
+    private boolean replaced;
+
+    StoreCut(Counts counts, ColdScanner scanner, long watermark) {
+        this.counts = counts;
+        this.scanner = scanner;
+        this.watermark = watermark;
+    }
+
+    /** Makes later queries fail, because the sealed counts now belong to another watermark. */
+    void markReplaced() {
+        replaced = true;
+    }
+
+    @Override
+    public long getWatermark() {
+        return watermark;
+    }
+
+    @Override
+    public long getCount(Key key) {
+        checkLatest();
+        return getTableCount(key) + getColdCount(key);
+    }
+
+    @Override
+    public List<KeyCount> findLargest(long threshold, int limit) {
+        checkLatest();
+        if (threshold < 0 || limit < 0) {
+            throw new IllegalArgumentException(
+                    "threshold=" + threshold + " and limit=" + limit + " must not be negative");
+        }
+        if (limit == 0) {
+            return List.of();
+        }
+        var largest = new Largest<KeyCount>(limit, threshold);
+        Set<Key> offeredKeys = new HashSet<>();
+        long bound = counts.getCold().getBound(watermark);
+        counts.getCold().getKnownCounts().forEach((key, coldCount) -> {
+            long count = coldCount.getSealed(watermark) + getTableCount(key);
+            if (count > largest.getFloor() && offeredKeys.add(key)) {
+                largest.add(new KeyCount(key, count), count);
+            }
+        });
+        long tableThreshold = Math.max(0, threshold - bound);
+        int maxIdCount = (int) Math.min(Integer.MAX_VALUE, limit + (bound == 0 ? 1L : MAX_EXTRA_LOOKUPS));
+        CountTable table = counts.getTable();
+        IntList ids = table.getCounts().findLargest(tableThreshold, maxIdCount);
+        // An upper bound on the table count of every key that is not offered yet.
+        long remainingCount = tableThreshold;
+        for (int i = 0; i < ids.size(); i++) {
+            long tableCount = table.getCounts().getSealed(ids.getInt(i));
+            if (tableCount + bound <= largest.getFloor()) {
+                return largest.getItems();
+            }
+            Key key = table.getKey(ids.getInt(i));
+            long count = tableCount + getColdCount(key);
+            if (count > largest.getFloor() && offeredKeys.add(key)) {
+                largest.add(new KeyCount(key, count), count);
+            }
+            remainingCount = ids.size() == maxIdCount ? tableCount : tableThreshold;
+        }
+        return remainingCount + bound <= largest.getFloor()
+                ? largest.getItems()
+                : scanner.findLargest(watermark, threshold, limit);
+    }
+
+    private long getTableCount(Key key) {
+        int id = counts.getTable().findId(key);
+        return id == KeyDictionary.NO_ID ? 0 : counts.getTable().getCounts().getSealed(id);
+    }
+
+    private long getColdCount(Key key) {
+        try {
+            return counts.getCold().getCount(key).getSealed(watermark);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read a cold count", e);
+        }
+    }
+
+    private void checkLatest() {
+        if (replaced) {
+            throw new IllegalStateException("the cut at watermark=" + watermark + " was replaced by a later one");
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package io.edgetopk.site.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A sequence of frames, split into segment files that are named by their first position. A position is a byte offset
+ * from the log's creation. A frame is one block, tagged with its position XOR the log id.
+ *
+ * <p>Invariant: a frame is written only when all earlier ones are synced, so only the last frame can be torn. An
+ * invalid frame is therefore corruption if a valid one follows it, or if it is below the {@link CommitMark}.
+ */
+final class WriteAheadLog implements Closeable {
+    static final String PREFIX = "log-";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+    private static final int SCAN_BYTES = 64 << 10;
+
+    interface FrameHandler {
+        void handleFrame(ByteReader payload) throws IOException;
+    }
+
+    private final StoreDirectory directory;
+    private final Disk disk;
+    private final long logId;
+    private final long segmentBytes;
+    private final NavigableSet<Long> segmentStarts = new TreeSet<>();
+    private final CommitMark commitMark;
+    private DiskFile lastSegment;
+    private long endPosition;
+    private long syncedPosition;
+
+    /** Opens the segments that hold {@code startPosition} and what follows. {@link #replay} must be called next. */
+    WriteAheadLog(StoreDirectory directory, long logId, long startPosition, long segmentBytes) throws IOException {
+        this.directory = directory;
+        this.disk = directory.getDisk();
+        this.logId = logId;
+        this.segmentBytes = segmentBytes;
+        for (String name : directory.listFiles(PREFIX)) {
+            segmentStarts.add(StoreDirectory.parseNumber(name, PREFIX.length()));
+        }
+        if (segmentStarts.isEmpty() && startPosition == 0) {
+            disk.createFile(getSegmentName(0)).close();
+            disk.syncDirectory();
+            segmentStarts.add(0L);
+        }
+        if (segmentStarts.floor(startPosition) == null) {
+            throw new CorruptDataException("the log segment with position=" + startPosition + " is missing");
+        }
+        endPosition = startPosition;
+        commitMark = new CommitMark(directory, logId);
+        lastSegment = disk.openFile(getSegmentName(segmentStarts.last()));
+    }
+
+    /** Passes every saved frame to {@code handler}, and cuts off a torn last frame. */
+    void replay(FrameHandler handler) throws IOException {
+        lastSegment.sync(); // A killed process can leave a complete frame in the page cache only.
+        var buffer = new ByteWriter();
+        for (long start : List.copyOf(segmentStarts.tailSet(findSegmentStart(endPosition)))) {
+            try (DiskFile segment = disk.openFile(getSegmentName(start))) {
+                long size = segment.getSize();
+                if (start > endPosition || start + size < endPosition) {
+                    throw createCorruption("the log has a gap there");
+                }
+                ByteReader payload;
+                while ((payload = Blocks.readBlock(segment, endPosition - start, size, endPosition ^ logId, buffer))
+                        != null) {
+                    endPosition += buffer.getSize();
+                    handler.handleFrame(payload);
+                }
+            }
+        }
+        truncateTornFrame();
+        syncedPosition = endPosition;
+    }
+
+    long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns the tag of a frame at {@code position}. */
+    long getTag(long position) {
+        return position ^ logId;
+    }
+
+    /** Appends one frame. Returns false, with the log unchanged, if the disk does not take it. */
+    boolean tryAppend(byte[] frame, int length) {
+        sync();
+        try {
+            if (endPosition - segmentStarts.last() >= segmentBytes) {
+                startSegment();
+            }
+            directory.writeFile(lastSegment, endPosition - segmentStarts.last(), frame, length);
+            endPosition += length;
+            return true;
+        } catch (IOException writeFailure) {
+            LOGGER.debug("cannot write the log at position={}", endPosition, writeFailure);
+            try {
+                truncateAndSync();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot remove a partial frame at log position=" + endPosition, e);
+            }
+            return false;
+        }
+    }
+
+    void sync() {
+        if (syncedPosition < endPosition) {
+            try {
+                lastSegment.sync();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot sync the log at position=" + endPosition, e);
+            }
+            syncedPosition = endPosition;
+            commitMark.update(syncedPosition);
+        }
+    }
+
+    /** See {@link ReplicatedLog#readFrames}. */
+    Optional<byte[]> readFrames(long position, int maxBytes) throws IOException {
+        if (position < segmentStarts.first() || position > endPosition) {
+            return Optional.empty();
+        }
+        long start = findSegmentStart(position);
+        long end = getSegmentEnd(start);
+        var frames = new ByteWriter();
+        var buffer = new ByteWriter();
+        try (DiskFile segment = disk.openFile(getSegmentName(start))) {
+            for (long next = position; next < end && frames.getSize() < maxBytes; next += buffer.getSize()) {
+                if (Blocks.readBlock(segment, next - start, end - start, getTag(next), buffer) == null) {
+                    throw new CorruptDataException("the log has no valid frame at position=" + next);
+                }
+                frames.writeBytes(buffer.getBytes(), 0, buffer.getSize());
+            }
+        }
+        return Optional.of(Arrays.copyOf(frames.getBytes(), frames.getSize()));
+    }
+
+    List<String> getSegmentNames() {
+        return segmentStarts.stream().map(WriteAheadLog::getSegmentName).toList();
+    }
+
+    /** Forgets the segments that end at or before {@code position}, and returns their file names. */
+    List<String> removeSegmentsBefore(long position) {
+        List<String> names = new ArrayList<>();
+        for (long start = findSegmentStart(position); segmentStarts.first() < start; ) {
+            names.add(getSegmentName(segmentStarts.first()));
+            segmentStarts.remove(segmentStarts.first());
+        }
+        return names;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (commitMark) {
+            lastSegment.close();
+        }
+    }
+
+    private void startSegment() throws IOException {
+        DiskFile segment = disk.createFile(getSegmentName(endPosition));
+        try {
+            lastSegment.close();
+            lastSegment = segment;
+            segmentStarts.add(endPosition);
+            disk.syncDirectory();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot sync the new log segment at position=" + endPosition, e);
+        }
+    }
+
+    private void truncateTornFrame() throws IOException {
+        long committedPosition = commitMark.read();
+        if (endPosition < committedPosition) {
+            throw createCorruption("the log was synced up to position=" + committedPosition);
+        }
+        long tornBytes = segmentStarts.last() + lastSegment.getSize() - endPosition;
+        if (tornBytes > 0) {
+            if (hasValidFrameAfterEnd()) {
+                throw createCorruption("valid frames follow it");
+            }
+            LOGGER.warn("cutting off {} unacknowledged bytes at log position={}", tornBytes, endPosition);
+            truncateAndSync();
+        }
+    }
+
+    private boolean hasValidFrameAfterEnd() throws IOException {
+        long start = segmentStarts.last();
+        long size = lastSegment.getSize();
+        byte[] chunk = new byte[SCAN_BYTES + Blocks.HEADER_BYTES];
+        for (long offset = endPosition - start + 1; offset < size; offset += SCAN_BYTES) {
+            int length = (int) Math.min(chunk.length, size - offset);
+            lastSegment.read(offset, chunk, 0, length);
+            for (int i = 0; i + Blocks.HEADER_BYTES <= length; i++) {
+                long tag = getTag(start + offset + i);
+                if (Blocks.getTag(chunk, i) == tag
+                        && Blocks.readBlock(lastSegment, offset + i, size, tag, new ByteWriter()) != null) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void truncateAndSync() throws IOException {
+        lastSegment.truncate(endPosition - segmentStarts.last());
+        lastSegment.sync();
+    }
+
+    private CorruptDataException createCorruption(String evidence) {
+        long start = findSegmentStart(endPosition);
+        return new CorruptDataException("file " + getSegmentName(start) + " has no valid frame at offset="
+                + (endPosition - start) + ", and " + evidence);
+    }
+
+    private long findSegmentStart(long position) {
+        return segmentStarts.headSet(position, true).last();
+    }
+
+    private long getSegmentEnd(long start) {
+        Long next = segmentStarts.higher(start);
+        return next == null ? endPosition : next;
+    }
+
+    private static String getSegmentName(long start) {
+        return PREFIX + StoreDirectory.formatNumber(start);
+    }
+}

@@ -1,0 +1,114 @@
+package io.edgetopk.site.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.edgetopk.protocol.Key;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A store on a {@link MemoryDisk}, whose background tasks run only when the test says so. */
+final class StoreFixture {
+    static final StoreSettings DEFAULT_SETTINGS =
+            StoreSettings.forMemoryLimit(StoreSettings.DEFAULT_MEMORY_LIMIT_BYTES);
+
+    final Queue<Runnable> tasks = new ArrayDeque<>();
+    final SplittableRandom random;
+    StoreSettings settings;
+    MemoryDisk disk = new MemoryDisk();
+    SiteStore store;
+
+    StoreFixture(StoreSettings settings, long seed) throws IOException {
+        this.settings = settings;
+        this.random = new SplittableRandom(seed);
+        open(disk);
+    }
+
+    StoreFixture(StoreSettings settings) throws IOException {
+        this(settings, 1);
+    }
+
+    static StoreSettings createSettings(int maxKeysInMemory, long minSnapshotLogBytes, long senderBytes) {
+        return new StoreSettings(DEFAULT_SETTINGS.tableBytes(), maxKeysInMemory, minSnapshotLogBytes, senderBytes);
+    }
+
+    static EventBatch createBatch(List<String> keys) {
+        var batch = new EventBatch();
+        batch.reset(String.join("", keys).getBytes(UTF_8));
+        int offset = 0;
+        for (String key : keys) {
+            batch.addKey(offset, key.getBytes(UTF_8).length);
+            offset += key.getBytes(UTF_8).length;
+        }
+        return batch;
+    }
+
+    static List<String> createKeys(String prefix, int count) {
+        return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+    }
+
+    static MemoryDisk copyFiles(ReplicatedLog source) throws IOException {
+        var target = new MemoryDisk();
+        for (ReplicatedLog.ExportedFile exported : source.exportFiles()) {
+            try (exported;
+                    DiskFile copy = target.createFile(exported.name())) {
+                byte[] content = new byte[(int) exported.size()];
+                exported.file().read(0, content, 0, content.length);
+                copy.write(0, content, 0, content.length);
+                copy.sync();
+            }
+        }
+        target.syncDirectory();
+        return target;
+    }
+
+    void open(MemoryDisk nextDisk) throws IOException {
+        disk = nextDisk;
+        tasks.clear();
+        store = SiteStore.open(disk, settings, tasks::add, random);
+    }
+
+    void restartAfterPowerLoss() throws IOException {
+        open(disk.losePower(random));
+    }
+
+    List<AppendResult> commitGroup(EventBatch... batches) {
+        List<AppendResult> results = new ArrayList<>();
+        for (EventBatch batch : batches) {
+            store.append(batch, results::add);
+        }
+        store.commit();
+        return results;
+    }
+
+    AppendResult commitKeys(List<String> keys) {
+        return commitGroup(createBatch(keys)).get(0);
+    }
+
+    AppendResult commitKeys(String... keys) {
+        return commitKeys(List.of(keys));
+    }
+
+    void finishTasks() {
+        store.maintain();
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+            store.maintain();
+        }
+    }
+
+    long getCount(String key) {
+        return store.sealCut().getCount(Key.of(key));
+    }
+
+    String findFile(String prefix) {
+        return disk.listFiles().stream()
+                .filter(name -> name.startsWith(prefix))
+                .findFirst()
+                .orElseThrow();
+    }
+}
