@@ -1,5 +1,9 @@
 package io.edgetopk.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -32,6 +36,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             SiteCommand.class,
             CertsCommand.class,
+            TopCommand.class,
             CompletionCommand.class,
         })
 public final class Main {
@@ -62,6 +67,8 @@ public final class Main {
         var defaults = new OptionDefaults(environment, () -> main.configFile);
         var errorReporter = new ErrorReporter();
         return new CommandLine(main)
+                // Unlike System.out, this writer does not depend on the locale, and reports a closed pipe.
+                .setOut(new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8))
                 .registerConverter(Duration.class, new DurationConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -30,6 +30,12 @@ public record TopK(
         excludedSites = excludedSites == null ? List.of() : List.copyOf(excludedSites);
     }
 
+    /** Returns a copy with only the first {@code keyCount} keys of the ranking. */
+    public TopK limitRanking(int keyCount) {
+        List<Entry> first = ranking.subList(0, Math.min(keyCount, ranking.size()));
+        return new TopK(version, k, status, asOf, blockedBy, blockedReason, first, sites, excludedSites);
+    }
+
     public enum Status {
         LIVE,
         /** Some site is stale, and the others advance. */

@@ -1,0 +1,33 @@
+package io.edgetopk.cli;
+
+import io.edgetopk.client.ClientOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that calls an HTTP API. */
+public final class ConnectionOptions {
+    @Option(names = "--token-file", paramLabel = "FILE", description = "File that holds the API token.")
+    private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            description = "PEM certificate of the CA that signed the HTTPS server. Default: the JVM's trust store.")
+    private @Nullable Path caFile;
+
+    /** Returns a builder that has the token and the CA. */
+    public ClientOptions.Builder createBuilder() throws IOException {
+        ClientOptions.Builder builder = ClientOptions.builder();
+        if (tokenFile != null) {
+            try {
+                builder.token(Files.readString(tokenFile).replace("\uFEFF", "").strip());
+            } catch (IOException | IllegalArgumentException e) {
+                throw new IOException("cannot use --token-file " + tokenFile, e);
+            }
+        }
+        return caFile == null ? builder : builder.caFile(caFile);
+    }
+}

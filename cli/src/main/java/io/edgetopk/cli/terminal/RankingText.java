@@ -1,0 +1,101 @@
+package io.edgetopk.cli.terminal;
+
+import static io.edgetopk.cli.terminal.TerminalText.escape;
+import static io.edgetopk.cli.terminal.TerminalText.formatCount;
+
+import io.edgetopk.client.api.TopK;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Formats an answer as plain text or CSV. */
+public final class RankingText {
+    public static final String CSV_HEADER = "rank,key,count_min,count_max,version";
+
+    private static final int MAX_LISTED_SITES = 8;
+
+    /** A spreadsheet evaluates a cell that starts like this. */
+    private static final Pattern FORMULA_START = Pattern.compile("\\s*[=+\\-@]");
+
+    private static final Pattern CSV_SPECIAL = Pattern.compile("[\",;]|^ | $");
+
+    private RankingText() {}
+
+    /** Returns a summary, the warnings and the ranking. */
+    public static List<String> formatTable(TopK answer) {
+        List<TopK.Entry> entries = answer.ranking();
+        var lines = new ArrayList<String>();
+        lines.add(answer.status() + "  " + formatTotals(answer) + "  " + formatVersion(answer));
+        lines.addAll(formatWarnings(answer));
+        if (entries.isEmpty()) {
+            lines.add("No events yet.");
+            return lines;
+        }
+        var counts = new CountColumn(entries);
+        lines.add(" RANK  " + counts.formatHeader() + "  KEY");
+        for (TopK.Entry entry : entries) {
+            lines.add(
+                    String.format(Locale.ROOT, "%5d  %s  %s", entry.rank(), counts.format(entry), escape(entry.key())));
+        }
+        return lines;
+    }
+
+    /** Returns the rows under {@link #CSV_HEADER}. A key that a spreadsheet would evaluate gets a leading apostrophe. */
+    public static List<String> formatCsvRows(TopK answer) {
+        return answer.ranking().stream()
+                .map(entry -> entry.rank() + "," + formatCsvField(entry.key()) + "," + entry.countMin() + ","
+                        + entry.countMax() + "," + answer.version())
+                .toList();
+    }
+
+    /** Returns one sentence for each way in which {@code answer} is not current or not complete. */
+    public static List<String> formatWarnings(TopK answer) {
+        var warnings = new ArrayList<String>();
+        if (answer.status() == TopK.Status.BLOCKED) {
+            String cause = switch (Objects.requireNonNullElse(answer.blockedReason(), TopK.BlockedReason.RESOLVING)) {
+                case UNREACHABLE_SITES -> "the proof needs unreachable sites";
+                case RESOLVING -> "sites are still sending counts";
+                case STATE_LIMIT -> "the coordinator is at --max-tracked-entries";
+            };
+            warnings.add("This is the last proven ranking: " + cause + formatSites(answer.blockedBy()));
+        }
+        List<String> staleSites = answer.sites().stream()
+                .filter(site -> site.stale() && site.state() != TopK.SiteState.RETIRED)
+                .map(TopK.Site::id)
+                .toList();
+        if (!staleSites.isEmpty()) {
+            warnings.add("Recent events may be missing from stale sites" + formatSites(staleSites));
+        }
+        if (!answer.excludedSites().isEmpty()) {
+            warnings.add("Reachable sites only; all events of the others are excluded"
+                    + formatSites(answer.excludedSites()));
+        }
+        return warnings;
+    }
+
+    static String formatTotals(TopK answer) {
+        int siteCount = answer.sites().size();
+        return formatCount(RankingTrend.sumWatermarks(answer)) + " events at " + formatCount(siteCount)
+                + (siteCount == 1 ? " site" : " sites");
+    }
+
+    static String formatVersion(TopK answer) {
+        return "version " + answer.version() + " as of " + answer.asOf().truncatedTo(ChronoUnit.SECONDS);
+    }
+
+    private static String formatSites(List<String> ids) {
+        String listed =
+                ids.stream().limit(MAX_LISTED_SITES).map(TerminalText::escape).collect(Collectors.joining(", "));
+        String rest = ids.size() > MAX_LISTED_SITES ? " and " + (ids.size() - MAX_LISTED_SITES) + " more" : "";
+        return ids.isEmpty() ? "." : " (" + listed + rest + ").";
+    }
+
+    private static String formatCsvField(String key) {
+        String text = (FORMULA_START.matcher(key).lookingAt() ? "'" : "") + escape(key);
+        return CSV_SPECIAL.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
+    }
+}

@@ -1,0 +1,40 @@
+package io.edgetopk.cli.terminal;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Formats values for a terminal. */
+public final class TerminalText {
+    /** Control characters, line separators, and format characters such as the bidirectional overrides. */
+    private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
+    private static final String[] SI_PREFIXES = {"", "k", "M", "G", "T", "P", "E"};
+
+    private TerminalText() {}
+
+    /** Replaces each character that could move the cursor, reorder text or be invisible with its code point. */
+    public static String escape(String text) {
+        return UNPRINTABLE.matcher(text).replaceAll(match -> {
+            int codePoint = match.group().codePointAt(0);
+            String format = codePoint < 0x80 ? "\\x%02X" : "\\u{%X}";
+            return Matcher.quoteReplacement(String.format(Locale.ROOT, format, codePoint));
+        });
+    }
+
+    /** Returns, for example, {@code 1,234,567}. */
+    public static String formatCount(long count) {
+        return String.format(Locale.ROOT, "%,d", count);
+    }
+
+    /** Returns {@code value} with about three significant digits, for example {@code 1.23M}. */
+    public static String formatCompact(double value) {
+        double scaled = value;
+        int prefixIndex = 0;
+        for (; scaled >= 999.5 && prefixIndex < SI_PREFIXES.length - 1; prefixIndex++) {
+            scaled /= 1000;
+        }
+        String format = scaled >= 99.95 || value == 0 ? "%.0f" : scaled >= 9.995 || prefixIndex == 0 ? "%.1f" : "%.2f";
+        return String.format(Locale.ROOT, format, scaled) + SI_PREFIXES[prefixIndex];
+    }
+}
