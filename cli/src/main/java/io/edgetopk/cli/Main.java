@@ -34,7 +34,11 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             // One command a line, in the order of the help text.
             ClusterCommand.class,
+            CoordinatorCommand.class,
             SiteCommand.class,
+            InitCommand.class,
+            SitesCommand.class,
+            ReplicasCommand.class,
             CertsCommand.class,
             TopCommand.class,
             CompletionCommand.class,

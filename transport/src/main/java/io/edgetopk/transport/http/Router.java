@@ -46,14 +46,21 @@ public final class Router {
 
     /** Serves a class-path resource of {@code owner} without a token. Pages may not use inline scripts or styles. */
     public Router addResource(String path, Class<?> owner, String resourceName, String contentType) {
+        Response response = loadResource(owner, resourceName, contentType)
+                .orElseThrow(
+                        () -> new IllegalArgumentException("resourceName=" + resourceName + " not found for " + owner));
+        return addRoute("GET", path, Scope.PUBLIC, request -> response);
+    }
+
+    /** Returns the response that {@link #addResource} would serve, or empty if there is no such resource. */
+    public static Optional<Response> loadResource(Class<?> owner, String resourceName, String contentType) {
         try (InputStream input = owner.getResourceAsStream(resourceName)) {
             if (input == null) {
-                throw new IllegalArgumentException("resourceName=" + resourceName + " not found for " + owner);
+                return Optional.empty();
             }
-            Response response = Response.of(200, contentType, input.readAllBytes())
+            return Optional.of(Response.of(200, contentType, input.readAllBytes())
                     .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
-                    .withHeader("X-Content-Type-Options", "nosniff");
-            return addRoute("GET", path, Scope.PUBLIC, request -> response);
+                    .withHeader("X-Content-Type-Options", "nosniff"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,0 +1,112 @@
+package io.edgetopk.cli;
+
+import io.edgetopk.coordinator.CoordinatorServer;
+import io.edgetopk.coordinator.ServerSettings;
+import io.edgetopk.coordinator.replication.ReplicaSettings;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.transport.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "coordinator", description = "Run one coordinator replica: prove the ranking and serve it.")
+final class CoordinatorCommand implements Callable<Integer> {
+    @Option(
+            names = "--id",
+            required = true,
+            paramLabel = "ID",
+            description = "The replica's id, as in its certificate.")
+    private String id;
+
+    @Option(
+            names = "--data-dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "Holds the Raft log and snapshots.")
+    private Path dataDirectory;
+
+    @Option(
+            names = "--peers",
+            required = true,
+            split = ",",
+            paramLabel = "ID=HOST:PORT",
+            description = "The Raft address of every replica, this one included. Run 1, 3 or 5.")
+    private List<String> peers;
+
+    @Option(
+            names = "--tls-dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "Holds ca.crt, node.crt and node.key from 'edgetopk certs'.")
+    private Path tlsDirectory;
+
+    @Option(
+            names = "--listen",
+            defaultValue = "127.0.0.1:7000",
+            paramLabel = "HOST:PORT",
+            description = "Address of the HTTP API and the dashboard. Default: ${DEFAULT-VALUE}.")
+    private String listenAddress;
+
+    @Option(
+            names = "--site-listen",
+            defaultValue = "127.0.0.1:7010",
+            paramLabel = "HOST:PORT",
+            description = "Address that sites connect to. Default: ${DEFAULT-VALUE}.")
+    private String siteListenAddress;
+
+    @Option(
+            names = "--raft-listen",
+            paramLabel = "HOST:PORT",
+            description = "Address that peers connect to. Default: this replica's entry of --peers.")
+    private @Nullable String raftListenAddress;
+
+    @Option(
+            names = "--k",
+            defaultValue = "100",
+            paramLabel = "N",
+            description = "Length of the ranking; the leader's value applies. Default: ${DEFAULT-VALUE}.")
+    private int k;
+
+    @Option(names = "--exact-counts", description = "Publish exact counts, not bounds. Costs WAN bytes in every tick.")
+    private boolean exactCounts;
+
+    @Option(
+            names = "--max-tracked-entries",
+            paramLabel = "N",
+            description = "Limit on (site, key) entries; past it the answer is blocked. Default: ${DEFAULT-VALUE}.")
+    private int maxTrackedEntries = CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES;
+
+    @Option(
+            names = "--election-timeout",
+            defaultValue = ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS + "ms",
+            paramLabel = "DURATION",
+            description = "Shortest silence of the leader before an election; use one value on all replicas."
+                    + " Default: ${DEFAULT-VALUE}.")
+    private Duration electionTimeout;
+
+    @Mixin
+    private HttpServerOptions httpOptions;
+
+    /** Needs no shutdown hook: a committed entry is durable, so every stop is handled like a crash. */
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var settings = new ServerSettings(
+                id,
+                dataDirectory,
+                tlsDirectory,
+                httpOptions.createSettings(listenAddress, tlsDirectory),
+                Addresses.parse(siteListenAddress),
+                PeerList.parse(peers),
+                raftListenAddress == null ? null : Addresses.parse(raftListenAddress),
+                (int) Math.min(electionTimeout.toMillis(), Integer.MAX_VALUE),
+                new CoordinatorSettings(k, exactCounts, maxTrackedEntries));
+        CoordinatorServer.start(settings).awaitFailure();
+        return 0;
+    }
+}

@@ -1,0 +1,55 @@
+package io.edgetopk.cli;
+
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.NodeRole;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "sites", description = "List, retire or reset sites.")
+final class SitesCommand {
+    @Command(name = "list", description = "List every registered site, as of the latest answer.")
+    void listSites(@Mixin AdminOptions admin) throws IOException {
+        var table = new TextTable("SITE", "STATE", "GENERATION", "WATERMARK", "REACHABLE", "STALE", "LAG_MS");
+        for (TopK.Site site : admin.createClient().get("/v1/topk", TopK.class).sites()) {
+            Long lagMs = site.lagMs() < 0 ? null : site.lagMs();
+            table.addRow(
+                    site.id(),
+                    site.state(),
+                    site.generation(),
+                    site.watermark(),
+                    site.reachable(),
+                    site.stale(),
+                    lagMs);
+        }
+        table.printTo(admin.getOutput());
+    }
+
+    @Command(name = "retire", description = "Stop alerting on a site that is gone. Its reported events stay counted.")
+    void retireSite(
+            @Mixin AdminOptions admin, @Parameters(paramLabel = "SITE", description = "The site's id.") String siteId)
+            throws IOException {
+        admin.postCommand(getResource(siteId) + "/retire", null);
+    }
+
+    @Command(
+            name = "reset",
+            description = "Give up the events of a site whose log is gone for good, and let it start a new log.")
+    void resetSite(
+            @Mixin AdminOptions admin,
+            @Mixin Confirmation confirmation,
+            @Parameters(paramLabel = "SITE", description = "The site's id.") String siteId)
+            throws IOException {
+        String resource = getResource(siteId);
+        confirmation.requireReply(
+                "This removes the reported events of site " + siteId + " from the ranking and raises its generation.",
+                siteId);
+        admin.postCommand(resource + "/reset", null);
+    }
+
+    private static String getResource(String siteId) {
+        return "sites/" + new NodeIdentity(NodeRole.SITE, siteId).id();
+    }
+}

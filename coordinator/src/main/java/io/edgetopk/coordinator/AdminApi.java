@@ -1,0 +1,185 @@
+package io.edgetopk.coordinator;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.edgetopk.client.api.Admin;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.coordinator.replication.CommitResult;
+import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.ReplicaReport;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.http.HttpException;
+import io.edgetopk.transport.http.Request;
+import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.Router;
+import io.edgetopk.transport.http.Scope;
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.NodeRole;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The operator's commands over HTTP. Any replica takes them. A barrier precedes each one, so that 503 always means
+ * "not executed"; a failure after that is 504, and the command may or may not have taken effect.
+ */
+final class AdminApi {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminApi.class);
+
+    private final Replica replica;
+
+    AdminApi(Replica replica) {
+        this.replica = replica;
+    }
+
+    void addRoutes(Router router) {
+        router.addAsyncRoute("POST", "/v1/admin/init", Scope.ADMIN, this::initializeCluster)
+                .addAsyncRoute("POST", "/v1/admin/sites/{id}/retire", Scope.ADMIN, this::retireSite)
+                .addAsyncRoute("POST", "/v1/admin/sites/{id}/reset", Scope.ADMIN, this::resetSite)
+                .addAsyncRoute("POST", "/v1/admin/replicas", Scope.ADMIN, this::setReplicas)
+                .addRoute("POST", "/v1/admin/force-recovery", Scope.ADMIN, request -> forceRecovery());
+    }
+
+    private CompletableFuture<Response> initializeCluster(Request request) {
+        Admin.InitRequest body = request.getBody().hasRemaining()
+                ? parseBody(request, Admin.InitRequest.class)
+                : new Admin.InitRequest(null, null);
+        List<String> roster = Objects.requireNonNullElse(body.sites(), List.of());
+        roster.forEach(siteId -> checkId(NodeRole.SITE, siteId));
+        if ((body.clusterId() == null) != roster.isEmpty()) {
+            throw createBadRequest("a rebuild needs both cluster_id and sites, and a new cluster needs neither");
+        }
+        long clusterId = body.clusterId() == null
+                ? new SecureRandom().nextLong(1, Long.MAX_VALUE)
+                : parseClusterId(body.clusterId());
+        return runCommand(
+                Commands.initialize(clusterId, roster),
+                "initialized cluster " + HexFormat.of().toHexDigits(clusterId));
+    }
+
+    private CompletableFuture<Response> retireSite(Request request) {
+        String siteId = checkId(NodeRole.SITE, request.getPathParameter("id"));
+        return runCommand(Commands.retire(siteId), "retired site " + siteId);
+    }
+
+    private CompletableFuture<Response> resetSite(Request request) {
+        String siteId = checkId(NodeRole.SITE, request.getPathParameter("id"));
+        return runCommand(Commands.reset(siteId), "reset site " + siteId);
+    }
+
+    private CompletableFuture<Response> setReplicas(Request request) {
+        Map<String, String> requested =
+                parseBody(request, Admin.ReplicasRequest.class).replicas();
+        if (requested == null || requested.isEmpty()) {
+            throw createBadRequest("replicas must map at least one id to HOST:PORT");
+        }
+        var addresses = new TreeMap<String, String>();
+        requested.forEach((id, address) -> addresses.put(checkId(NodeRole.COORDINATOR, id), normalizeAddress(address)));
+        return runOperation(
+                () -> {
+                    checkQuorumSurvives(addresses.keySet());
+                    return replica.setMembers(addresses);
+                },
+                "set the replicas to " + addresses);
+    }
+
+    private Response forceRecovery() {
+        if (!replica.forceRecovery()) {
+            throw new HttpException(409, "refused", "this replica has recovered already");
+        }
+        return createResponse("this replica no longer waits for the peers that are down");
+    }
+
+    /** Ratis waits for added replicas to catch up, but would accept a membership whose old members are down. */
+    private void checkQuorumSurvives(Set<String> ids) {
+        ReplicaReport self = replica.createReport();
+        Set<String> members = self.collectMembers().keySet();
+        Set<String> reachable = replica.getPeerReports().keySet();
+        List<String> down = ids.stream()
+                .filter(id -> members.contains(id) && !id.equals(self.id()) && !reachable.contains(id))
+                .toList();
+        if (2 * down.size() >= ids.size()) {
+            throw new HttpException(
+                    409, "refused", "replicas " + ids + " would have no majority: " + down + " cannot be reached");
+        }
+    }
+
+    private CompletableFuture<Response> runCommand(byte[] command, String successMessage) {
+        return runOperation(() -> replica.submitCommand(command), successMessage);
+    }
+
+    private CompletableFuture<Response> runOperation(
+            Supplier<CompletableFuture<CommitResult>> operation, String successMessage) {
+        return ReadApi.confirmCurrent(replica)
+                .thenCompose(ignored -> HttpFailures.mapUnavailable(operation.get(), 504, "outcome_unknown"))
+                .thenApply(result -> {
+                    if (result.refusal() != null) {
+                        throw new HttpException(409, "refused", result.refusal());
+                    }
+                    LOG.info("An operator {}", successMessage);
+                    return createResponse(successMessage);
+                });
+    }
+
+    private static Response createResponse(String message) {
+        return Response.json(200, Json.toBytes(new Admin.Result(message)));
+    }
+
+    /** A misspelled field is an error here: ignoring it could turn a rebuild into a new cluster. */
+    private static <T> T parseBody(Request request, Class<T> type) {
+        try {
+            T body = Json.MAPPER
+                    .readerFor(type)
+                    .with(
+                            DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                            DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readValue(request.copyBody());
+            if (body == null) {
+                throw createBadRequest("the body must be a JSON object");
+            }
+            return body;
+        } catch (JacksonException e) {
+            throw createBadRequest("invalid JSON body: " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw createBadRequest("invalid JSON body: " + e.getMessage());
+        }
+    }
+
+    private static long parseClusterId(String text) {
+        try {
+            return Long.parseUnsignedLong(text, 16);
+        } catch (NumberFormatException e) {
+            throw createBadRequest("cluster_id='" + text + "' must be at most 16 hexadecimal digits");
+        }
+    }
+
+    private static String checkId(NodeRole role, String id) {
+        try {
+            return new NodeIdentity(role, Objects.requireNonNullElse(id, "")).id();
+        } catch (IllegalArgumentException e) {
+            throw createBadRequest(role + " " + e.getMessage());
+        }
+    }
+
+    private static String normalizeAddress(String address) {
+        try {
+            return Addresses.format(Addresses.parse(Objects.requireNonNullElse(address, "")));
+        } catch (IllegalArgumentException e) {
+            throw createBadRequest(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static HttpException createBadRequest(String message) {
+        return new HttpException(400, "bad_request", message);
+    }
+}

@@ -1,0 +1,160 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.client.api.CoordinatorStatus.Statistics;
+import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.transport.Metrics;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** Defines the Prometheus metrics of the answer, the protocol and the replica. They show local state. */
+final class CoordinatorMetrics {
+    private final Metrics metrics;
+    private final Supplier<AppliedState> appliedState;
+
+    private CoordinatorMetrics(Metrics metrics, Supplier<AppliedState> appliedState) {
+        this.metrics = metrics;
+        this.appliedState = appliedState;
+    }
+
+    static void registerMetrics(Metrics metrics, Supplier<AppliedState> appliedState, Replica replica) {
+        var instance = new CoordinatorMetrics(metrics, appliedState);
+        instance.addAnswerMetrics();
+        instance.addSiteMetrics();
+        instance.addProtocolMetrics();
+        instance.addReplicaMetrics(replica);
+    }
+
+    private void addAnswerMetrics() {
+        metrics.addGauge(
+                "edgetopk_answer_status",
+                "1 for the status of the latest answer, 0 for the others.",
+                "status",
+                () -> countByName(
+                        Answer.Status.values(),
+                        getAnswer().map(Answer::status).stream().toList()));
+        metrics.addGauge(
+                "edgetopk_answer_version",
+                "The latest version, or 0 before the first.",
+                () -> getAnswer().map(Answer::version).orElse(0L));
+        metrics.addGauge(
+                "edgetopk_answer_proved_timestamp_seconds",
+                "When the latest ranking was proved, on the leader's clock.",
+                () -> getAnswer().map(Answer::asOfEpochMs).orElse(0L) / 1e3);
+        metrics.addGauge(
+                "edgetopk_answer_events",
+                "Events in the latest answer: the sum of its watermarks.",
+                () -> getSites().stream().mapToDouble(Answer.Site::watermark).sum());
+    }
+
+    private void addSiteMetrics() {
+        metrics.addGauge(
+                "edgetopk_sites",
+                "Registered sites by state.",
+                "state",
+                () -> countByName(
+                        Answer.SiteState.values(),
+                        getSites().stream().map(Answer.Site::state).toList()));
+        metrics.addGauge(
+                "edgetopk_sites_stale",
+                "Stale sites that are not retired.",
+                () -> getMonitoredSites().stream().filter(Answer.Site::stale).count());
+        metrics.addGauge(
+                "edgetopk_sites_unreachable",
+                "Unreachable sites that are not retired.",
+                () -> getMonitoredSites().stream()
+                        .filter(site -> !site.reachable())
+                        .count());
+        addSiteGauge("edgetopk_answer_site_stale", "1 if the site is stale.", site -> site.stale() ? 1 : 0);
+        addSiteGauge(
+                "edgetopk_answer_site_lag_seconds",
+                "Age of the site's watermark when the latest version was made; NaN if it is unknown.",
+                site -> site.lagMs() < 0 ? Double.NaN : site.lagMs() / 1e3);
+    }
+
+    private void addSiteGauge(String name, String help, ToDoubleFunction<Answer.Site> value) {
+        metrics.addGauge(
+                name,
+                help,
+                "site",
+                () -> getMonitoredSites().stream().collect(Collectors.toMap(Answer.Site::id, value::applyAsDouble)));
+    }
+
+    private void addProtocolMetrics() {
+        Supplier<Statistics> statistics = () -> appliedState.get().statistics();
+        metrics.addGauge(
+                "edgetopk_tick_seconds",
+                "The report interval; 0 on a follower.",
+                () -> statistics.get().tickMs() / 1e3);
+        metrics.addGauge(
+                "edgetopk_tracked_entries",
+                "The (site, key) entries held.",
+                () -> statistics.get().trackedEntries());
+        metrics.addGauge(
+                "edgetopk_watched_keys",
+                "Keys on the watch list.",
+                () -> statistics.get().watchedKeys());
+        metrics.addCounter(
+                "edgetopk_resolution_rounds",
+                "Resolution rounds in this leadership.",
+                () -> statistics.get().rounds());
+        metrics.addCounter(
+                "edgetopk_plans",
+                "Redistributions of slack in this leadership.",
+                () -> statistics.get().plans());
+    }
+
+    private void addReplicaMetrics(Replica replica) {
+        metrics.addGauge(
+                "edgetopk_raft_leader",
+                "1 if this replica leads.",
+                () -> replica.getLeadership().isSelf() ? 1 : 0);
+        metrics.addGauge(
+                "edgetopk_raft_available",
+                "1 if this replica has caught up and knows a leader.",
+                () -> replica.getUnavailableReason().isEmpty() ? 1 : 0);
+        metrics.addGauge(
+                "edgetopk_raft_term",
+                "The Raft term.",
+                () -> replica.getLeadership().term());
+        metrics.addGauge("edgetopk_raft_applied_index", "The last applied log index.", replica::getAppliedIndex);
+        metrics.addGauge(
+                "edgetopk_raft_members",
+                "Replicas in the group.",
+                () -> replica.createReport().collectMembers().size());
+        metrics.addGauge(
+                "edgetopk_raft_reachable_peers",
+                "Other replicas that answer this one.",
+                () -> replica.getPeerReports().size());
+    }
+
+    private Optional<Answer> getAnswer() {
+        return Optional.ofNullable(appliedState.get().answer()).map(PublishedAnswer::getAnswer);
+    }
+
+    private List<Answer.Site> getSites() {
+        return getAnswer().map(Answer::sites).orElse(List.of());
+    }
+
+    private List<Answer.Site> getMonitoredSites() {
+        return getSites().stream()
+                .filter(site -> site.state() != Answer.SiteState.RETIRED)
+                .toList();
+    }
+
+    private static <E extends Enum<E>> Map<String, Long> countByName(E[] constants, List<E> values) {
+        var counts = new TreeMap<String, Long>();
+        for (E constant : constants) {
+            counts.put(
+                    constant.name().toLowerCase(Locale.ROOT),
+                    values.stream().filter(constant::equals).count());
+        }
+        return counts;
+    }
+}

@@ -1,0 +1,208 @@
+package io.edgetopk.coordinator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.WanCounters;
+import io.edgetopk.coordinator.replication.Leadership;
+import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.ReplicaSettings;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.EventLoops;
+import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.HttpServer;
+import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.Router;
+import io.edgetopk.transport.http.Scope;
+import io.edgetopk.transport.link.LinkCounters;
+import io.edgetopk.transport.link.LinkServer;
+import io.edgetopk.transport.tls.NodeCredentials;
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.NodeRole;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One coordinator: a Raft replica, the protocol, the listener for site links and the HTTP API. */
+public final class CoordinatorServer implements Closeable {
+    private static final int IO_THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final double[] COMMIT_SECONDS_BUCKETS = {0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1};
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
+
+    private final ServerSettings settings;
+    private final NodeCredentials credentials;
+    private final String advertisedSiteAddress;
+    private final Metrics metrics = new Metrics();
+    private final Metrics.Histogram commitSeconds = metrics.addHistogram(
+            "edgetopk_raft_commit_seconds", "Time to commit and apply a batch of reports.", COMMIT_SECONDS_BUCKETS);
+    private final LinkCounters linkCounters = new LinkCounters();
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final ProtocolDriver driver;
+    private final Replica replica;
+    private final StreamHub streams;
+
+    /** Separate groups, so that a crowd of readers cannot delay the sites' reports. */
+    private final EventLoops linkLoops;
+
+    private final EventLoops httpLoops;
+
+    private CoordinatorServer(ServerSettings settings) throws IOException {
+        this.settings = settings;
+        credentials =
+                NodeCredentials.load(settings.tlsDirectory(), new NodeIdentity(NodeRole.COORDINATOR, settings.id()));
+        advertisedSiteAddress = chooseSiteAddress(settings);
+        driver = new ProtocolDriver(new CoordinatorProtocol(settings.ranking()), new DriverEnvironment());
+        replica = new Replica(
+                createReplicaSettings(settings, credentials), driver, Commands.barrier(), this::createDetails);
+        streams = new StreamHub(
+                replica::awaitBarrier, () -> driver.getAppliedState().answer(), settings.electionTimeoutMs());
+        linkLoops = new EventLoops("links", IO_THREAD_COUNT);
+        httpLoops = new EventLoops("http", IO_THREAD_COUNT);
+    }
+
+    /** Returns once the server listens. It answers reads after it has caught up with its peers. */
+    public static CoordinatorServer start(ServerSettings settings) throws IOException {
+        var server = new CoordinatorServer(settings);
+        try {
+            server.startListening();
+            return server;
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    /** Blocks while the server runs, and throws the failure that stops it. */
+    public void awaitFailure() throws InterruptedException {
+        try {
+            failure.get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("coordinator " + settings.id() + " has stopped", e.getCause());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        httpLoops.close();
+        linkLoops.close();
+        streams.close();
+        try (driver) {
+            replica.close();
+        }
+    }
+
+    private void startListening() throws IOException {
+        replica.start();
+        var linkServer =
+                new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
+        linkServer.listen(settings.siteListenAddress());
+        var status = new StatusReader(replica, driver::getAppliedState);
+        registerMetrics();
+        var router = new Router();
+        new ReadApi(replica, driver::getAppliedState, streams).addRoutes(router);
+        router.addRoute(
+                        "GET",
+                        "/v1/status",
+                        Scope.READ,
+                        request -> Response.json(200, Json.toBytes(status.getStatus())))
+                .addMonitoringRoutes(metrics, status::getNotReadyReason);
+        new AdminApi(replica).addRoutes(router);
+        new Dashboard().addRoutes(router);
+        HttpServer.start(httpLoops, settings.http(), router, metrics);
+        LOG.info(
+                "Coordinator {} listens: HTTP on {}, sites on {}, Raft on {}",
+                settings.id(),
+                Addresses.format(settings.http().address()),
+                Addresses.format(settings.siteListenAddress()),
+                Addresses.format(settings.getRaftAddress()));
+    }
+
+    private void registerMetrics() {
+        CoordinatorMetrics.registerMetrics(metrics, driver::getAppliedState, replica);
+        linkCounters.registerMetrics(metrics, "edgetopk_wan");
+        metrics.addGauge("edgetopk_site_links", "Open links from sites.", driver::getLinkCount);
+        metrics.addGauge("edgetopk_streams", "Open streams of answers.", streams::getStreamCount);
+        credentials.registerMetrics(metrics);
+    }
+
+    private JsonNode createDetails() {
+        var wan = new WanCounters(
+                linkCounters.getMessagesSent(),
+                linkCounters.getMessagesReceived(),
+                linkCounters.getBytesSent(),
+                linkCounters.getBytesReceived());
+        return Json.MAPPER.valueToTree(new ReplicaDetails(
+                advertisedSiteAddress,
+                driver.getLinkCount(),
+                wan,
+                driver.getAppliedState().statistics()));
+    }
+
+    /** Returns the leader's site listener, if another replica leads. */
+    private Optional<InetSocketAddress> findRelayTarget() {
+        return Optional.ofNullable(replica.getLeadership().leaderId())
+                .map(replica.getPeerReports()::get)
+                .map(report -> Addresses.parse(ReplicaDetails.fromReport(report).siteAddress()));
+    }
+
+    /** A wildcard address is of no use to a peer, which then tries the host of this replica's Raft address. */
+    private static String chooseSiteAddress(ServerSettings settings) throws UnknownHostException {
+        InetSocketAddress address = settings.siteListenAddress();
+        boolean isWildcard = Addresses.resolve(address).getAddress().isAnyLocalAddress();
+        String host = (isWildcard ? settings.getRaftAddress() : address).getHostString();
+        return Addresses.format(InetSocketAddress.createUnresolved(host, address.getPort()));
+    }
+
+    private static ReplicaSettings createReplicaSettings(ServerSettings settings, NodeCredentials credentials) {
+        var peers = new TreeMap<String, String>();
+        settings.peers().forEach((id, address) -> peers.put(id, Addresses.format(address)));
+        return new ReplicaSettings(
+                settings.id(),
+                settings.dataDirectory(),
+                Objects.requireNonNullElse(settings.raftListenAddress(), settings.getRaftAddress()),
+                peers,
+                settings.electionTimeoutMs(),
+                ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
+                credentials.createKeyManager(),
+                credentials.createTrustManager(NodeRole.COORDINATOR));
+    }
+
+    private final class DriverEnvironment implements ProtocolDriver.Environment {
+        @Override
+        public CompletableFuture<?> proposeCommand(byte[] command) {
+            long startNanos = System.nanoTime();
+            return replica.proposeCommand(command)
+                    .thenRun(() -> commitSeconds.recordValue((System.nanoTime() - startNanos) / 1e9));
+        }
+
+        @Override
+        public void handleNewAnswer(@Nullable PublishedAnswer previous, PublishedAnswer current) {
+            streams.requestBroadcast();
+            if (previous != null && replica.getLeadership().isSelf()) {
+                AnswerLog.logChanges(previous.getAnswer(), current.getAnswer());
+            }
+        }
+
+        @Override
+        public void handleLeadershipChanged(Leadership leadership) {
+            streams.closeStreams();
+        }
+
+        @Override
+        public void handleFatalError(Throwable cause) {
+            if (failure.completeExceptionally(cause)) {
+                LOG.error("Coordinator {} cannot continue", settings.id(), cause);
+            }
+        }
+    }
+}

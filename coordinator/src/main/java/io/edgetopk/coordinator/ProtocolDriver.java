@@ -1,0 +1,233 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.coordinator.replication.Futures;
+import io.edgetopk.coordinator.replication.Leadership;
+import io.edgetopk.coordinator.replication.MonotonicClock;
+import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.transport.link.Link;
+import io.edgetopk.transport.link.LinkListener;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the pure {@link CoordinatorProtocol} on one thread: feeds it link events, committed entries and timers, and
+ * performs its outputs. That thread never blocks, so Raft's thread can wait for it.
+ */
+final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, AutoCloseable {
+    /** Above this backlog, a link that delivers a frame is not read again until the frame has been handled. */
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+    private static final int FRAME_OVERHEAD_BYTES = 256;
+    private static final Logger LOG = LoggerFactory.getLogger(ProtocolDriver.class);
+
+    /** The driver's effects on the rest of the server. No method may block. */
+    interface Environment {
+        CompletableFuture<?> proposeCommand(byte[] command);
+
+        void handleNewAnswer(@Nullable PublishedAnswer previous, PublishedAnswer current);
+
+        void handleLeadershipChanged(Leadership leadership);
+
+        void handleFatalError(Throwable cause);
+    }
+
+    private final CoordinatorProtocol protocol;
+    private final Environment environment;
+    private final ScheduledThreadPoolExecutor thread =
+            new ScheduledThreadPoolExecutor(1, task -> new Thread(task, "protocol"));
+    private final Map<Long, Link> links = new ConcurrentHashMap<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile AppliedState appliedState = AppliedState.INITIAL;
+    private volatile boolean hasFailed;
+    private @Nullable Future<?> timer;
+    private long timerDeadlineMs = Long.MAX_VALUE;
+    private long proposalCount;
+
+    ProtocolDriver(CoordinatorProtocol protocol, Environment environment) {
+        this.protocol = protocol;
+        this.environment = environment;
+        thread.setRemoveOnCancelPolicy(true);
+        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    }
+
+    AppliedState getAppliedState() {
+        return appliedState;
+    }
+
+    int getLinkCount() {
+        return links.size();
+    }
+
+    @Override
+    public Optional<String> applyCommand(long term, long monotonicMs, long epochMs, byte[] command) {
+        return callAndWait(() -> {
+            runStep(nowMs -> protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, nowMs));
+            publishState();
+            return protocol.getLastCommandError();
+        });
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+        return callAndWait(protocol::createSnapshot);
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] snapshot) {
+        callAndWait(() -> {
+            protocol.restoreSnapshot(snapshot);
+            publishState();
+            return Optional.empty();
+        });
+    }
+
+    @Override
+    public void handleLeadershipChanged(Leadership leadership) {
+        submitStep(nowMs -> protocol.handleLeaderChanged(leadership.term(), leadership.isSelf(), nowMs));
+        environment.handleLeadershipChanged(leadership);
+    }
+
+    @Override
+    public void handleFatalError(Throwable cause) {
+        hasFailed = true;
+        environment.handleFatalError(cause);
+    }
+
+    @Override
+    public void handleConnected(Link link) {
+        LOG.debug("Accepted {}", link);
+        links.put(link.getId(), link);
+        submitStep(
+                nowMs -> protocol.handleConnected(link.getId(), link.getPeer().id(), nowMs));
+    }
+
+    @Override
+    public void handleMessage(Link link, byte[] frame) {
+        long size = (long) frame.length + FRAME_OVERHEAD_BYTES;
+        boolean suspendsReading = queuedBytes.addAndGet(size) > MAX_QUEUED_BYTES;
+        if (suspendsReading) {
+            link.setReading(false);
+        }
+        submitStep(nowMs -> {
+            queuedBytes.addAndGet(-size);
+            if (suspendsReading) {
+                link.setReading(true);
+            }
+            return protocol.handleMessage(link.getId(), frame, nowMs);
+        });
+    }
+
+    @Override
+    public void handleDisconnected(Link link, String reason) {
+        LOG.info("Closed {}: {}", link, reason);
+        links.remove(link.getId());
+        submitStep(nowMs -> protocol.handleDisconnected(link.getId(), nowMs));
+    }
+
+    /** Drops link events from now on. The replica must be closed first. */
+    @Override
+    public void close() {
+        thread.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+        thread.shutdown();
+    }
+
+    /** After a failure the state is undefined, so nothing is applied to it and no snapshot of it is taken. */
+    private <T> T callAndWait(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            if (hasFailed) {
+                                throw new IllegalStateException("the coordinator has failed");
+                            }
+                            return task.get();
+                        },
+                        thread)
+                .join();
+    }
+
+    private void submitStep(LongFunction<Output> step) {
+        thread.execute(() -> runStep(step));
+    }
+
+    private void runStep(LongFunction<Output> step) {
+        if (hasFailed) {
+            return;
+        }
+        try {
+            performOutput(step.apply(MonotonicClock.getNowMs()));
+            armTimer();
+        } catch (RuntimeException | Error e) {
+            handleFatalError(e);
+            throw e;
+        }
+    }
+
+    private void performOutput(Output output) {
+        for (Output.Proposal proposal : output.proposals()) {
+            long proposalNumber = ++proposalCount;
+            Futures.onCompletion(
+                    environment.proposeCommand(proposal.command()),
+                    ignored -> {},
+                    error -> submitStep(nowMs -> {
+                        LOG.debug("A proposal failed: {}", error.getMessage());
+                        return proposalNumber == proposalCount ? protocol.handleProposalFailed(nowMs) : Output.create();
+                    }));
+        }
+        for (Output.Send send : output.sends()) {
+            Link link = links.get(send.linkId());
+            if (link != null) {
+                link.send(send.frame());
+            }
+        }
+        for (Output.Close close : output.closes()) {
+            Link link = links.get(close.linkId());
+            if (link != null) {
+                link.close(close.reason());
+            }
+        }
+    }
+
+    private void armTimer() {
+        long deadlineMs = protocol.getNextDeadlineMs();
+        if (deadlineMs == timerDeadlineMs) {
+            return;
+        }
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        timerDeadlineMs = deadlineMs;
+        long nowMs = MonotonicClock.getNowMs();
+        timer = deadlineMs == Long.MAX_VALUE
+                ? null
+                : thread.schedule(this::handleTimer, Math.max(deadlineMs, nowMs) - nowMs, TimeUnit.MILLISECONDS);
+    }
+
+    private void handleTimer() {
+        timerDeadlineMs = Long.MAX_VALUE;
+        runStep(protocol::handleTimer);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An unchanged answer is the same instance.
+    private void publishState() {
+        AppliedState previous = appliedState;
+        AppliedState current = previous.captureNext(protocol);
+        appliedState = current;
+        if (current.answer() != null && current.answer() != previous.answer()) {
+            environment.handleNewAnswer(previous.answer(), current.answer());
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.transport.http.HttpException;
+import io.edgetopk.transport.http.Request;
+import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.Router;
+import io.edgetopk.transport.http.Scope;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The rankings over HTTP. Each response follows a barrier that was submitted after its request arrived. */
+final class ReadApi {
+    /** The coding {@code gzip} in an Accept-Encoding header, unless its weight is 0. */
+    private static final Pattern ACCEPTS_GZIP =
+            Pattern.compile("\\bgzip\\b(?!\\s*;\\s*q=0(?:\\.0*)?\\s*(?:,|$))", Pattern.CASE_INSENSITIVE);
+
+    private final Replica replica;
+    private final Supplier<AppliedState> appliedState;
+    private final StreamHub streams;
+
+    ReadApi(Replica replica, Supplier<AppliedState> appliedState, StreamHub streams) {
+        this.replica = replica;
+        this.appliedState = appliedState;
+        this.streams = streams;
+    }
+
+    /** Waits for a barrier, and fails with a 503 if this replica cannot prove that it is current. */
+    static CompletableFuture<Void> confirmCurrent(Replica replica) {
+        return HttpFailures.mapUnavailable(replica.awaitBarrier(), 503, "not_current");
+    }
+
+    void addRoutes(Router router) {
+        router.addAsyncRoute("GET", "/v1/topk", Scope.READ, request -> respond(request, AppliedState::answer))
+                .addAsyncRoute(
+                        "GET",
+                        "/v1/topk/reachable",
+                        Scope.READ,
+                        request -> respond(request, AppliedState::reachableAnswer))
+                .addAsyncRoute("GET", "/v1/topk/stream", Scope.READ, this::openStream);
+    }
+
+    private CompletableFuture<Response> respond(
+            Request request, Function<AppliedState, @Nullable PublishedAnswer> selector) {
+        boolean acceptsGzip = request.getHeader("Accept-Encoding")
+                .filter(ACCEPTS_GZIP.asPredicate())
+                .isPresent();
+        return readAnswer(selector)
+                .thenApply(answer -> acceptsGzip ? answer.getGzipResponse() : answer.getPlainResponse());
+    }
+
+    private CompletableFuture<Response> openStream(Request request) {
+        long lastSeenVersion = request.getHeader("Last-Event-ID")
+                .filter(text -> !text.isEmpty())
+                .map(ReadApi::parseVersion)
+                .orElse(Long.MIN_VALUE);
+        return readAnswer(AppliedState::answer)
+                .thenApply(answer -> Response.eventStream(stream -> streams.addStream(stream, lastSeenVersion)));
+    }
+
+    private CompletableFuture<PublishedAnswer> readAnswer(Function<AppliedState, @Nullable PublishedAnswer> selector) {
+        return confirmCurrent(replica).thenApply(ignored -> {
+            AppliedState state = appliedState.get();
+            PublishedAnswer answer = selector.apply(state);
+            if (answer == null) {
+                String code = state.clusterId() == null ? "not_initialized" : "no_answer";
+                throw new HttpException(503, code, state.unavailableReason());
+            }
+            return answer;
+        });
+    }
+
+    private static long parseVersion(String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw new HttpException(400, "bad_request", "Last-Event-ID='" + text + "' must be a version number");
+        }
+    }
+}

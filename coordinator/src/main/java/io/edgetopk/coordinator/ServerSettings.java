@@ -1,0 +1,34 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.transport.http.HttpSettings;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of one coordinator process.
+ *
+ * @param peers the Raft address of every replica by id, this one included
+ * @param raftListenAddress null to listen on this replica's entry of {@code peers}
+ */
+public record ServerSettings(
+        String id,
+        Path dataDirectory,
+        Path tlsDirectory,
+        HttpSettings http,
+        InetSocketAddress siteListenAddress,
+        Map<String, InetSocketAddress> peers,
+        @Nullable InetSocketAddress raftListenAddress,
+        int electionTimeoutMs,
+        CoordinatorSettings ranking) {
+
+    InetSocketAddress getRaftAddress() {
+        InetSocketAddress address = peers.get(id);
+        if (address == null) {
+            throw new IllegalArgumentException("peers=" + peers.keySet() + " must contain id=" + id);
+        }
+        return address;
+    }
+}

@@ -1,0 +1,78 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.client.api.CoordinatorStatus;
+import io.edgetopk.client.api.CoordinatorStatus.Member;
+import io.edgetopk.client.api.CoordinatorStatus.Role;
+import io.edgetopk.coordinator.replication.Leadership;
+import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.ReplicaReport;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Describes this replica and its peers from local knowledge, so it also works while no leader exists. */
+final class StatusReader {
+    private final Replica replica;
+    private final Supplier<AppliedState> appliedState;
+
+    StatusReader(Replica replica, Supplier<AppliedState> appliedState) {
+        this.replica = replica;
+        this.appliedState = appliedState;
+    }
+
+    /** Returns why a read would fail now, or empty. */
+    Optional<String> getNotReadyReason() {
+        AppliedState state = appliedState.get();
+        return replica.getUnavailableReason()
+                .or(() -> state.answer() == null ? Optional.of(state.unavailableReason()) : Optional.empty());
+    }
+
+    CoordinatorStatus getStatus() {
+        AppliedState state = appliedState.get();
+        Leadership leadership = replica.getLeadership();
+        ReplicaReport self = replica.createReport();
+        Map<String, ReplicaReport> reports = new TreeMap<>(replica.getPeerReports());
+        reports.put(self.id(), self);
+        ReplicaReport leader = leadership.leaderId() == null ? self : reports.getOrDefault(leadership.leaderId(), self);
+        List<Member> members = self.collectMembers().entrySet().stream()
+                .map(member -> describeMember(member.getKey(), member.getValue(), reports.get(member.getKey())))
+                .toList();
+        return new CoordinatorStatus(
+                self.id(),
+                getRole(self),
+                leadership.term(),
+                leadership.leaderId(),
+                state.clusterId(),
+                state.answer() == null ? null : state.answer().getVersion(),
+                replica.getAppliedIndex(),
+                getNotReadyReason().orElse(null),
+                ReplicaDetails.fromReport(self).wan(),
+                ReplicaDetails.fromReport(leader).statistics(),
+                members);
+    }
+
+    private static Member describeMember(String id, String address, @Nullable ReplicaReport report) {
+        if (report == null) {
+            return new Member(id, address, Role.UNREACHABLE, null, null, null, null);
+        }
+        ReplicaDetails details = ReplicaDetails.fromReport(report);
+        return new Member(
+                id,
+                address,
+                getRole(report),
+                report.term(),
+                report.lastEntry().index(),
+                details.siteLinks(),
+                details.wan());
+    }
+
+    private static Role getRole(ReplicaReport report) {
+        if (report.isLeader()) {
+            return Role.LEADER;
+        }
+        return report.isRecovered() ? Role.FOLLOWER : Role.RECOVERING;
+    }
+}

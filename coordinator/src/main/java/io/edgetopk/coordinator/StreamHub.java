@@ -1,0 +1,134 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.coordinator.replication.Futures;
+import io.edgetopk.coordinator.replication.MonotonicClock;
+import io.edgetopk.transport.http.EventStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends new versions to the readers of {@code /v1/topk/stream}. Thread-safe; its state belongs to one thread.
+ *
+ * <p>Each event is a linearizable read: it follows a barrier of its own. A replica that was paused or cut off may
+ * still apply old entries, but cannot commit that barrier, and closes its streams instead. Versions that are published
+ * during one barrier are merged into the latest.
+ */
+final class StreamHub implements AutoCloseable {
+    /** A replica that receives no entries finds out at this interval. */
+    private static final long CHECK_INTERVAL_MS = 1_000;
+
+    private final Supplier<CompletableFuture<Void>> barrier;
+    private final Supplier<@Nullable PublishedAnswer> latestAnswer;
+    private final long maxBarrierAgeMs;
+    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
+            1, task -> new Thread(task, "streams"), new ThreadPoolExecutor.DiscardPolicy());
+    private final Map<EventStream, Long> sentVersions = new HashMap<>();
+    private boolean isBroadcasting;
+    private boolean isBroadcastRequested;
+    private volatile int streamCount;
+
+    /** @param maxBarrierAgeMs a barrier older than this is repeated once, as the process may have been paused since */
+    StreamHub(
+            Supplier<CompletableFuture<Void>> barrier,
+            Supplier<@Nullable PublishedAnswer> latestAnswer,
+            long maxBarrierAgeMs) {
+        this.barrier = barrier;
+        this.latestAnswer = latestAnswer;
+        this.maxBarrierAgeMs = maxBarrierAgeMs;
+        var unused = thread.scheduleWithFixedDelay(
+                this::startBroadcast, CHECK_INTERVAL_MS, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    int getStreamCount() {
+        return streamCount;
+    }
+
+    /** Sends {@code stream} the current version and later ones, as far as they are above {@code lastSeenVersion}. */
+    void addStream(EventStream stream, long lastSeenVersion) {
+        thread.execute(() -> {
+            sentVersions.put(stream, lastSeenVersion);
+            streamCount = sentVersions.size();
+            startBroadcast();
+        });
+        stream.addCloseListener(() -> thread.execute(() -> {
+            sentVersions.remove(stream);
+            streamCount = sentVersions.size();
+        }));
+    }
+
+    void requestBroadcast() {
+        thread.execute(this::startBroadcast);
+    }
+
+    void closeStreams() {
+        thread.execute(this::removeStreams);
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+
+    private void startBroadcast() {
+        if (isBroadcasting) {
+            isBroadcastRequested = true;
+        } else if (!sentVersions.isEmpty()) {
+            isBroadcasting = true;
+            confirmAndSend(true);
+        }
+    }
+
+    /** A stream that is added during the barrier waits for the next one. */
+    private void confirmAndSend(boolean mayRepeat) {
+        isBroadcastRequested = false;
+        List<EventStream> recipients = List.copyOf(sentVersions.keySet());
+        long startMs = MonotonicClock.getNowMs();
+        Futures.onCompletion(
+                barrier.get(),
+                ignored -> thread.execute(() -> {
+                    if (mayRepeat && MonotonicClock.getNowMs() - startMs > maxBarrierAgeMs) {
+                        confirmAndSend(false);
+                    } else {
+                        sendLatestAnswer(recipients);
+                        finishBroadcast();
+                    }
+                }),
+                error -> thread.execute(() -> {
+                    removeStreams();
+                    finishBroadcast();
+                }));
+    }
+
+    private void sendLatestAnswer(List<EventStream> recipients) {
+        PublishedAnswer answer = latestAnswer.get();
+        if (answer == null) {
+            return;
+        }
+        for (EventStream stream : recipients) {
+            if (sentVersions.getOrDefault(stream, Long.MAX_VALUE) < answer.getVersion()) {
+                sentVersions.put(stream, answer.getVersion());
+                stream.send(answer.getVersion(), answer.getJson());
+            }
+        }
+    }
+
+    private void finishBroadcast() {
+        isBroadcasting = false;
+        if (isBroadcastRequested) {
+            startBroadcast();
+        }
+    }
+
+    private void removeStreams() {
+        sentVersions.keySet().forEach(EventStream::close);
+        sentVersions.clear();
+    }
+}

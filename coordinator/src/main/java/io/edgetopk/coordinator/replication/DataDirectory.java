@@ -1,0 +1,70 @@
+package io.edgetopk.coordinator.replication;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.ratis.util.AtomicFileOutputStream;
+
+/** A replica's data directory: locked while it is open, and marked with the format version and the replica id. */
+final class DataDirectory implements Closeable {
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path root;
+    private final FileChannel lockChannel;
+
+    private DataDirectory(Path root, FileChannel lockChannel) {
+        this.root = root;
+        this.lockChannel = lockChannel;
+    }
+
+    static DataDirectory open(Path root, String replicaId) throws IOException {
+        Files.createDirectories(root);
+        var directory = new DataDirectory(
+                root, FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        try {
+            directory.acquireLock();
+            directory.checkOrWriteFormat("edgetopk coordinator, format " + FORMAT_VERSION + ", id " + replicaId);
+            return directory;
+        } catch (IOException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    Path getRaftDirectory() {
+        return root.resolve("raft");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private void acquireLock() throws IOException {
+        try {
+            if (lockChannel.tryLock() == null) {
+                throw new IOException("data directory " + root + " is locked by another process");
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new IOException("data directory " + root + " is locked by this process", e);
+        }
+    }
+
+    private void checkOrWriteFormat(String expected) throws IOException {
+        Path file = root.resolve("format");
+        if (!Files.exists(file)) {
+            try (var output = new AtomicFileOutputStream(file.toFile())) {
+                output.write((expected + "\n").getBytes(StandardCharsets.UTF_8));
+            }
+        }
+        String actual = Files.readString(file).strip();
+        if (!actual.equals(expected)) {
+            throw new IOException("data directory " + root + " holds '" + actual + "', expected '" + expected + "'");
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.edgetopk.coordinator.replication;
+
+import io.edgetopk.client.api.Json;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+
+/** The calls that replicas make to each other beside Raft's own: JSON over gRPC on the Raft port. */
+final class PeerMethods {
+    private static final String SERVICE_NAME = "edgetopk.v1.Replica";
+
+    /** Takes the caller's id. */
+    static final MethodDescriptor<String, ReplicaReport> PROBE = describe("Probe", String.class, ReplicaReport.class);
+
+    /** Commits a command on the leader. */
+    static final MethodDescriptor<byte[], CommitResult> SUBMIT = describe("Submit", byte[].class, CommitResult.class);
+
+    /** Changes the membership on the leader. */
+    static final MethodDescriptor<Membership, CommitResult> SET_MEMBERS =
+            describe("SetMembers", Membership.class, CommitResult.class);
+
+    record Membership(Map<String, String> addresses) {}
+
+    private PeerMethods() {}
+
+    static ServerServiceDefinition bindService(
+            Function<String, CompletableFuture<ReplicaReport>> probe,
+            Function<byte[], CompletableFuture<CommitResult>> submit,
+            Function<Membership, CompletableFuture<CommitResult>> setMembers) {
+        return ServerServiceDefinition.builder(SERVICE_NAME)
+                .addMethod(PROBE, createHandler(probe))
+                .addMethod(SUBMIT, createHandler(submit))
+                .addMethod(SET_MEMBERS, createHandler(setMembers))
+                .build();
+    }
+
+    private static <Q, R> ServerCallHandler<Q, R> createHandler(Function<Q, CompletableFuture<R>> method) {
+        return ServerCalls.asyncUnaryCall((request, observer) -> Futures.onCompletion(
+                method.apply(request),
+                response -> {
+                    observer.onNext(response);
+                    observer.onCompleted();
+                },
+                error -> observer.onError(
+                        Status.UNAVAILABLE.withDescription(error.getMessage()).asException())));
+    }
+
+    private static <Q, R> MethodDescriptor<Q, R> describe(String name, Class<Q> requestType, Class<R> responseType) {
+        return MethodDescriptor.newBuilder(new JsonMarshaller<>(requestType), new JsonMarshaller<>(responseType))
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
+                .build();
+    }
+
+    private record JsonMarshaller<T>(Class<T> type) implements MethodDescriptor.Marshaller<T> {
+        @Override
+        public InputStream stream(T value) {
+            return new ByteArrayInputStream(Json.toBytes(value));
+        }
+
+        @Override
+        public T parse(InputStream input) {
+            try {
+                return Json.MAPPER.readValue(input, type);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.edgetopk.coordinator.replication;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Probes the other replicas, keeps their latest reports, and renews the connections to one that returns. */
+final class PeerMonitor {
+    /** After a silence this long, a connection is assumed to be dead or in a long reconnect backoff. */
+    private static final long OUTAGE_MS = 2_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+
+    private final ReplicaSettings settings;
+    private final RaftNode node;
+    private final PeerClient client;
+    private final Executor blockingExecutor;
+    private final Map<String, ReplicaReport> reports = new ConcurrentHashMap<>();
+    private final Map<String, Long> silentSinceMs = new HashMap<>();
+
+    PeerMonitor(ReplicaSettings settings, RaftNode node, PeerClient client, Executor blockingExecutor) {
+        this.settings = settings;
+        this.node = node;
+        this.client = client;
+        this.blockingExecutor = blockingExecutor;
+    }
+
+    /** Returns the reports of the peers that answered their latest probe, by id. */
+    Map<String, ReplicaReport> getReports() {
+        return new TreeMap<>(reports);
+    }
+
+    /** Probes every replica in {@code addresses} but this one, and waits for all results. Single-threaded. */
+    Map<String, ReplicaReport> probePeers(Map<String, String> addresses) {
+        var calls = new TreeMap<String, CompletableFuture<ReplicaReport>>();
+        addresses.forEach((id, address) -> {
+            if (!id.equals(settings.id())) {
+                calls.put(id, probePeer(id, address));
+            }
+        });
+        reports.keySet().retainAll(calls.keySet());
+        calls.forEach((id, call) -> {
+            Throwable error = call.handle((report, cause) -> cause).join();
+            if (error == null) {
+                recordReport(call.join());
+            } else {
+                recordSilence(id, addresses.getOrDefault(id, ""), Futures.unwrapError(error));
+            }
+        });
+        return getReports();
+    }
+
+    /** Returns the fence of the member {@code candidateId}, as of now. Blocks. */
+    Optional<Fence> fetchFence(String candidateId, Map<String, String> members) {
+        return Optional.ofNullable(members.get(candidateId))
+                .map(address -> probePeer(candidateId, address)
+                        .handle((report, error) -> error == null ? report.fence() : null)
+                        .join());
+    }
+
+    private CompletableFuture<ReplicaReport> probePeer(String id, String address) {
+        return client.callPeer(address, PeerMethods.PROBE, settings.id(), settings.getMaxElectionTimeoutMs())
+                .thenApply(report -> {
+                    if (!report.id().equals(id)) {
+                        throw new UnavailableException(address + " is replica " + report.id() + ", expected " + id);
+                    }
+                    return report;
+                });
+    }
+
+    private void recordReport(ReplicaReport report) {
+        String id = report.id();
+        if (reports.put(id, report) != null) {
+            return;
+        }
+        LOG.info(
+                "Replica {} is reachable: term {}, last log index {}",
+                id,
+                report.term(),
+                report.lastEntry().index());
+        Long sinceMs = silentSinceMs.remove(id);
+        boolean isAfterOutage = sinceMs != null && MonotonicClock.getNowMs() - sinceMs >= OUTAGE_MS;
+        blockingExecutor.execute(() -> {
+            if (isAfterOutage) {
+                node.resetConnections(id);
+            }
+            node.warmUpVotePath(id);
+        });
+    }
+
+    private void recordSilence(String id, String address, Throwable error) {
+        reports.remove(id);
+        long nowMs = MonotonicClock.getNowMs();
+        Long sinceMs = silentSinceMs.putIfAbsent(id, nowMs);
+        if (sinceMs == null) {
+            LOG.warn("Replica {} is unreachable: {}", id, error.getMessage());
+        } else if (nowMs - sinceMs >= OUTAGE_MS) {
+            client.dropConnection(address);
+        }
+    }
+}

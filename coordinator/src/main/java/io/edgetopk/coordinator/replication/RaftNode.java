@@ -1,0 +1,229 @@
+package io.edgetopk.coordinator.replication;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.function.CheckedSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The embedded Ratis server, and every operation on it that stays within this process. */
+final class RaftNode implements Closeable {
+    /** How long the leader waits for a replica that is being added. */
+    static final int STAGING_TIMEOUT_MS = 20_000;
+
+    private static final int SNAPSHOT_TIMEOUT_MS = 60_000;
+    private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+    private static final RaftGroupId GROUP_ID =
+            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("edgetopk".getBytes(StandardCharsets.UTF_8)));
+
+    private final ClientId clientId = ClientId.randomId();
+    private final Map<String, String> configuredAddresses;
+    private final RatisStateMachine stateMachine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+
+    /** Ratis blocks a submitter until the entry is appended. One thread also keeps the stamps in log order. */
+    private final ExecutorService submitter =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("raft-submit"));
+
+    RaftNode(
+            ReplicaSettings settings,
+            Path raftDirectory,
+            ReplicatedStateMachine delegate,
+            Runnable onRoleChanged,
+            GrpcServices.Customizer customizer)
+            throws IOException {
+        ExitUtils.disableSystemExit();
+        configuredAddresses = settings.peers();
+        stateMachine = new RatisStateMachine(
+                delegate, settings.snapshotThresholdBytes(), onRoleChanged, this::requestSnapshot);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(settings.id()))
+                .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(settings.peers())))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisConfiguration.createProperties(settings, raftDirectory))
+                .setParameters(RatisConfiguration.createParameters(settings, customizer))
+                .setStateMachine(stateMachine)
+                .build();
+        division = server.getDivision(GROUP_ID);
+    }
+
+    void start() throws IOException {
+        server.start();
+    }
+
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    Leadership getLeadership() {
+        DivisionInfo info = division.getInfo();
+        while (true) {
+            long term = info.getCurrentTerm();
+            RaftPeerId leaderId = info.getLeaderId();
+            boolean isSelf = server.getId().equals(leaderId);
+            boolean isKnown = leaderId != null && (!isSelf || info.isLeaderReady());
+            if (term == info.getCurrentTerm()) {
+                return isKnown ? new Leadership(term, leaderId.toString(), isSelf) : new Leadership(term, null, false);
+            }
+        }
+    }
+
+    LogPosition getLastEntry() {
+        TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        return LogPosition.of(entry == null && snapshot != null ? snapshot.getTermIndex() : entry);
+    }
+
+    long getAppliedIndex() {
+        return stateMachine.getLastAppliedTermIndex().getIndex();
+    }
+
+    /** Returns the current membership, followed by the previous one during a change. */
+    List<Map<String, String>> getMemberships() {
+        RaftConfiguration configuration = division.getRaftConf();
+        Map<String, String> current = toAddresses(configuration.getCurrentPeers());
+        Map<String, String> previous = toAddresses(configuration.getPreviousPeers());
+        return previous.isEmpty() ? List.of(current) : List.of(current, previous);
+    }
+
+    CompletableFuture<Void> awaitApplied(long logIndex) {
+        return stateMachine.awaitApplied(logIndex);
+    }
+
+    /** Commits {@code command} if this replica leads. */
+    CompletableFuture<CommitResult> appendCommand(byte[] command) {
+        return submitRequest(() -> server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(CallId.getAndIncrement())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(RatisStateMachine.createEntry(command))
+                .build()));
+    }
+
+    /** Changes the membership by joint consensus if this replica leads. */
+    CompletableFuture<CommitResult> setMembers(Map<String, String> addresses) {
+        return submitRequest(() -> server.setConfigurationAsync(new SetConfigurationRequest(
+                clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), toPeers(addresses))));
+    }
+
+    /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
+    void resetConnections(String peerId) {
+        server.getServerRpc().handleException(RaftPeerId.valueOf(peerId), new IOException("peer restarted"), true);
+    }
+
+    /**
+     * Sends a pre-vote for an empty log, which binds nobody. Followers have no other reason to talk to each other, so
+     * the first election would otherwise pay for the TLS handshake and for class loading. Blocks.
+     */
+    void warmUpVotePath(String peerId) {
+        try {
+            server.getServerRpc()
+                    .requestVote(RequestVoteRequestProto.newBuilder()
+                            .setPreVote(true)
+                            .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                    .setRequestorId(server.getId().toByteString())
+                                    .setReplyId(RaftPeerId.valueOf(peerId).toByteString())
+                                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
+                            .build());
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Replica {} refused the warm-up pre-vote", peerId, e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        submitter.shutdown();
+        server.close();
+    }
+
+    private void requestSnapshot() {
+        Futures.onCompletion(
+                submitRequest(() -> server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
+                        clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), SNAPSHOT_TIMEOUT_MS))),
+                result -> LOG.debug("Took a snapshot at index {}", result.logIndex()),
+                error -> LOG.warn("Cannot take a snapshot: {}", error.getMessage()));
+    }
+
+    private CompletableFuture<CommitResult> submitRequest(
+            CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> request) {
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(RaftNode::callRatis, submitter)
+                .handle((reply, error) -> {
+                    if (error == null && reply.isSuccess()) {
+                        return toResult(reply);
+                    }
+                    Throwable cause = error == null ? reply.getException() : Futures.unwrapError(error);
+                    throw new UnavailableException(String.valueOf(cause.getMessage()));
+                });
+    }
+
+    private static CompletableFuture<RaftClientReply> callRatis(
+            CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> request) {
+        try {
+            return request.get();
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static CommitResult toResult(RaftClientReply reply) {
+        String refusal = reply.getMessage() == null
+                ? ""
+                : reply.getMessage().getContent().toStringUtf8();
+        return new CommitResult(reply.getLogIndex(), refusal.isEmpty() ? null : refusal);
+    }
+
+    private static List<RaftPeer> toPeers(Map<String, String> addresses) {
+        return addresses.entrySet().stream()
+                .map(peer -> RaftPeer.newBuilder()
+                        .setId(peer.getKey())
+                        .setAddress(peer.getValue())
+                        .build())
+                .toList();
+    }
+
+    /** Ratis too keeps the first address that it learns for an id, which is the configured one. */
+    private Map<String, String> toAddresses(Collection<RaftPeer> peers) {
+        var addresses = new TreeMap<String, String>();
+        for (RaftPeer peer : peers) {
+            String id = peer.getId().toString();
+            addresses.put(id, configuredAddresses.getOrDefault(id, peer.getAddress()));
+        }
+        return addresses;
+    }
+}

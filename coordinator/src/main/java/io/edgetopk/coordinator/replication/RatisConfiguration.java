@@ -1,0 +1,76 @@
+package io.edgetopk.coordinator.replication;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Every Ratis setting that differs from its default. */
+final class RatisConfiguration {
+    /** Ratis refuses an entry that is larger than its append buffer. */
+    private static final int MAX_ENTRY_MIB = 8;
+
+    private RatisConfiguration() {}
+
+    static RaftProperties createProperties(ReplicaSettings settings, Path raftDirectory) {
+        var properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(raftDirectory.toFile()));
+        GrpcConfigKeys.Server.setHost(properties, settings.listenAddress().getHostString());
+        GrpcConfigKeys.Server.setPort(properties, settings.listenAddress().getPort());
+        configureTimeouts(properties, settings);
+        configureLog(properties);
+        return properties;
+    }
+
+    static Parameters createParameters(ReplicaSettings settings, GrpcServices.Customizer customizer) {
+        var parameters = new Parameters();
+        GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(settings.keyManager(), settings.trustManager(), true));
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, customizer);
+        return parameters;
+    }
+
+    private static void configureTimeouts(RaftProperties properties, ReplicaSettings settings) {
+        TimeDuration maxElectionTimeout = toDuration(settings.getMaxElectionTimeoutMs());
+        Rpc.setTimeoutMin(properties, toDuration(settings.electionTimeoutMs()));
+        Rpc.setTimeoutMax(properties, maxElectionTimeout);
+        // By default a leader that lost its majority stands for no election for 10 s.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, maxElectionTimeout);
+        // By default a pause of 60 s closes the server.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+        RaftServerConfigKeys.setStagingTimeout(properties, toDuration(RaftNode.STAGING_TIMEOUT_MS));
+        // No request is ever retried under the same call id.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(5_000));
+        // By default the leader backs off to 5 s, and a restarted follower waits that long.
+        Log.Appender.setRetryPolicy(properties, "10ms,10,100ms," + Integer.MAX_VALUE / 2);
+    }
+
+    private static void configureLog(RaftProperties properties) {
+        Log.Appender.setBufferByteLimit(properties, toSize(MAX_ENTRY_MIB));
+        Log.setWriteBufferSize(properties, toSize(MAX_ENTRY_MIB + 1));
+        Log.setSegmentSizeMax(properties, toSize(MAX_ENTRY_MIB));
+        Log.setSegmentCacheSizeMax(properties, toSize(4 * MAX_ENTRY_MIB));
+        // RatisStateMachine decides when to take a snapshot. A replica that is down does not hold the log back.
+        RaftServerConfigKeys.Snapshot.setCreationGap(properties, 1);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        Log.setPurgeUptoSnapshotIndex(properties, true);
+        Log.setPurgeGap(properties, 1);
+        Log.setPurgePreservationLogNum(properties, 64);
+    }
+
+    private static TimeDuration toDuration(long durationMs) {
+        return TimeDuration.valueOf(durationMs, TimeUnit.MILLISECONDS);
+    }
+
+    private static SizeInBytes toSize(int sizeMib) {
+        return SizeInBytes.valueOf((long) sizeMib << 20);
+    }
+}

@@ -1,0 +1,209 @@
+package io.edgetopk.coordinator.replication;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adapts a {@link ReplicatedStateMachine} to Ratis, and owns the entry format and the snapshot files.
+ *
+ * <p>An entry is a format version (1 byte), the leader's monotonic and wall clocks (8 bytes each) and the command.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+    private static final byte ENTRY_FORMAT_VERSION = 1;
+    private static final int ENTRY_HEADER_BYTES = 1 + 2 * Long.BYTES;
+
+    /** What Ratis stores and caches for an entry beside its payload, with the commit marker that follows it. */
+    private static final int ENTRY_OVERHEAD_BYTES = 512;
+
+    /** Bounds the time that a restart spends on replaying the log. */
+    private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final NavigableMap<Long, CompletableFuture<Void>> indexWaiters = new ConcurrentSkipListMap<>();
+    private final ReplicatedStateMachine delegate;
+    private final long snapshotThresholdBytes;
+    private final Runnable onRoleChanged;
+    private final Runnable requestSnapshot;
+    private long bytesSinceSnapshot;
+    private long applyNanosSinceSnapshot;
+    private volatile boolean isPaused;
+
+    RatisStateMachine(
+            ReplicatedStateMachine delegate,
+            long snapshotThresholdBytes,
+            Runnable onRoleChanged,
+            Runnable requestSnapshot) {
+        this.delegate = delegate;
+        this.snapshotThresholdBytes = snapshotThresholdBytes;
+        this.onRoleChanged = onRoleChanged;
+        this.requestSnapshot = requestSnapshot;
+    }
+
+    /** Returns the entry for {@code command}, stamped with the clocks of this process. */
+    static Message createEntry(byte[] command) {
+        ByteBuffer entry = ByteBuffer.allocate(ENTRY_HEADER_BYTES + command.length)
+                .put(ENTRY_FORMAT_VERSION)
+                .putLong(MonotonicClock.getNowMs())
+                .putLong(System.currentTimeMillis())
+                .put(command);
+        return Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.array()));
+    }
+
+    /** Returns a future that completes when the command at {@code logIndex} has been applied on this replica. */
+    CompletableFuture<Void> awaitApplied(long logIndex) {
+        CompletableFuture<Void> waiter = indexWaiters.computeIfAbsent(logIndex, index -> new CompletableFuture<>());
+        completeIndexWaiters();
+        return waiter;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        loadSnapshot(storage.loadLatestSnapshot());
+    }
+
+    @Override
+    public void pause() {
+        isPaused = true;
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+        return isPaused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        loadSnapshot(storage.loadLatestSnapshot());
+        isPaused = false;
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        try {
+            return CompletableFuture.completedFuture(applyEntry(entry));
+        } catch (RuntimeException | Error e) {
+            delegate.handleFatalError(e);
+            throw e;
+        }
+    }
+
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex lastApplied = getLastAppliedTermIndex();
+        byte[] snapshot = delegate.createSnapshot();
+        File file = storage.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
+        try (var output = new AtomicFileOutputStream(file)) {
+            output.write(snapshot);
+        }
+        MD5Hash digest = computeDigest(snapshot);
+        MD5FileUtil.saveMD5File(file, digest);
+        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), lastApplied));
+        return lastApplied.getIndex();
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId leaderId) {
+        onRoleChanged.run();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        onRoleChanged.run();
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        onRoleChanged.run();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        delegate.handleFatalError(new IOException("cannot write the Raft log", cause));
+    }
+
+    private Message applyEntry(LogEntryProto entry) {
+        long startNanos = System.nanoTime();
+        ByteBuffer payload = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+        byte version = payload.get();
+        if (version != ENTRY_FORMAT_VERSION) {
+            throw new IllegalStateException("log entry index=" + entry.getIndex() + " has format version=" + version
+                    + ", expected " + ENTRY_FORMAT_VERSION);
+        }
+        long monotonicMs = payload.getLong();
+        long epochMs = payload.getLong();
+        var command = new byte[payload.remaining()];
+        payload.get(command);
+        Message reply = delegate.applyCommand(entry.getTerm(), monotonicMs, epochMs, command)
+                .map(Message::valueOf)
+                .orElse(Message.EMPTY);
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        completeIndexWaiters();
+
+        bytesSinceSnapshot += command.length + ENTRY_OVERHEAD_BYTES;
+        applyNanosSinceSnapshot += System.nanoTime() - startNanos;
+        if (bytesSinceSnapshot > snapshotThresholdBytes || applyNanosSinceSnapshot > MAX_REPLAY_NANOS) {
+            bytesSinceSnapshot = 0;
+            applyNanosSinceSnapshot = 0;
+            requestSnapshot.run();
+        }
+        return reply;
+    }
+
+    private void loadSnapshot(@Nullable SingleFileSnapshotInfo info) throws IOException {
+        if (info == null) {
+            return;
+        }
+        File file = info.getFile().getPath().toFile();
+        byte[] snapshot = Files.readAllBytes(file.toPath());
+        MD5FileUtil.verifySavedMD5(file, computeDigest(snapshot));
+        delegate.restoreSnapshot(snapshot);
+        setLastAppliedTermIndex(info.getTermIndex());
+        completeIndexWaiters();
+    }
+
+    private void completeIndexWaiters() {
+        var reached = indexWaiters.headMap(getLastAppliedTermIndex().getIndex(), true);
+        for (var waiter = reached.pollFirstEntry(); waiter != null; waiter = reached.pollFirstEntry()) {
+            waiter.getValue().complete(null);
+        }
+    }
+
+    private static MD5Hash computeDigest(byte[] snapshot) {
+        return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(snapshot));
+    }
+}

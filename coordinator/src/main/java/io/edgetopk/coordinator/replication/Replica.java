@@ -1,0 +1,312 @@
+package io.edgetopk.coordinator.replication;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.edgetopk.coordinator.replication.PeerMethods.Membership;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
+import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of a Raft group of 1, 3 or 5. Thread-safe. Every returned future completes in bounded time, and fails
+ * with {@link UnavailableException}; a command whose future failed may still be committed.
+ */
+public final class Replica implements Closeable {
+    /** Ratis reports a new leader, but not the loss of the old one on a follower. */
+    private static final long LEADERSHIP_POLL_MS = 25;
+
+    private static final long RECOVERY_PROBE_INTERVAL_MS = 100;
+    private static final long PROBE_INTERVAL_MS = 1_000;
+    private static final long COMMIT_TIMEOUT_MS = 5_000;
+    private static final long MEMBERSHIP_TIMEOUT_MS = RaftNode.STAGING_TIMEOUT_MS + COMMIT_TIMEOUT_MS;
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    private final ReplicaSettings settings;
+    private final ReplicatedStateMachine stateMachine;
+    private final byte[] barrierCommand;
+    private final Supplier<JsonNode> details;
+    private final DataDirectory directory;
+    private final PeerClient client;
+    private final RestartGate gate = new RestartGate(this::fetchCandidateFence);
+    private final SharedBarrier barrier = new SharedBarrier(this::commitBarrier);
+    private final Recovery recovery;
+    private final RaftNode node;
+    private final PeerMonitor monitor;
+    private final ScheduledExecutorService leadershipThread = createScheduler("raft-leadership");
+    private final ScheduledExecutorService probeThread = createScheduler("raft-probe");
+    private final ExecutorService blockingExecutor =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("raft-reconnect", true));
+    private volatile Leadership leadership = Leadership.NONE;
+    private volatile @Nullable CompletableFuture<Void> barrierInFlight;
+    private volatile boolean isClosed;
+
+    /**
+     * Locks the data directory. Nothing runs until {@link #start}.
+     *
+     * @param barrierCommand the command that {@link #awaitBarrier} commits
+     * @param details supplies {@link ReplicaReport#details}, on any thread
+     */
+    public Replica(
+            ReplicaSettings settings,
+            ReplicatedStateMachine stateMachine,
+            byte[] barrierCommand,
+            Supplier<JsonNode> details)
+            throws IOException {
+        this(settings, stateMachine, barrierCommand, details, List.of());
+    }
+
+    /** @param interceptors see each request from a peer before the restart gate does */
+    Replica(
+            ReplicaSettings settings,
+            ReplicatedStateMachine stateMachine,
+            byte[] barrierCommand,
+            Supplier<JsonNode> details,
+            List<ServerInterceptor> interceptors)
+            throws IOException {
+        this.settings = settings;
+        this.stateMachine = stateMachine;
+        this.barrierCommand = barrierCommand.clone();
+        this.details = details;
+        client = new PeerClient(settings);
+        directory = DataDirectory.open(settings.dataDirectory(), settings.id());
+        recovery = new Recovery(gate, settings);
+        node = new RaftNode(
+                settings,
+                directory.getRaftDirectory(),
+                stateMachine,
+                () -> leadershipThread.execute(this::refreshLeadership),
+                (builder, types) -> addServices(builder, interceptors));
+        monitor = new PeerMonitor(settings, node, client, blockingExecutor);
+    }
+
+    /** Loads the latest snapshot, listens for peers and begins recovery. The caller closes the replica on failure. */
+    public void start() throws IOException {
+        try {
+            node.start();
+        } catch (RuntimeException e) {
+            throw new IOException(
+                    "cannot start the replica on " + settings.listenAddress() + " from " + settings.dataDirectory(),
+                    Futures.unwrapError(e));
+        }
+        probeThread.execute(this::runProbeRound);
+        var unused = leadershipThread.scheduleWithFixedDelay(
+                this::refreshLeadership, 0, LEADERSHIP_POLL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    public Leadership getLeadership() {
+        return leadership;
+    }
+
+    /** Returns why this replica cannot serve a read, as far as it knows without asking a peer. */
+    public Optional<String> getUnavailableReason() {
+        return findObstacle(leadership)
+                .or(() -> recovery.isRecovered()
+                        ? Optional.empty()
+                        : Optional.of("replica " + settings.id() + " is catching up"));
+    }
+
+    public long getAppliedIndex() {
+        return node.getAppliedIndex();
+    }
+
+    /** Returns this replica's state, as its peers see it. */
+    public ReplicaReport createReport() {
+        Leadership current = node.getLeadership();
+        return new ReplicaReport(
+                settings.id(),
+                current.term(),
+                node.getLastEntry(),
+                current.isSelf(),
+                recovery.isRecovered(),
+                gate.getFence(),
+                node.getMemberships(),
+                details.get());
+    }
+
+    /** Returns the latest report of each reachable peer, by id. They are about a second old. */
+    public Map<String, ReplicaReport> getPeerReports() {
+        return monitor.getReports();
+    }
+
+    /** Commits {@code command} if this replica leads. */
+    public CompletableFuture<CommitResult> proposeCommand(byte[] command) {
+        return Futures.limitDuration(node.appendCommand(command), COMMIT_TIMEOUT_MS, "the commit");
+    }
+
+    /** Commits {@code command} through the leader, whichever replica that is. */
+    public CompletableFuture<CommitResult> submitCommand(byte[] command) {
+        return callLeader(PeerMethods.SUBMIT, command, this::proposeCommand, COMMIT_TIMEOUT_MS);
+    }
+
+    /** Completes once the local state includes every command that was committed before this call. */
+    public CompletableFuture<Void> awaitBarrier() {
+        return barrier.awaitNext();
+    }
+
+    /** Replaces the membership with {@code addresses}. The added replicas must be running. */
+    public CompletableFuture<CommitResult> setMembers(Map<String, String> addresses) {
+        return callLeader(
+                PeerMethods.SET_MEMBERS, new Membership(addresses), this::changeMembership, MEMBERSHIP_TIMEOUT_MS);
+    }
+
+    /**
+     * Lets a restarted replica vote without the word of the peers that are down. That is safe only if its disk is
+     * neither old nor empty.
+     *
+     * @return false if the replica had recovered already
+     */
+    public boolean forceRecovery() {
+        if (recovery.isRecovered()) {
+            return false;
+        }
+        recovery.forceFence(createReport(), monitor.getReports().values());
+        return true;
+    }
+
+    @Override
+    public void close() throws IOException {
+        isClosed = true;
+        leadershipThread.shutdownNow();
+        probeThread.shutdownNow();
+        client.close();
+        try (directory) {
+            node.close();
+        }
+    }
+
+    private NettyServerBuilder addServices(NettyServerBuilder builder, List<ServerInterceptor> interceptors) {
+        builder.addService(PeerMethods.bindService(
+                        callerId -> CompletableFuture.completedFuture(createReport()),
+                        this::proposeCommand,
+                        this::changeMembership))
+                .intercept(gate);
+        interceptors.forEach(builder::intercept);
+        return builder;
+    }
+
+    private CompletableFuture<CommitResult> changeMembership(Membership membership) {
+        LOG.info("Changing the replicas to {}", membership.addresses());
+        return Futures.limitDuration(
+                node.setMembers(membership.addresses()), MEMBERSHIP_TIMEOUT_MS, "the membership change");
+    }
+
+    private <Q> CompletableFuture<CommitResult> callLeader(
+            MethodDescriptor<Q, CommitResult> method,
+            Q request,
+            Function<Q, CompletableFuture<CommitResult>> localMethod,
+            long timeoutMs) {
+        Leadership current = leadership;
+        Optional<String> obstacle = findObstacle(current);
+        if (obstacle.isPresent()) {
+            return Futures.failAsUnavailable(obstacle.get());
+        }
+        if (current.isSelf()) {
+            return localMethod.apply(request);
+        }
+        String address = collectAddresses().get(current.leaderId());
+        return address == null
+                ? Futures.failAsUnavailable("leader " + current.leaderId() + " is not a known member")
+                : client.callPeer(address, method, request, timeoutMs);
+    }
+
+    /** Returns why no request can be sent to a leader. */
+    private Optional<String> findObstacle(Leadership current) {
+        return recovery.getWaitReason()
+                .or(() -> current.leaderId() == null
+                        ? Optional.of("knows no leader in term " + current.term())
+                        : Optional.empty())
+                .map(reason -> "replica " + settings.id() + " " + reason);
+    }
+
+    private CompletableFuture<Void> commitBarrier() {
+        int timeoutMs = settings.getRequestTimeoutMs();
+        CompletableFuture<Void> applied = callLeader(PeerMethods.SUBMIT, barrierCommand, node::appendCommand, timeoutMs)
+                .thenCompose(result -> node.awaitApplied(result.logIndex()));
+        barrierInFlight = applied;
+        return Futures.limitDuration(applied, timeoutMs, "the read barrier").thenRun(recovery::markRecovered);
+    }
+
+    private void refreshLeadership() {
+        if (!node.isAlive() && !isClosed) {
+            leadershipThread.shutdown();
+            stateMachine.handleFatalError(
+                    new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed"));
+            return;
+        }
+        Leadership current = node.getLeadership();
+        Leadership previous = leadership;
+        if (current.equals(previous)) {
+            return;
+        }
+        CompletableFuture<Void> interrupted = barrierInFlight;
+        leadership = current;
+        LOG.info(
+                "Term {}: {}",
+                current.term(),
+                current.leaderId() == null ? "no leader" : current.leaderId() + " leads");
+        stateMachine.handleLeadershipChanged(current);
+        if (interrupted != null) {
+            interrupted.completeExceptionally(new UnavailableException("leader " + previous.leaderId() + " was lost"));
+        }
+    }
+
+    private void runProbeRound() {
+        try {
+            long startMs = MonotonicClock.getNowMs();
+            Map<String, ReplicaReport> reports = monitor.probePeers(collectAddresses());
+            recovery.handleReports(createReport(), reports, startMs);
+            if (!recovery.isRecovered()) {
+                // The entry also starts the catch-up: an idle Ratis leader does not repair a shortened log.
+                Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("Not caught up", error));
+            }
+            boolean isSettled = recovery.isRecovered() && leadership.leaderId() != null;
+            long delayMs = isSettled ? PROBE_INTERVAL_MS : RECOVERY_PROBE_INTERVAL_MS;
+            var unused = probeThread.schedule(this::runProbeRound, delayMs, TimeUnit.MILLISECONDS);
+        } catch (RuntimeException e) {
+            if (!isClosed) {
+                stateMachine.handleFatalError(e);
+            }
+        }
+    }
+
+    /** Returns the members in the newest log known, which may be a peer's, and the configured peers until recovery. */
+    private Map<String, String> collectAddresses() {
+        var addresses = new TreeMap<String, String>();
+        if (!recovery.isRecovered()) {
+            addresses.putAll(
+                    Fence.findNewest(createReport(), monitor.getReports().values())
+                            .collectMembers());
+            addresses.putAll(settings.peers());
+        } else {
+            node.getMemberships().forEach(addresses::putAll);
+        }
+        return addresses;
+    }
+
+    private Optional<Fence> fetchCandidateFence(String candidateId) {
+        return monitor.fetchFence(candidateId, createReport().collectMembers());
+    }
+
+    private static ScheduledExecutorService createScheduler(String threadName) {
+        return new ScheduledThreadPoolExecutor(
+                1, new DefaultThreadFactory(threadName, true), new ThreadPoolExecutor.DiscardPolicy());
+    }
+}

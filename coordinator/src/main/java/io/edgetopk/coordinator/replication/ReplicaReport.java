@@ -1,0 +1,34 @@
+package io.edgetopk.coordinator.replication;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica tells a peer that probes it.
+ *
+ * @param isLeader whether the replica believes that it leads {@code term}
+ * @param isRecovered whether it has applied an entry that was committed after its process started
+ * @param fence null until it has heard from enough peers
+ * @param memberships Raft addresses by id: the current membership, then the previous one during a change
+ * @param details what the application adds for its peers
+ */
+public record ReplicaReport(
+        String id,
+        long term,
+        LogPosition lastEntry,
+        boolean isLeader,
+        boolean isRecovered,
+        @Nullable Fence fence,
+        List<Map<String, String>> memberships,
+        JsonNode details) {
+
+    /** Returns the Raft address of each replica that is in any of {@link #memberships}. */
+    public Map<String, String> collectMembers() {
+        var members = new TreeMap<String, String>();
+        memberships.forEach(members::putAll);
+        return members;
+    }
+}

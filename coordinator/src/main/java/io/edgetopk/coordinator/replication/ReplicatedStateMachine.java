@@ -1,0 +1,29 @@
+package io.edgetopk.coordinator.replication;
+
+import java.util.Optional;
+
+/**
+ * The deterministic state that a {@link Replica} replicates.
+ *
+ * <p>{@link #applyCommand}, {@link #createSnapshot} and {@link #restoreSnapshot} are never called concurrently with
+ * each other. The two notifications may arrive on any thread and must not block.
+ */
+public interface ReplicatedStateMachine {
+    /**
+     * Applies a committed command, in log order.
+     *
+     * @param monotonicMs the leader's {@link MonotonicClock} when it appended the command
+     * @param epochMs the leader's wall clock at the same time
+     * @return the reason why the command was refused, or empty
+     */
+    Optional<String> applyCommand(long term, long monotonicMs, long epochMs, byte[] command);
+
+    byte[] createSnapshot();
+
+    void restoreSnapshot(byte[] snapshot);
+
+    void handleLeadershipChanged(Leadership leadership);
+
+    /** Reports that the replica has stopped and that the process must be restarted. */
+    void handleFatalError(Throwable cause);
+}

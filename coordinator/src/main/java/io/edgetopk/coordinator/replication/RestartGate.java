@@ -1,0 +1,97 @@
+package io.edgetopk.coordinator.replication;
+
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses, before Ratis sees them, the Raft requests that this replica's {@link Fence} forbids, and all of them until
+ * it has one.
+ *
+ * <p>A candidate votes for itself without a request, and Ratis has no hook that stops it. Each voter therefore asks
+ * the candidate for its fence and enforces that one too.
+ */
+final class RestartGate implements ServerInterceptor {
+    private final Function<String, Optional<Fence>> fetchCandidateFence;
+    private volatile @Nullable Fence fence;
+
+    /** @param fetchCandidateFence blocks; returns empty if the candidate has no fence, is no member or is silent */
+    RestartGate(Function<String, Optional<Fence>> fetchCandidateFence) {
+        this.fetchCandidateFence = fetchCandidateFence;
+    }
+
+    @Nullable
+    Fence getFence() {
+        return fence;
+    }
+
+    void setFence(Fence fence) {
+        this.fence = fence;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+            private boolean isRefused;
+
+            @Override
+            public void onMessage(Q request) {
+                if (isRefused) {
+                    return;
+                }
+                if (allowsRequest(request)) {
+                    super.onMessage(request);
+                } else {
+                    isRefused = true;
+                    call.close(
+                            Status.UNAVAILABLE.withDescription("refused by the restart gate, fence=" + fence),
+                            new Metadata());
+                }
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!isRefused) {
+                    super.onHalfClose();
+                }
+            }
+        };
+    }
+
+    private boolean allowsRequest(Object request) {
+        Fence current = fence;
+        if (request instanceof AppendEntriesRequestProto append) {
+            return current != null && current.allowsLeader(append.getLeaderTerm());
+        }
+        if (request instanceof InstallSnapshotRequestProto snapshot) {
+            return current != null && current.allowsLeader(snapshot.getLeaderTerm());
+        }
+        if (request instanceof RequestVoteRequestProto vote) {
+            String candidateId = vote.getServerRequest().getRequestorId().toStringUtf8();
+            return current != null
+                    && allowsVote(current, vote)
+                    && fetchCandidateFence
+                            .apply(candidateId)
+                            .filter(candidateFence -> allowsVote(candidateFence, vote))
+                            .isPresent();
+        }
+        return current != null || !(request instanceof StartLeaderElectionRequestProto);
+    }
+
+    private static boolean allowsVote(Fence fence, RequestVoteRequestProto vote) {
+        LogPosition lastEntry = LogPosition.of(TermIndex.valueOf(vote.getCandidateLastEntry()));
+        return fence.allowsCandidate(vote.getPreVote(), vote.getCandidateTerm(), lastEntry);
+    }
+}

@@ -1,0 +1,46 @@
+package io.edgetopk.coordinator.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Appends each command to a list, refuses one that is already in it, and ignores the empty barrier command. */
+final class ListStateMachine implements ReplicatedStateMachine {
+    final List<String> values = new CopyOnWriteArrayList<>();
+    final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    volatile boolean isRestored;
+
+    @Override
+    public Optional<String> applyCommand(long term, long monotonicMs, long epochMs, byte[] command) {
+        String value = new String(command, UTF_8);
+        if (values.contains(value)) {
+            return Optional.of("duplicate " + value);
+        }
+        if (!value.isEmpty()) {
+            values.add(value);
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+        return String.join("\n", values).getBytes(UTF_8);
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] snapshot) {
+        values.clear();
+        values.addAll(new String(snapshot, UTF_8).lines().toList());
+        isRestored = true;
+    }
+
+    @Override
+    public void handleLeadershipChanged(Leadership leadership) {}
+
+    @Override
+    public void handleFatalError(Throwable cause) {
+        fatalErrors.add(cause);
+    }
+}

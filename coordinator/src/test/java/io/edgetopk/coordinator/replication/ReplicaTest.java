@@ -1,0 +1,177 @@
+package io.edgetopk.coordinator.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.transport.tls.NodeRole;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaTest {
+    private TestGroup group;
+
+    @BeforeEach
+    void createGroup(@TempDir Path directory) throws IOException {
+        group = new TestGroup(directory);
+    }
+
+    @AfterEach
+    void closeGroup() throws IOException {
+        group.close();
+    }
+
+    @Test
+    void singleReplicaRestartsFromSnapshotAndRefusesDamagedOne() throws Exception {
+        group.setSnapshotThresholdBytes(1);
+        group.startGroup("a");
+        group.writeValue("a", "first");
+        CommitResult duplicate =
+                group.getReplica("a").submitCommand("first".getBytes(UTF_8)).get();
+        assertThat(duplicate.refusal()).isEqualTo("duplicate first");
+        TestGroup.retryUntilSuccess(() -> findSnapshots("a").get(0));
+        group.writeValue("a", "second");
+        group.stopReplica("a");
+
+        group.startReplica("a");
+        assertThat(group.readValues("a")).containsExactly("first", "second");
+        assertThat(group.getStateMachine("a").isRestored).isTrue();
+
+        group.stopReplica("a");
+        for (Path snapshot : findSnapshots("a")) {
+            Files.writeString(snapshot, "damaged");
+        }
+        assertThatThrownBy(() -> group.startReplica("a"))
+                .isInstanceOf(IOException.class)
+                .hasStackTraceContaining("MD5");
+    }
+
+    @Test
+    void everyReplicaReadsEveryCompletedWrite() throws Exception {
+        group.startGroup("a", "b", "c");
+        List<String> ids = List.of("a", "b", "c");
+        for (int index = 0; index < 60; index++) {
+            group.writeValue(ids.get(index % 3), "value" + index);
+            assertThat(group.readValues(ids.get(index / 3 % 3))).hasSize(index + 1);
+        }
+    }
+
+    @Test
+    void wholeGroupRestartsOnOtherAddresses() throws Exception {
+        group.startGroup("a", "b", "c");
+        group.writeValue("a", "value");
+        group.close();
+        group.forgetAddresses();
+        group.startGroup("a", "b", "c");
+        assertThat(group.readValues("c")).containsExactly("value");
+    }
+
+    @Test
+    void partitionedLeaderServesNoRead() throws Exception {
+        group.startGroup("a", "b", "c");
+        String leader = group.awaitLeader();
+        List<String> others = group.getOtherPeers(leader);
+        others.forEach(other -> group.partitionReplicas(leader, other));
+
+        assertThatThrownBy(group.getReplica(leader).awaitBarrier()::get).hasCauseInstanceOf(UnavailableException.class);
+        group.writeValue(others.get(0), "during partition");
+        assertThatThrownBy(group.getReplica(leader).awaitBarrier()::get).hasCauseInstanceOf(UnavailableException.class);
+
+        group.healPartitions();
+        assertThat(group.readValues(leader)).containsExactly("during partition");
+    }
+
+    @Test
+    void deadReplicaIsReplacedAfterTheLogWasPurged() throws Exception {
+        group.setSnapshotThresholdBytes(1 << 20);
+        group.startGroup("a", "b", "c");
+        group.stopReplica("c");
+        List<String> expected = writeSeveralSegments("a");
+
+        List<String> members = List.of("a", "b", "d");
+        group.setPeers(members);
+        group.startReplica("d");
+        TestGroup.retryUntilSuccess(() ->
+                group.getReplica("a").setMembers(group.getAddresses(members)).get());
+        assertThat(group.readValues("d")).isEqualTo(expected);
+        assertThat(group.getStateMachine("d").isRestored).isTrue();
+
+        group.stopReplica("d");
+        group.deleteDisk("d");
+        group.startReplica("d");
+        assertThat(group.readValues("d")).isEqualTo(expected);
+
+        group.stopReplica("a");
+        group.writeValue("d", "without a");
+        assertThat(group.readValues("b")).endsWith("without a");
+    }
+
+    @Test
+    void peerWithSiteCertificateIsRefused() throws Exception {
+        group.startGroup("a");
+        String address = group.getAddresses(List.of("a")).get("a");
+        try (var coordinator = new PeerClient(group.createSettings("a", NodeRole.COORDINATOR));
+                var site = new PeerClient(group.createSettings("a", NodeRole.SITE))) {
+            assertThat(coordinator
+                            .callPeer(address, PeerMethods.PROBE, "b", 30_000)
+                            .get()
+                            .id())
+                    .isEqualTo("a");
+            assertThatThrownBy(site.callPeer(address, PeerMethods.PROBE, "b", 30_000)::get)
+                    .hasCauseInstanceOf(UnavailableException.class);
+        }
+    }
+
+    @Test
+    void dataDirectoryBelongsToOneRunningReplica() throws Exception {
+        Path directory = group.getDataDirectory("a");
+        try (var ignored = DataDirectory.open(directory, "a")) {
+            assertThatThrownBy(() -> DataDirectory.open(directory, "a")).hasMessageContaining("is locked");
+        }
+        assertThatThrownBy(() -> DataDirectory.open(directory, "b")).hasMessageContaining("id a', expected");
+    }
+
+    @Test
+    void portInUseIsReported() throws Exception {
+        group.setPeers(List.of("a"));
+        int port =
+                group.createSettings("a", NodeRole.COORDINATOR).listenAddress().getPort();
+        try (var ignored = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            assertThatThrownBy(() -> group.startReplica("a"))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining(":" + port)
+                    .hasStackTraceContaining("Address already in use");
+        }
+    }
+
+    /** Fills two log segments with refused duplicates, then writes enough entries for the purge to pass them. */
+    private List<String> writeSeveralSegments(String id) {
+        String large = "x".repeat(2 << 20);
+        var expected = new ArrayList<>(List.of(large));
+        for (int index = 0; index < 8; index++) {
+            group.writeValue(id, large);
+        }
+        for (int index = 0; index < 70; index++) {
+            expected.add("value" + index);
+            group.writeValue(id, "value" + index);
+        }
+        group.writeValue(id, large);
+        return expected;
+    }
+
+    private List<Path> findSnapshots(String id) throws IOException {
+        try (var files = Files.walk(group.getDataDirectory(id))) {
+            return files.filter(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+"))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.edgetopk.coordinator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Restarts real replicas from empty and old disks, without telling them. */
+class RestartGateTest {
+    /** Long enough for several elections. */
+    private static final Duration OBSERVATION = Duration.ofSeconds(3);
+
+    private TestGroup group;
+
+    enum Disk {
+        OLD,
+        EMPTY
+    }
+
+    @BeforeEach
+    void createGroup(@TempDir Path directory) throws IOException {
+        group = new TestGroup(directory);
+    }
+
+    @AfterEach
+    void closeGroup() throws IOException {
+        group.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void writeSurvivesTheLossOfOneOfItsTwoCopies(Disk disk) throws Exception {
+        commitWriteThatOnlyReplicaAKeeps(disk);
+        group.startReplica("b");
+        group.startReplica("c");
+        assertNoReplicaServes("b", "c");
+        assertThatThrownBy(group.getReplica("b").awaitBarrier()::get).hasMessageContaining("replicas [a]");
+
+        group.startReplica("a");
+        for (String id : List.of("c", "b", "a")) {
+            assertThat(group.readValues(id)).containsExactly("before backup", "after backup");
+        }
+    }
+
+    /** Shows that the scenario above loses the write without the gate, which is the risk of the override. */
+    @Test
+    void forcedRecoveryServesWithoutTheMissingReplica() throws Exception {
+        commitWriteThatOnlyReplicaAKeeps(Disk.OLD);
+        group.startReplica("b");
+        group.startReplica("c");
+        assertThat(group.getReplica("b").forceRecovery()).isTrue();
+        assertThat(group.getReplica("c").forceRecovery()).isTrue();
+
+        assertThat(group.readValues("b")).containsExactly("before backup");
+        assertThat(group.getReplica("b").forceRecovery()).isFalse();
+    }
+
+    @Test
+    void oldDiskDoesNotFollowADeposedLeader() throws Exception {
+        group.startGroup("a", "b", "c");
+        String restored = group.getOtherPeers(group.awaitLeader()).get(0);
+        group.stopReplica(restored);
+        group.backUpDisk(restored);
+        group.startReplica(restored);
+        group.readValues(restored);
+        List<String> others = group.getOtherPeers(restored);
+        String deposed =
+                others.get(group.getReplica(others.get(0)).getLeadership().isSelf() ? 0 : 1);
+        String successor = others.get(1 - others.indexOf(deposed));
+
+        group.partitionReplicas(deposed, restored);
+        group.partitionReplicas(deposed, successor);
+        group.writeValue(successor, "new term");
+        group.stopReplica(restored);
+        group.restoreDisk(restored);
+        group.healPartitions();
+        group.partitionReplicas(successor, restored);
+        group.partitionReplicas(successor, deposed);
+        group.startReplica(restored);
+        assertNoReplicaServes(deposed, restored);
+
+        group.healPartitions();
+        assertThat(group.readValues(restored)).containsExactly("new term");
+        assertThat(group.readValues(deposed)).containsExactly("new term");
+    }
+
+    @Test
+    void fenceHoldsAfterThePeerThatHasTheWriteStops() throws Exception {
+        commitWriteThatOnlyReplicaAKeeps(Disk.OLD);
+        // Replica a answers probes, but has no fence itself and so cannot lead, because it cannot reach c.
+        group.blockRequests("a", "c");
+        for (String id : List.of("a", "b", "c")) {
+            group.startReplica(id);
+        }
+        TestGroup.retryUntilSuccess(() -> group.getReplica("b").createReport().fence());
+        TestGroup.retryUntilSuccess(() -> group.getReplica("c").createReport().fence());
+        group.stopReplica("a");
+        assertNoReplicaServes("b", "c");
+
+        group.healPartitions();
+        group.startReplica("a");
+        assertThat(group.readValues("c")).containsExactly("before backup", "after backup");
+    }
+
+    @Test
+    void emptyDiskRejoinsAGroupOfFiveWhileAnotherReplicaIsDown() throws Exception {
+        group.startGroup("a", "b", "c", "d", "e");
+        group.writeValue("a", "value");
+        group.stopReplica("e");
+        group.stopReplica("d");
+        group.deleteDisk("d");
+        group.startReplica("d");
+        assertThat(group.readValues("d")).containsExactly("value");
+
+        group.stopReplica("c");
+        group.writeValue("d", "needs d");
+        assertThat(group.readValues("a")).containsExactly("value", "needs d");
+    }
+
+    /** Commits a write on a and b while c is down, stops a and b, and takes the write from b's disk. */
+    private void commitWriteThatOnlyReplicaAKeeps(Disk disk) throws IOException {
+        group.startGroup("a", "b", "c");
+        group.writeValue("a", "before backup");
+        group.readValues("b");
+        group.readValues("c");
+        group.stopReplica("b");
+        group.backUpDisk("b");
+        group.startReplica("b");
+        group.readValues("b");
+        group.stopReplica("c");
+        group.writeValue("a", "after backup");
+        group.stopReplica("a");
+        group.stopReplica("b");
+        if (disk == Disk.OLD) {
+            group.restoreDisk("b");
+        } else {
+            group.deleteDisk("b");
+        }
+    }
+
+    private void assertNoReplicaServes(String... ids) {
+        long endNanos = System.nanoTime() + OBSERVATION.toNanos();
+        await().atMost(TestGroup.TIMEOUT).pollInSameThread().until(() -> {
+            for (String id : ids) {
+                assertThatThrownBy(group.getReplica(id).awaitBarrier()::get, "barrier on %s", id)
+                        .hasCauseInstanceOf(UnavailableException.class);
+            }
+            return System.nanoTime() - endNanos > 0;
+        });
+    }
+}

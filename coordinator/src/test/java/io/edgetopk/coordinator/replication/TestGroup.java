@@ -1,0 +1,246 @@
+package io.edgetopk.coordinator.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.node.NullNode;
+import io.edgetopk.coordinator.FreePorts;
+import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.tls.CertificateAuthority;
+import io.edgetopk.transport.tls.NodeCredentials;
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Grpc;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.util.FileUtils;
+
+/** Real replicas in one process, on loopback, with partitions and disks that a test can copy or delete. */
+final class TestGroup implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Path root;
+    private final CertificateAuthority authority;
+    private final Map<String, String> addresses = new TreeMap<>();
+    private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    private final Map<String, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
+    private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
+    private long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
+    private List<String> peerIds = List.of();
+
+    TestGroup(Path root) throws IOException {
+        this.root = root;
+        authority = CertificateAuthority.openOrCreate(root.resolve("ca"));
+    }
+
+    void setSnapshotThresholdBytes(long thresholdBytes) {
+        snapshotThresholdBytes = thresholdBytes;
+    }
+
+    /** Sets the peers that replicas are started with from now on. */
+    void setPeers(List<String> ids) {
+        peerIds = ids;
+    }
+
+    /** Starts a new group, and waits until every replica serves reads. */
+    void startGroup(String... ids) throws IOException {
+        setPeers(List.of(ids));
+        for (String id : ids) {
+            startReplica(id);
+        }
+        peerIds.forEach(this::readValues);
+    }
+
+    void startReplica(String id) throws IOException {
+        var stateMachine = new ListStateMachine();
+        var replica = new Replica(
+                createSettings(id, NodeRole.COORDINATOR),
+                stateMachine,
+                new byte[0],
+                NullNode::getInstance,
+                List.of(new Partition(id)));
+        stateMachines.put(id, stateMachine);
+        replicas.put(id, replica);
+        replica.start();
+    }
+
+    ReplicaSettings createSettings(String id, NodeRole role) throws IOException {
+        var identity = new NodeIdentity(role, id);
+        Path tlsDirectory = Files.createTempDirectory(root, "tls");
+        authority.issueCertificate(identity, tlsDirectory);
+        var credentials = NodeCredentials.load(tlsDirectory, identity);
+        Map<String, String> peers = getAddresses(peerIds);
+        return new ReplicaSettings(
+                id,
+                getDataDirectory(id),
+                Addresses.parse(peers.get(id)),
+                peers,
+                ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS,
+                snapshotThresholdBytes,
+                credentials.createKeyManager(),
+                credentials.createTrustManager(NodeRole.COORDINATOR));
+    }
+
+    Map<String, String> getAddresses(List<String> ids) {
+        var result = new TreeMap<String, String>();
+        ids.forEach(id -> result.put(id, addresses.computeIfAbsent(id, key -> "127.0.0.1:" + FreePorts.findPort())));
+        return result;
+    }
+
+    /** Gives every replica a new port at its next start. */
+    void forgetAddresses() {
+        addresses.clear();
+    }
+
+    void stopReplica(String id) throws IOException {
+        replicas.remove(id).close();
+    }
+
+    Replica getReplica(String id) {
+        return replicas.get(id);
+    }
+
+    ListStateMachine getStateMachine(String id) {
+        return stateMachines.get(id);
+    }
+
+    Path getDataDirectory(String id) {
+        return root.resolve(id);
+    }
+
+    /** Copies the directory of a stopped replica. */
+    void backUpDisk(String id) throws IOException {
+        Path source = getDataDirectory(id);
+        try (var files = Files.walk(source)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, root.resolve(id + ".backup").resolve(source.relativize(file)));
+            }
+        }
+    }
+
+    void restoreDisk(String id) throws IOException {
+        deleteDisk(id);
+        Files.move(root.resolve(id + ".backup"), getDataDirectory(id));
+    }
+
+    void deleteDisk(String id) throws IOException {
+        FileUtils.deleteFully(getDataDirectory(id));
+    }
+
+    void partitionReplicas(String first, String second) {
+        blockRequests(first, second);
+        blockRequests(second, first);
+    }
+
+    void blockRequests(String source, String target) {
+        blockedDirections.add(List.of(source, target));
+    }
+
+    void healPartitions() {
+        blockedDirections.clear();
+    }
+
+    String awaitLeader() {
+        return retryUntilSuccess(() -> replicas.entrySet().stream()
+                .filter(entry -> entry.getValue().getLeadership().isSelf())
+                .map(Map.Entry::getKey)
+                .findAny()
+                .orElseThrow());
+    }
+
+    List<String> getOtherPeers(String id) {
+        return peerIds.stream().filter(peer -> !peer.equals(id)).toList();
+    }
+
+    /** Commits {@code value} through replica {@code id}, with retries. */
+    void writeValue(String id, String value) {
+        retryUntilSuccess(
+                () -> replicas.get(id).submitCommand(value.getBytes(UTF_8)).get());
+    }
+
+    /** Returns the values on replica {@code id} after its first successful barrier. */
+    List<String> readValues(String id) {
+        return retryUntilSuccess(() -> {
+            replicas.get(id).awaitBarrier().get();
+            return List.copyOf(stateMachines.get(id).values);
+        });
+    }
+
+    static <T> T retryUntilSuccess(Callable<T> operation) {
+        return await().atMost(TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(20))
+                .ignoreExceptions()
+                .until(operation, Objects::nonNull);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (String id : List.copyOf(replicas.keySet())) {
+            stopReplica(id);
+        }
+    }
+
+    /** Fails every request to one replica that comes from a blocked peer. */
+    private final class Partition implements ServerInterceptor {
+        private final String targetId;
+
+        Partition(String targetId) {
+            this.targetId = targetId;
+        }
+
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            List<String> direction = List.of(getCallerId(call), targetId);
+            return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+                private boolean isDropped;
+
+                @Override
+                public void onMessage(Q request) {
+                    if (!isDropped && blockedDirections.contains(direction)) {
+                        isDropped = true;
+                        call.close(Status.UNAVAILABLE.withDescription("partitioned"), new Metadata());
+                    } else if (!isDropped) {
+                        super.onMessage(request);
+                    }
+                }
+
+                @Override
+                public void onHalfClose() {
+                    if (!isDropped) {
+                        super.onHalfClose();
+                    }
+                }
+            };
+        }
+
+        private static String getCallerId(ServerCall<?, ?> call) {
+            try {
+                var session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+                return NodeIdentity.fromCertificate((X509Certificate) session.getPeerCertificates()[0])
+                        .id();
+            } catch (CertificateException | SSLPeerUnverifiedException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+}
