@@ -116,7 +116,12 @@ public final class SiteServer {
         started.registerMetrics(metrics);
         monitor = started;
         var unused = stopRequested.thenRun(writer::requestStop);
-        writer.runUntilStopped();
+        try {
+            writer.runUntilStopped();
+        } catch (RuntimeException e) {
+            LOG.error("The writer failed; the site exits, and its next start recovers from the log", e);
+            throw e;
+        }
         LOG.info("Stopped at watermark={}", store.getWatermark());
     }
 }

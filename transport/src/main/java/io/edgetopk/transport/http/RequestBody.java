@@ -17,7 +17,9 @@ import java.util.zip.GZIPInputStream;
  */
 final class RequestBody {
     private static final byte[] EMPTY = {};
-    private static final int MAX_INITIAL_CAPACITY = 512 << 10;
+    /** How far the buffer of a body with a declared length may exceed the bytes received. */
+    private static final int MAX_GROWTH_FACTOR = 8;
+
     private static final int GZIP_BUFFER_BYTES = 64 << 10;
 
     private final HttpLimits limits;
@@ -49,9 +51,10 @@ final class RequestBody {
         long required = (long) length + chunkLength;
         if (required > bytes.length) {
             checkLength(required);
-            long preferred = Math.max(2L * bytes.length, Math.min(declaredLength, MAX_INITIAL_CAPACITY));
-            long maximum = declaredLength >= 0 ? declaredLength : limits.maxBodyBytes();
-            resize((int) Math.max(required, Math.min(preferred, maximum)));
+            resize((int)
+                    (declaredLength >= required
+                            ? Math.min(MAX_GROWTH_FACTOR * required, declaredLength)
+                            : Math.min(2 * required, limits.maxBodyBytes())));
         }
         chunk.readBytes(bytes, length, chunkLength);
         length += chunkLength;

@@ -115,6 +115,15 @@ class HttpServerTest {
     }
 
     @Test
+    void declaredLengthAloneHoldsLittleMemory() throws Exception {
+        startServer(PLAIN);
+        try (Socket stalled = openSocket("POST /echo HTTP/1.1\r\nContent-Length: 1000\r\n\r\nx")) {
+            await().until(() -> new String(metrics.scrape(), UTF_8).contains("edgetopk_http_buffered_bytes 8.0"));
+            assertThat(sendPost(new byte[1000]).statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void answersPipelinedRequestsInOrder() throws Exception {
         startServer(PLAIN);
         try (Socket socket =
