@@ -1,0 +1,227 @@
+package io.edgetopk.coordinator;
+
+import static io.edgetopk.coordinator.TestCoordinators.HTTP;
+import static io.edgetopk.coordinator.TestCoordinators.READ_TOKEN;
+import static io.edgetopk.coordinator.TestCoordinators.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.edgetopk.client.api.CoordinatorStatus;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.TopK;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class CoordinatorServerTest {
+    private static final String TOPK = "/v1/topk";
+    private static final String INIT = "/v1/admin/init";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void servesTheRankingOnEveryReplicaThroughAFailover() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1", "c2", "c3")) {
+            assertError(cluster.sendGet("c1", TOPK), 503, "not_initialized");
+            assertThat(cluster.sendPost("c2", INIT, "").statusCode()).isEqualTo(200);
+            assertError(cluster.sendPost("c3", INIT, ""), 409, "initialized already");
+            TestSite first = cluster.connectSite("s1");
+            TestSite second = cluster.connectSite("s2");
+            first.addEvents("/a", 5);
+            first.addEvents("/b", 4);
+            second.addEvents("/b", 3);
+            second.addEvents("/c", 1);
+            TopK answer = cluster.awaitAnswer("c1", TOPK, candidate -> sumWatermarks(candidate) == 13);
+            assertThat(answer.ranking()).containsExactly(new TopK.Entry(1, "/b", 7, 7), new TopK.Entry(2, "/a", 5, 5));
+
+            String leader = cluster.awaitLeader("c1");
+            String follower = leader.equals("c1") ? "c2" : "c1";
+            Iterator<String> events = openStream(cluster, follower, answer.version());
+            assertThat(parseEvent(events.next()).version()).isGreaterThan(answer.version());
+            cluster.stopServer(leader);
+            // The stream ends, or this call would block.
+            events.forEachRemaining(event -> {});
+
+            second.addEvents("/c", 9);
+            TopK next = cluster.awaitAnswer(follower, TOPK, candidate -> sumWatermarks(candidate) == 22);
+            assertThat(next.ranking()).extracting(TopK.Entry::key).containsExactly("/c", "/b");
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(cluster.getStatus(follower).replicas())
+                            .extracting(CoordinatorStatus.Member::role)
+                            .containsExactlyInAnyOrder(
+                                    CoordinatorStatus.Role.LEADER,
+                                    CoordinatorStatus.Role.FOLLOWER,
+                                    CoordinatorStatus.Role.UNREACHABLE));
+            String withoutMajority =
+                    "{\"replicas\": {\"%s\": \"127.0.0.1:1\", \"%s\": \"127.0.0.1:2\"}}".formatted(leader, follower);
+            assertError(cluster.sendPost(follower, "/v1/admin/replicas", withoutMajority), 409, "no majority");
+
+            cluster.deleteDisk(leader);
+            cluster.startServer(leader);
+            assertThat(cluster.awaitAnswer(leader, TOPK, candidate -> true).version())
+                    .isGreaterThanOrEqualTo(next.version());
+        }
+    }
+
+    @Test
+    void followerRelaysForASiteThatCannotReachTheLeader() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1", "c2", "c3")) {
+            cluster.sendPost("c1", INIT, "");
+            TestSite site = cluster.createSite("s1");
+            site.addEvents("/a", 3);
+            await().atMost(TIMEOUT).ignoreExceptions().until(() -> {
+                String follower = cluster.awaitLeader("c1").equals("c1") ? "c2" : "c1";
+                site.getClient()
+                        .connectThroughRelay(cluster.getSiteAddress(follower), site)
+                        .get();
+                return sumWatermarks(Json.MAPPER.readValue(
+                                cluster.sendGet("c1", TOPK).body(), TopK.class))
+                        == 3;
+            });
+        }
+    }
+
+    @Test
+    void operatorRetiresAndResetsALostSite() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            cluster.sendPost("c1", INIT, "");
+            cluster.connectSite("s1").addEvents("/a", 2);
+            TestSite lost = cluster.connectSite("s2");
+            lost.addEvents("/b", 5);
+            cluster.awaitAnswer("c1", TOPK, answer -> sumWatermarks(answer) == 7);
+            assertError(cluster.sendPost("c1", "/v1/admin/sites/s2/retire", ""), 409, "is reporting");
+            assertError(cluster.sendPost("c1", "/v1/admin/sites/s3/reset", ""), 409, "not registered");
+
+            lost.close();
+            TopK reachable = cluster.awaitAnswer(
+                    "c1", TOPK + "/reachable", answer -> !answer.excludedSites().isEmpty());
+            assertThat(reachable.ranking()).extracting(TopK.Entry::key).containsExactly("/a");
+            cluster.awaitAnswer("c1", TOPK, answer -> answer.sites().get(1).stale());
+            assertThat(cluster.sendGet("c1", "/metrics").body())
+                    .contains(
+                            "edgetopk_sites_unreachable 1.0",
+                            "edgetopk_answer_site_stale{site=\"s2\"} 1.0",
+                            "edgetopk_answer_events 7.0");
+
+            assertThat(cluster.sendPost("c1", "/v1/admin/sites/s2/retire", "").statusCode())
+                    .isEqualTo(200);
+            TopK retired = cluster.awaitAnswer("c1", TOPK, answer -> answer.status() == TopK.Status.LIVE);
+            assertThat(retired.ranking()).extracting(TopK.Entry::key).containsExactly("/b", "/a");
+
+            assertThat(cluster.sendPost("c1", "/v1/admin/sites/s2/reset", "").statusCode())
+                    .isEqualTo(200);
+            TopK reset = cluster.awaitAnswer(
+                    "c1", TOPK, answer -> answer.sites().get(1).generation() == 2);
+            assertThat(reset.ranking()).extracting(TopK.Entry::key).containsExactly("/a");
+        }
+    }
+
+    @Test
+    void rebuiltClusterAnswersOnlyOnceTheWholeRosterHasReported() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            cluster.sendPost("c1", INIT, "");
+            cluster.connectSite("s1").addEvents("/a", 2);
+            TopK before = cluster.awaitAnswer("c1", TOPK, answer -> sumWatermarks(answer) == 2);
+            String clusterId = cluster.getStatus("c1").clusterId();
+            cluster.stopServer("c1");
+            cluster.deleteDisk("c1");
+            cluster.startServer("c1");
+            assertError(cluster.sendGet("c1", TOPK), 503, "not_initialized");
+
+            cluster.sendPost("c1", INIT, "{\"cluster_id\": \"" + clusterId + "\", \"sites\": [\"s1\", \"s2\"]}");
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertError(cluster.sendGet("c1", TOPK), 503, "reported yet: s2"));
+            cluster.sendPost("c1", "/v1/admin/sites/s2/retire", "");
+            TopK after = cluster.awaitAnswer("c1", TOPK, answer -> true);
+            assertThat(after.ranking()).isEqualTo(before.ranking());
+            assertThat(after.version()).isGreaterThan(before.version());
+        }
+    }
+
+    @Test
+    void refusesBadRequestsAndCompressesOnRequest() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            for (String path : List.of(TOPK, TOPK + "/reachable", TOPK + "/stream", "/v1/status", "/metrics")) {
+                assertError(sendRequest(cluster.createRequest("c1", path, "unknown")), 401, "unauthorized");
+            }
+            for (String resource : List.of("init", "sites/s1/retire", "sites/s1/reset", "replicas", "force-recovery")) {
+                var request = cluster.createRequest("c1", "/v1/admin/" + resource, READ_TOKEN)
+                        .POST(BodyPublishers.noBody());
+                assertError(sendRequest(request), 403, "forbidden");
+            }
+            assertError(cluster.sendPost("c1", INIT, "{\"clusterid\": \"1\"}"), 400, "clusterid");
+            assertError(cluster.sendPost("c1", INIT, "{\"cluster_id\": \"1\"}"), 400, "needs both");
+            assertError(
+                    cluster.sendPost("c1", INIT, "{\"cluster_id\": \"x\", \"sites\": [\"s1\"]}"), 400, "hexadecimal");
+            assertError(cluster.sendPost("c1", INIT, "{\"cluster_id\": \"1\", \"sites\": [null]}"), 400, "site id");
+            assertError(cluster.sendPost("c1", INIT, "null"), 400, "JSON object");
+            assertError(
+                    cluster.sendPost("c1", "/v1/admin/replicas", "{\"replicas\": {\"c1\": \"x\"}}"), 400, "HOST:PORT");
+            assertError(cluster.sendGet("c1", "/dashboard/..%2Flogback-test.xml"), 404, "not_found");
+            assertError(
+                    sendRequest(cluster.createRequest("c1", TOPK + "/stream", READ_TOKEN)
+                            .header("Last-Event-ID", "x")),
+                    400,
+                    "Last-Event-ID");
+            assertError(cluster.sendGet("c1", "/readyz"), 503, "not_ready");
+
+            cluster.sendPost("c1", INIT, "");
+            assertError(cluster.sendPost("c1", "/v1/admin/force-recovery", ""), 409, "recovered already");
+            cluster.awaitAnswer("c1", TOPK, answer -> true);
+            assertThat(cluster.sendGet("c1", "/readyz").statusCode()).isEqualTo(200);
+            var compressed = cluster.createRequest("c1", TOPK, READ_TOKEN).header("Accept-Encoding", "br, gzip;q=0.5");
+            try (var body = new GZIPInputStream(
+                    HTTP.send(compressed.build(), BodyHandlers.ofInputStream()).body())) {
+                assertThat(Json.MAPPER.readValue(body, TopK.class).k()).isEqualTo(2);
+            }
+            assertThat(sendRequest(compressed.setHeader("Accept-Encoding", "gzip;q=0"))
+                            .body())
+                    .contains("\"k\":2");
+        }
+    }
+
+    /** Returns the data lines of a stream that has delivered at least one. */
+    private static Iterator<String> openStream(TestCoordinators cluster, String id, long lastEventId) {
+        HttpRequest request = cluster.createRequest(id, TOPK + "/stream", READ_TOKEN)
+                .header("Last-Event-ID", Long.toString(lastEventId))
+                .build();
+        return await().atMost(TIMEOUT)
+                .until(
+                        () -> {
+                            Stream<String> lines =
+                                    HTTP.send(request, BodyHandlers.ofLines()).body();
+                            return lines.filter(line -> line.startsWith("data: "))
+                                    .iterator();
+                        },
+                        Iterator::hasNext);
+    }
+
+    private static TopK parseEvent(String line) throws IOException {
+        return Json.MAPPER.readValue(line.substring("data: ".length()), TopK.class);
+    }
+
+    private static HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
+        return HTTP.send(request.build(), BodyHandlers.ofString());
+    }
+
+    private static long sumWatermarks(TopK answer) {
+        return answer.sites().stream().mapToLong(TopK.Site::watermark).sum();
+    }
+
+    private static void assertError(HttpResponse<String> response, int expectedStatus, String expectedText) {
+        assertThat(response.body()).contains(expectedText);
+        assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    }
+}
