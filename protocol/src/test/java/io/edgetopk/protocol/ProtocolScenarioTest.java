@@ -81,6 +81,20 @@ class ProtocolScenarioTest {
     }
 
     @Test
+    void ignoresReportsOfPreviousSessionOnSameLink() {
+        last.delayMs = 900;
+        for (int step = 0; step < 60; step++) {
+            addEverywhere(Map.of("a", 30L + step, "b", 20L));
+            cluster.runFor(437);
+            if (step % 7 == 0) {
+                cluster.reelectLeader();
+            }
+        }
+        cluster.runFor(4000);
+        assertThat(cluster.getAnswer().sites().get(2).watermark()).isEqualTo(last.getWatermark());
+    }
+
+    @Test
     void failoverResendsNoKey() {
         cluster.sites.forEach(site -> site.add("x".repeat(500), 10));
         cluster.runFor(3000);

@@ -85,6 +85,11 @@ final class TestCluster {
         connected.forEach(this::connect);
     }
 
+    /** Elects the same replica again. Its links stay open, and its uncommitted batch is lost. */
+    void reelectLeader() {
+        handleCoordinatorOutput(coordinator.handleLeaderChanged(++term, true, nowMs));
+    }
+
     void restart(TestSite site) {
         disconnect(site);
         site.start(nextId++, nowMs);

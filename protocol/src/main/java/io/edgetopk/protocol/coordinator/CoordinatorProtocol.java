@@ -6,9 +6,9 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.Hello;
-import io.edgetopk.protocol.message.Message.LogLost;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.MessageCodec;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -196,12 +196,12 @@ public final class CoordinatorProtocol {
         if (message instanceof Hello hello) {
             handleHello(new SiteLink(linkId, siteId, hello), output);
         } else if (link == null
-                || !(message instanceof Report || message instanceof LogLost || message instanceof Probe)) {
+                || !(message instanceof Report || message instanceof Resumed || message instanceof Probe)) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
         } else if (leader != null && message instanceof Report report) {
             leader.handleReport(link, report, nowMs, output);
-        } else if (leader != null && message instanceof LogLost) {
-            leader.handleLogLost(link);
+        } else if (leader != null && message instanceof Resumed resumed) {
+            leader.handleResumed(link, resumed);
         }
     }
 

@@ -6,6 +6,7 @@ import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.Situation;
 import io.edgetopk.protocol.planner.Targets;
@@ -58,7 +59,6 @@ final class Leader {
     private long roundDeadlineMs;
     private long proposeAtMs;
     private long nextScanMs;
-    private long sessionNumber;
     private long roundCount;
     private long planCount;
 
@@ -99,8 +99,8 @@ final class Leader {
 
     void handleReport(SiteLink link, Report report, long nowMs, Output output) {
         Session session = findSession(link);
-        if (session == null) {
-            return; // Sent before the site learned that its session had ended.
+        if (session == null || !session.isConfirmed()) {
+            return; // The report belongs to an earlier session.
         }
         if (queue.size() > MAX_QUEUED_UPDATES_PER_SITE * (state.sites.size() + 1)) {
             closeSession(session, "the replicated log does not accept reports", output);
@@ -117,9 +117,9 @@ final class Leader {
         }
     }
 
-    void handleLogLost(SiteLink link) {
+    void handleResumed(SiteLink link, Resumed resumed) {
         Session session = findSession(link);
-        if (session != null) {
+        if (session != null && session.confirm(resumed) && resumed.logLost()) {
             queue.add(new MarkLogLost(link.siteId(), session.getGeneration()));
             endSession(link.siteId());
         }
@@ -277,7 +277,8 @@ final class Leader {
         } else if (sessions.containsKey(site.id)) {
             link.close("another link of the site has a session", output);
         } else {
-            Session session = new Session(link, state, site, ++sessionNumber, schedule, currentTargets, nowMs, output);
+            Session session =
+                    new Session(link, state, site, queue.getBatchNumber(), schedule, currentTargets, nowMs, output);
             sessions.put(site.id, session);
             awaitSite(session, nowMs);
         }

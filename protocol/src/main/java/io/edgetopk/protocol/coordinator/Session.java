@@ -9,6 +9,7 @@ import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.TickTimeCoder;
 import io.edgetopk.protocol.planner.Targets;
@@ -25,6 +26,8 @@ final class Session {
 
     private final SiteLink link;
     private final SiteRecord site;
+    private final long term;
+    private final long number;
     private final int generation;
     private final TickTimeCoder timeCoder;
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
@@ -43,8 +46,9 @@ final class Session {
     private long heardAtMs;
     private int tickMs;
     private boolean planIncomplete;
+    private boolean confirmed;
 
-    /** Opens the session: sends {@link Resume}, then a plan that asks for the first report. */
+    /** Opens the session, whose {@code number} is that of the batch that opened it: sends {@link Resume}, then a plan that asks for the first report. */
     Session(
             SiteLink link,
             ReplicatedState state,
@@ -56,6 +60,8 @@ final class Session {
             Output output) {
         this.link = link;
         this.site = site;
+        this.number = number;
+        term = state.term;
         StreamId streamId = link.hello().streamId();
         boolean continuesStream = streamId.equals(site.streamId);
         committed = continuesStream ? site.certificate : Certificate.EMPTY;
@@ -98,6 +104,17 @@ final class Session {
 
     OptionalLong getRoundTripMs() {
         return roundTrip.getEstimateMs();
+    }
+
+    boolean isConfirmed() {
+        return confirmed;
+    }
+
+    /** Returns true if {@code resumed} answers this session's {@link Resume}. */
+    boolean confirm(Resumed resumed) {
+        boolean matches = resumed.term() == term && resumed.sessionNumber() == number;
+        confirmed |= matches;
+        return matches;
     }
 
     boolean owesReply() {

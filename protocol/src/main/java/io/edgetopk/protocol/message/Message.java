@@ -6,7 +6,7 @@ import io.edgetopk.protocol.certificate.Plan;
  * Everything that crosses a link between a site and a coordinator replica.
  *
  * <p>A site sends {@link Hello} on each link. The leader answers with {@link Resume} and an urgent {@link PlanUpdate},
- * or with {@link Refusal}. From then on the site sends one {@link Report} a tick and one for each urgent plan.
+ * or with {@link Refusal}. The site confirms with {@link Resumed}, and then sends one {@link Report} a tick and one for each urgent plan.
  */
 public sealed interface Message {
     /** Names a sequence of certificates. A site starts a new one whenever it cannot continue the last. */
@@ -78,12 +78,17 @@ public sealed interface Message {
         }
     }
 
-    /** Site to leader: the log lacks the history that {@link Resume} named. */
-    record LogLost() implements Message {}
+    /**
+     * Site to leader: the answer to {@link Resume}. Reports before it on the link belong to an earlier session, and
+     * would decode to wrong counts in this one.
+     *
+     * @param logLost true if the log lacks the certified history, so that no report follows
+     */
+    record Resumed(long term, long sessionNumber, boolean logLost) implements Message {}
 
     /** Replica to site: this replica does not lead {@code term}. */
     record FollowerNotice(long term) implements Message {}
 
-    /** Site to replica, only while it has no leader: makes TCP detect a link that was dropped silently. */
+    /** Site to replica, only while it cannot report: makes TCP detect a link that was dropped silently. */
     record Probe() implements Message {}
 }

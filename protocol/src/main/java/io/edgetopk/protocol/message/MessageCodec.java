@@ -8,12 +8,12 @@ import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.Hello;
-import io.edgetopk.protocol.message.Message.LogLost;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 
@@ -31,7 +31,7 @@ public final class MessageCodec {
         RESUME,
         REFUSAL,
         SCHEDULE,
-        LOG_LOST,
+        RESUMED,
         FOLLOWER_NOTICE,
         PROBE
     }
@@ -68,8 +68,13 @@ public final class MessageCodec {
         } else if (message instanceof FollowerNotice notice) {
             writer.writeEnum(Type.FOLLOWER_NOTICE);
             writer.writeUnsigned(notice.term());
+        } else if (message instanceof Resumed resumed) {
+            writer.writeEnum(Type.RESUMED);
+            writer.writeUnsigned(resumed.term());
+            writer.writeUnsigned(resumed.sessionNumber());
+            writer.writeBoolean(resumed.logLost());
         } else {
-            writer.writeEnum(message instanceof LogLost ? Type.LOG_LOST : Type.PROBE);
+            writer.writeEnum(Type.PROBE);
         }
         return writer.toByteArray();
     }
@@ -93,7 +98,7 @@ public final class MessageCodec {
             case RESUME -> readResume(reader);
             case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class));
             case SCHEDULE -> readSchedule(reader);
-            case LOG_LOST -> new LogLost();
+            case RESUMED -> new Resumed(reader.readUnsigned(), reader.readUnsigned(), reader.readBoolean());
             case FOLLOWER_NOTICE -> new FollowerNotice(reader.readUnsigned());
             case PROBE -> new Probe();
         };

@@ -5,11 +5,11 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.Hello;
-import io.edgetopk.protocol.message.Message.LogLost;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.site.SiteLog.Registration;
@@ -95,7 +95,7 @@ public final class SiteProtocol {
         if (message instanceof Resume resume) {
             handleResume(linkId, resume, nowMs, output);
         } else if (message instanceof Refusal received) {
-            handleRefusal(linkId, received.reason());
+            handleRefusal(linkId, received.reason(), nowMs);
         } else if (message instanceof FollowerNotice notice) {
             handleFollowerNotice(linkId, notice.term(), nowMs);
         } else if (!(message instanceof PlanUpdate || message instanceof Schedule)) {
@@ -171,7 +171,7 @@ public final class SiteProtocol {
             return;
         }
         if (registration != null && registration.clusterId() != resume.clusterId()) {
-            handleRefusal(linkId, Refusal.Reason.OTHER_CLUSTER);
+            handleRefusal(linkId, Refusal.Reason.OTHER_CLUSTER, nowMs);
             return;
         }
         boolean diverged = resume.certifiedIncarnationId() != 0
@@ -183,20 +183,19 @@ public final class SiteProtocol {
         }
         refusal = null;
         Reporter reporter = null;
-        if (diverged) {
-            send(linkId, new LogLost(), output);
-        } else if (stream.rewindTo(resume.baseSequence(), resume.baseDigest())) {
-            reporter = new Reporter(settings, log, stream, resume.schedule(), nowMs);
+        if (diverged || stream.rewindTo(resume.baseSequence(), resume.baseDigest())) {
+            send(linkId, new Resumed(resume.term(), resume.sessionNumber(), diverged), output);
+            reporter = diverged ? null : new Reporter(settings, log, stream, resume.schedule(), nowMs);
         } else {
             linkIds.forEach(id -> send(id, createHello(), output));
         }
-        followLeader(new Leader(linkId, resume.term(), resume.sessionNumber(), reporter));
+        followLeader(new Leader(linkId, resume.term(), resume.sessionNumber(), reporter), nowMs);
     }
 
-    private void handleRefusal(long linkId, Refusal.Reason reason) {
+    private void handleRefusal(long linkId, Refusal.Reason reason, long nowMs) {
         if (leader == null || leader.linkId() == linkId || leader.reporter() == null) {
             refusal = reason;
-            followLeader(new Leader(linkId, 0, 0, null));
+            followLeader(new Leader(linkId, 0, 0, null), nowMs);
         }
     }
 
@@ -210,11 +209,11 @@ public final class SiteProtocol {
         }
     }
 
-    private void followLeader(Leader newLeader) {
+    private void followLeader(Leader newLeader, long nowMs) {
         leader = newLeader;
         logCheckDeadlineMs = NEVER;
         leaderMissingSinceMs = NEVER;
-        nextProbeMs = NEVER;
+        nextProbeMs = newLeader.reporter() == null ? nowMs + PROBE_INTERVAL_MS : NEVER;
     }
 
     private void searchForLeader(long nowMs) {
