@@ -109,7 +109,8 @@ final class ProtocolRun implements ClusterObserver {
                 .forEach(node -> node.setMaxApplyDelayUs(CoordinatorNode.NEVER_APPLY));
         trafficStartUs = scheduler.getNowUs() + REGISTRATION_US;
         for (int site = 0; site < logs.size(); site++) {
-            cluster.getSites().get(site).start(logs.get(site));
+            cluster.getSites().get(site).startProcess();
+            cluster.getSites().get(site).runProtocol(logs.get(site));
         }
         scheduler.runFor(REGISTRATION_US);
         return leader;
@@ -119,8 +120,8 @@ final class ProtocolRun implements ClusterObserver {
         for (int site = getConnectedSiteCount(); site < logs.size(); site++) {
             Host host = cluster.getSites().get(site).getHost();
             for (CoordinatorNode coordinator : cluster.getCoordinators()) {
-                host.block(coordinator.getHost());
-                coordinator.getHost().block(host);
+                host.setBlocked(coordinator.getHost(), true);
+                coordinator.getHost().setBlocked(host, true);
             }
             logs.get(site).setDisconnected(true);
         }

@@ -22,6 +22,7 @@ public final class Cluster {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final ClusterObserver observer;
+    private final long clusterId;
     private final Network network;
     private final ReplicatedLog log;
     private final List<CoordinatorNode> coordinators = new ArrayList<>();
@@ -32,6 +33,7 @@ public final class Cluster {
         this.scheduler = scheduler;
         this.random = random;
         this.observer = observer;
+        this.clusterId = random.nextLong() | 1;
         this.network = new Network(scheduler, random);
         this.log = new ReplicatedLog(scheduler, random, commitLatencyUs);
     }
@@ -53,7 +55,7 @@ public final class Cluster {
 
     /** Runs the simulation until the started coordinators have formed the cluster, and returns the leader. */
     public CoordinatorNode initialize(List<String> roster) {
-        byte[] command = Commands.initialize(random.nextLong() | 1, roster);
+        byte[] command = Commands.initialize(clusterId, roster);
         long deadlineUs = scheduler.getNowUs() + INITIALIZATION_TIMEOUT_US;
         while (scheduler.getNowUs() < deadlineUs) {
             scheduler.runFor(SECOND_US);
@@ -66,6 +68,15 @@ public final class Cluster {
             }
         }
         throw new IllegalStateException("the cluster did not form within timeoutUs=" + INITIALIZATION_TIMEOUT_US);
+    }
+
+    /** Kills all coordinators and destroys their disks. The next {@link #initialize} uses the same cluster id. */
+    public void eraseCoordinators() {
+        for (CoordinatorNode node : coordinators) {
+            node.kill(random.nextBoolean());
+            node.deleteSnapshot();
+        }
+        log.erase();
     }
 
     public List<CoordinatorNode> getCoordinators() {

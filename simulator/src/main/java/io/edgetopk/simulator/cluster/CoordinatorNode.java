@@ -18,6 +18,7 @@ public final class CoordinatorNode extends Node {
     private final Cluster cluster;
     private @Nullable CoordinatorDriver driver;
     private ReplicatedLog.@Nullable Snapshot savedSnapshot;
+    private @Nullable CoordinatorSettings settings;
     private boolean isolated;
     private long maxApplyDelayUs;
 
@@ -28,6 +29,7 @@ public final class CoordinatorNode extends Node {
 
     /** Starts a process that restores the saved snapshot and replays the log from there. */
     public void start(CoordinatorSettings settings) {
+        this.settings = settings;
         driver = new CoordinatorDriver(cluster, this, startProcess(), new CoordinatorProtocol(settings));
         if (savedSnapshot != null) {
             driver.restoreSnapshot(savedSnapshot);
@@ -67,6 +69,11 @@ public final class CoordinatorNode extends Node {
     public void submit(byte[] command, Consumer<CoordinatorProtocol> applyHandler, Runnable failureHandler) {
         CoordinatorDriver current = getDriver();
         getProcess().execute(() -> current.submit(current.getBelievedLeader(), command, applyHandler, failureHandler));
+    }
+
+    /** Returns the settings of the latest process. */
+    public CoordinatorSettings getSettings() {
+        return Objects.requireNonNull(settings, "the coordinator was never started");
     }
 
     /** Returns the state machine of the latest process, for inspection. */

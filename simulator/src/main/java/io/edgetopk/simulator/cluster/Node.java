@@ -47,7 +47,8 @@ public abstract class Node {
         }
     }
 
-    final SimulatedProcess startProcess() {
+    /** Powers the machine on, and starts a process that runs nothing yet. */
+    public final SimulatedProcess startProcess() {
         if (process.isAlive()) {
             throw new IllegalStateException("node=" + getId() + " is already started");
         }

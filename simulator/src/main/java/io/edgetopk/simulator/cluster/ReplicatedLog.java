@@ -70,6 +70,14 @@ public final class ReplicatedLog {
         leader = null;
     }
 
+    /** Forgets every entry and the term. No replica may be running. */
+    void erase() {
+        retainedEntries.clear();
+        pendingEntries.clear();
+        compactionSnapshot = null;
+        term = 0;
+    }
+
     long getCommittedCount() {
         return getCompactedCount() + retainedEntries.size();
     }

@@ -12,18 +12,20 @@ import org.jspecify.annotations.Nullable;
 /** A site machine, which runs the production {@link SiteProtocol} over any {@link SiteLog}. */
 public final class SiteNode extends Node {
     private final Cluster cluster;
+    private final int linkBytesPerSecond;
     private @Nullable SiteDriver driver;
 
     SiteNode(Cluster cluster, Host host, Clock clock) {
         super(cluster.getScheduler(), host, clock);
         this.cluster = cluster;
+        this.linkBytesPerSecond = Math.toIntExact(host.getProfile().bytesPerSecond());
     }
 
-    public void start(SiteLog log) {
-        var settings =
-                new SiteSettings(getId(), Math.toIntExact(getHost().getProfile().bytesPerSecond()));
+    /** Runs the protocol in the process that {@link #startProcess()} has started. */
+    public void runProtocol(SiteLog log) {
+        var settings = new SiteSettings(getId(), linkBytesPerSecond);
         var protocol = new SiteProtocol(settings, log, getClock().getMonotonicMs());
-        driver = new SiteDriver(cluster, getHost(), startProcess(), protocol);
+        driver = new SiteDriver(cluster, getHost(), getProcess(), protocol);
         driver.start();
     }
 

@@ -49,13 +49,10 @@ public final class Host {
         return List.copyOf(sockets);
     }
 
-    /** Drops the packets from this host to {@code destination} until a matching {@link #unblock}. Calls nest. */
-    public void block(Host destination) {
-        blockCounts.merge(destination, 1, Integer::sum);
-    }
-
-    public void unblock(Host destination) {
-        blockCounts.computeIfPresent(destination, (host, count) -> count == 1 ? null : count - 1);
+    /** Starts or stops dropping the packets from this host to {@code destination}. Calls nest. */
+    public void setBlocked(Host destination, boolean blocked) {
+        blockCounts.merge(
+                destination, blocked ? 1 : -1, (count, change) -> count + change == 0 ? null : count + change);
     }
 
     /** Resets every connection, as the kernel does when their process dies. */

@@ -1,0 +1,169 @@
+package io.edgetopk.simulator.check;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Every batch that was ever offered to one site, at the position that it must get.
+ *
+ * <p>Replacing the site's disk starts a new branch at an earlier position, so the history is a tree. The producer gives
+ * no two batches the same watermark, and a watermark in an answer therefore identifies its events on any branch.
+ */
+public final class Ledger {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** A sequence of batches from position 0. It shares the batches before its fork with an older branch. */
+    private record Branch(List<Batch> batches, IntArrayList keyIds) {}
+
+    /** A batch. The root of the tree is an empty batch at index 0. */
+    public static final class Batch {
+        private final int branchId;
+        private final int index;
+        private final int[] keyIds;
+        private final long watermark;
+        private long acknowledgedAtUs = NEVER;
+
+        private Batch(int branchId, int index, int[] keyIds, long watermark) {
+            this.branchId = branchId;
+            this.index = index;
+            this.keyIds = keyIds;
+            this.watermark = watermark;
+        }
+
+        public int[] getKeyIds() {
+            return keyIds;
+        }
+
+        public long getFirst() {
+            return watermark - keyIds.length + 1;
+        }
+
+        public long getWatermark() {
+            return watermark;
+        }
+
+        int getBranchId() {
+            return branchId;
+        }
+    }
+
+    private final String siteId;
+    private final List<Branch> branches = new ArrayList<>();
+    private final Map<Long, Batch> batchesByWatermark = new HashMap<>();
+
+    /** The highest watermark of the current branch that the site has acknowledged or sealed. */
+    private long savedWatermark;
+
+    private long branchStartedAtUs = Long.MIN_VALUE;
+
+    public Ledger(String siteId) {
+        this.siteId = siteId;
+        var root = new Batch(0, 0, new int[0], 0);
+        batchesByWatermark.put(0L, root);
+        branches.add(new Branch(new ArrayList<>(List.of(root)), new IntArrayList()));
+    }
+
+    /** Returns the smallest size of at least {@code minSize} that gives the next batch an unused watermark. */
+    public int findUnusedSize(int minSize) {
+        int size = minSize;
+        while (batchesByWatermark.containsKey((long) getCurrent().keyIds().size() + size)) {
+            size++;
+        }
+        return size;
+    }
+
+    /** Appends a batch whose size {@link #findUnusedSize} has returned. */
+    public Batch addBatch(int[] keyIds) {
+        Branch branch = getCurrent();
+        branch.keyIds().addElements(branch.keyIds().size(), keyIds);
+        var batch = new Batch(
+                branches.size() - 1,
+                branch.batches().size(),
+                keyIds,
+                branch.keyIds().size());
+        branch.batches().add(batch);
+        batchesByWatermark.put(batch.watermark, batch);
+        return batch;
+    }
+
+    public void recordAcknowledgement(Batch batch, long nowUs) {
+        batch.acknowledgedAtUs = Math.min(batch.acknowledgedAtUs, nowUs);
+        savedWatermark = Math.max(savedWatermark, batch.watermark);
+    }
+
+    /** P1 and P2: a cut covers every acknowledged event, and from now on its events must survive too. */
+    public void recordCut(long watermark) {
+        checkContainsSavedEvents("sealed a cut", watermark);
+        savedWatermark = watermark;
+    }
+
+    /** P1: a restart on the same disk loses nothing that was saved. */
+    public void checkRecovery(long watermark) {
+        checkContainsSavedEvents("recovered", watermark);
+    }
+
+    /** Starts a branch at {@code watermark}, where the log of a replaced disk ends. */
+    public void startBranch(long watermark, long nowUs) {
+        branchStartedAtUs = nowUs;
+        Batch fork = findBatch(watermark);
+        Branch origin = branches.get(fork.branchId);
+        branches.add(new Branch(
+                new ArrayList<>(origin.batches().subList(0, fork.index + 1)),
+                new IntArrayList(origin.keyIds().subList(0, Math.toIntExact(watermark)))));
+        savedWatermark = watermark;
+    }
+
+    public boolean hasSeveralBranches() {
+        return branches.size() > 1;
+    }
+
+    /** Returns the batch that ends at {@code watermark}. */
+    Batch findBatch(long watermark) {
+        Batch batch = batchesByWatermark.get(watermark);
+        if (batch == null) {
+            throw new PromiseViolation("P1: site=" + siteId + " has no batch that ends at watermark=" + watermark);
+        }
+        return batch;
+    }
+
+    /** Returns whether the events up to {@code last} include {@code batch}. */
+    boolean includes(Batch last, Batch batch) {
+        return batch.index <= last.index
+                && branches.get(last.branchId).batches().get(batch.index) == batch;
+    }
+
+    /**
+     * Returns a batch that {@code last} does not include, and that was acknowledged and on the site's current disk
+     * before {@code timeUs}.
+     */
+    Optional<Batch> findOmission(Batch last, long timeUs) {
+        List<Batch> batches = getCurrent().batches();
+        for (int index = batches.size() - 1; !includes(last, batches.get(index)); index--) {
+            if (Math.max(batches.get(index).acknowledgedAtUs, branchStartedAtUs) < timeUs) {
+                return Optional.of(batches.get(index));
+            }
+        }
+        return Optional.empty();
+    }
+
+    IntArrayList getKeyIds(int branchId) {
+        return branches.get(branchId).keyIds();
+    }
+
+    private void checkContainsSavedEvents(String action, long watermark) {
+        Batch batch = findBatch(watermark);
+        List<Batch> batches = getCurrent().batches();
+        if (watermark < savedWatermark || !includes(batches.get(batches.size() - 1), batch)) {
+            throw new PromiseViolation("P1: site=" + siteId + " " + action + " at watermark=" + watermark
+                    + ", which lacks saved events up to watermark=" + savedWatermark);
+        }
+    }
+
+    private Branch getCurrent() {
+        return branches.get(branches.size() - 1);
+    }
+}

@@ -1,0 +1,90 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.faults.Draws.drawChance;
+import static io.edgetopk.simulator.faults.Draws.drawElement;
+import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.simulator.core.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** The keys of one simulation, and the distribution of its events. Streams are small and chosen to be awkward. */
+final class EventStreams {
+    enum Shape {
+        /** Zipf, the same at all sites. */
+        SKEWED,
+        /** Zipf, with a different order at each site. */
+        REGIONAL,
+        /** Zipf, and the most popular keys are replaced every few seconds. */
+        SHIFTING,
+        /** Every key is equally likely. */
+        FLAT,
+        /** The keys in turn across all sites, so that nearly all totals are tied. */
+        ROUND_ROBIN,
+        /** Each site's most popular keys are its own, and keys that are small everywhere have the largest totals. */
+        SMALL_EVERYWHERE,
+        /** Half skewed, and half keys that have hardly been seen before. */
+        NEW_KEYS
+    }
+
+    /** Short keys of these characters are often prefixes of each other, and sort differently as bytes and as UTF-16. */
+    private static final List<String> CHARACTERS = List.of("a", "b", "B", " ", "/", "\u00e9", "\uff5e", "\ud83d\ude00");
+
+    private static final int MAX_KEY_COUNT = 1_500;
+    private static final int GROUP_SIZE = 5;
+
+    private final RandomGenerator random;
+    private final Shape shape;
+    private final List<Key> keys;
+    private final long shiftIntervalUs;
+    private int eventCount;
+
+    EventStreams(RandomGenerator random) {
+        this.random = random;
+        shape = drawElement(random, List.of(Shape.values()));
+        shiftIntervalUs = random.nextLong(1, 10) * Scheduler.SECOND_US;
+        int keyCount = drawLogUniform(random, 2, MAX_KEY_COUNT);
+        Set<Key> distinct = new LinkedHashSet<>();
+        while (distinct.size() < keyCount) {
+            distinct.add(drawKey());
+        }
+        keys = List.copyOf(distinct);
+    }
+
+    List<Key> getKeys() {
+        return keys;
+    }
+
+    /** Returns the index in {@link #getKeys()} of the next event at {@code siteIndex}. */
+    int drawKeyId(int siteIndex, long nowUs) {
+        int rank = drawLogUniform(random, 1, keys.size()) - 1;
+        long id = switch (shape) {
+            case SKEWED -> rank;
+            case REGIONAL -> rank + (long) GROUP_SIZE * siteIndex;
+            case SHIFTING -> rank + GROUP_SIZE * (nowUs / shiftIntervalUs);
+            case FLAT -> random.nextInt(keys.size());
+            case ROUND_ROBIN -> eventCount++;
+            case SMALL_EVERYWHERE ->
+                random.nextInt(GROUP_SIZE) + (drawChance(random, 0.3) ? 0L : GROUP_SIZE * (siteIndex + 1L));
+            case NEW_KEYS -> random.nextBoolean() ? rank : eventCount++;
+        };
+        return (int) (id % keys.size());
+    }
+
+    private Key drawKey() {
+        var text = new StringBuilder();
+        for (int i = drawLogUniform(random, 1, 12); i > 0; i--) {
+            text.append(drawElement(random, CHARACTERS));
+        }
+        Key key = Key.of(text.toString());
+        return drawChance(random, 0.001) ? Key.of(text + "x".repeat(Key.MAX_LENGTH - key.getLength())) : key;
+    }
+
+    @Override
+    public String toString() {
+        return shape + " over " + keys.size() + " keys";
+    }
+}

@@ -1,0 +1,36 @@
+package io.edgetopk.simulator.faults;
+
+/** The faults, and the operator's actions, that {@link FaultInjector} can draw. */
+enum FaultKind {
+    SITE_CRASH,
+    /** The site crashes between two disk operations, in a commit, a snapshot, a spill or a recovery. */
+    SITE_CRASH_IN_DISK_OPERATION,
+    SITE_PAUSE,
+    SITE_DISK_FULL,
+    SITE_DISK_EMPTIED,
+    /** The site returns with a copy of its disk from earlier in the run. */
+    SITE_DISK_ROLLED_BACK,
+    SITE_IDLE,
+    /** One or both directions between a site and some replicas, or only the leader. */
+    PARTITION,
+    CONNECTION_RESET,
+    /** A connection loses all packets from now on, and neither end is told. */
+    CONNECTION_BLACK_HOLE,
+    /** Packet loss, long and variable delays and little bandwidth. */
+    SLOW_LINK,
+    COORDINATOR_CRASH,
+    COORDINATOR_PAUSE,
+    /** A replica is cut off from the other replicas, but not from the sites. */
+    COORDINATOR_ISOLATION,
+    COORDINATOR_LAG,
+    COORDINATOR_SNAPSHOT,
+    /** Some commits take longer than the timeout of their proposal. */
+    COMMIT_STALL,
+    LEADER_CHANGE,
+    WALL_CLOCK_STEP,
+    /** Replicas that start from now on have another k, and other limits. */
+    SETTINGS_CHANGE,
+    POWER_LOSS_EVERYWHERE,
+    RETIRE_COMMAND,
+    RESET_COMMAND
+}

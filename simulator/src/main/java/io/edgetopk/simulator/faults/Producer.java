@@ -1,0 +1,104 @@
+package io.edgetopk.simulator.faults;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.simulator.check.Ledger;
+import io.edgetopk.simulator.check.PromiseViolation;
+import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.EventBatch;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntSupplier;
+
+/**
+ * The only client of one site. It pipelines a few batches and resends each until it is acknowledged, so the position of
+ * every batch is known in advance, and a lost or repeated batch shows in the next acknowledgement.
+ */
+final class Producer {
+    private static final int MAX_PENDING_BATCHES = 3;
+
+    /** A batch with its producer sequence. */
+    record Request(String producerId, long sequence, Ledger.Batch batch) {}
+
+    private final Ledger ledger;
+    private final List<Key> keys;
+    private final List<Request> pending = new ArrayList<>();
+    private int instanceNumber;
+    private long lastSequence;
+
+    Producer(Ledger ledger, List<Key> keys) {
+        this.ledger = ledger;
+        this.keys = keys;
+    }
+
+    /** Adds a batch of at least {@code minSize} events, unless the pipeline is full. */
+    void addBatch(int minSize, IntSupplier keyIdSupplier) {
+        if (pending.size() < MAX_PENDING_BATCHES) {
+            var keyIds = new int[ledger.findUnusedSize(minSize)];
+            Arrays.setAll(keyIds, index -> keyIdSupplier.getAsInt());
+            pending.add(new Request("producer-" + instanceNumber, ++lastSequence, ledger.addBatch(keyIds)));
+        }
+    }
+
+    /** Abandons the pending batches and takes a new producer id, because the site's log was replaced. */
+    void restart() {
+        pending.clear();
+        instanceNumber++;
+        lastSequence = 0;
+    }
+
+    List<Request> getPendingRequests() {
+        return List.copyOf(pending);
+    }
+
+    EventBatch encode(Request request) {
+        var events = new EventBatch();
+        var body = new ByteArrayOutputStream();
+        int[] keyIds = request.batch().getKeyIds();
+        Arrays.stream(keyIds).forEach(keyId -> body.writeBytes(keys.get(keyId).toByteArray()));
+        events.reset(body.toByteArray());
+        int offset = 0;
+        for (int keyId : keyIds) {
+            events.addKey(offset, keys.get(keyId).getLength());
+            offset += keys.get(keyId).getLength();
+        }
+        events.setProducer(request.producerId(), request.sequence(), Arrays.hashCode(keyIds));
+        return events;
+    }
+
+    /**
+     * Checks the results of one commit, in the order of {@code requests}.
+     *
+     * @param delivered false if the responses are lost, so that the producer sends the same requests again
+     */
+    void handleResults(List<Request> requests, List<AppendResult> results, boolean delivered, long nowUs) {
+        if (results.size() != requests.size()) {
+            throw new PromiseViolation("P1: " + requests.size() + " requests have results=" + results);
+        }
+        boolean afterRefusal = false;
+        for (int i = 0; i < requests.size(); i++) {
+            Ledger.Batch batch = requests.get(i).batch();
+            AppendResult result = results.get(i);
+            if (result instanceof AppendResult.Saved saved
+                    && saved.first() == batch.getFirst()
+                    && saved.watermark() == batch.getWatermark()) {
+                ledger.recordAcknowledgement(batch, nowUs);
+                if (delivered && !afterRefusal) {
+                    pending.remove(requests.get(i));
+                }
+            } else if (result instanceof AppendResult.Refused refused && isExpected(refused.reason(), afterRefusal)) {
+                afterRefusal = true;
+            } else {
+                throw new PromiseViolation("P1: sequence=" + requests.get(i).sequence() + " has result=" + result
+                        + ", expected positions " + batch.getFirst() + ".." + batch.getWatermark());
+            }
+        }
+    }
+
+    private static boolean isExpected(AppendResult.Reason reason, boolean afterRefusal) {
+        return reason == AppendResult.Reason.DISK_FULL
+                || reason == AppendResult.Reason.OVERLOADED
+                || (reason == AppendResult.Reason.SEQUENCE_GAP && afterRefusal);
+    }
+}

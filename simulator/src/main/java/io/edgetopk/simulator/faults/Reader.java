@@ -1,0 +1,38 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.simulator.check.PromiseViolation;
+import io.edgetopk.simulator.cluster.CoordinatorNode;
+
+/** Clients that read from random replicas behind a barrier. P3: none gets a version older than one already read. */
+final class Reader {
+    private final World world;
+    private long newestVersion = Long.MIN_VALUE;
+
+    Reader(World world) {
+        this.world = world;
+    }
+
+    void start() {
+        world.scheduler.schedule(world.random.nextLong(SECOND_US), () -> {
+            read(Draws.drawElement(world.random, world.cluster.getCoordinators()));
+            start();
+        });
+    }
+
+    private void read(CoordinatorNode replica) {
+        long minVersion = newestVersion;
+        replica.submit(
+                Commands.barrier(),
+                protocol -> protocol.getAnswer().ifPresent(answer -> {
+                    if (answer.version() < minVersion) {
+                        throw new PromiseViolation("P3: " + replica.getId() + " served version=" + answer.version()
+                                + " after version=" + minVersion + " was read");
+                    }
+                    newestVersion = Math.max(newestVersion, answer.version());
+                }),
+                () -> {});
+    }
+}

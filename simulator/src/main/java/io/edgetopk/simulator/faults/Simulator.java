@@ -1,0 +1,91 @@
+package io.edgetopk.simulator.faults;
+
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The command that runs a range of seeds on all processors. It exits with 1 if any seed fails. */
+@Command(
+        name = "simulate",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Runs the protocol and the storage under simulated faults, and checks every promise.")
+public final class Simulator implements Callable<Integer> {
+    private static final int MAX_MESSAGE_LENGTH = 400;
+
+    @Option(names = "--seed", description = "The first seed.")
+    private long firstSeed = 1;
+
+    @Option(names = "--count", description = "How many consecutive seeds to run.")
+    private long seedCount = 1;
+
+    @Option(names = "--max-failures", description = "Stops after this many failed seeds.")
+    private int maxFailureCount = 20;
+
+    @Option(names = "--trace", description = "Prints every fault, frame and log entry, and a failure's stack trace.")
+    private boolean trace;
+
+    @Spec
+    private CommandSpec command;
+
+    private final AtomicInteger failureCount = new AtomicInteger();
+    private final LongAdder passCount = new LongAdder();
+    private final LongAdder faultCount = new LongAdder();
+    private final LongAdder answerCount = new LongAdder();
+    private final LongAdder simulatedSeconds = new LongAdder();
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Simulator()).execute(arguments));
+    }
+
+    /** Returns the command that repeats the run of {@code seed}. */
+    static String getReplayCommand(long seed) {
+        return "simulator/simulate --seed " + seed + " --trace";
+    }
+
+    @Override
+    public Integer call() {
+        if (seedCount < 1 || maxFailureCount < 1 || (trace && seedCount > 1)) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--count=" + seedCount + " and --max-failures=" + maxFailureCount
+                            + " must be at least 1, and --trace takes a single seed");
+        }
+        PrintWriter output = command.commandLine().getOut();
+        LongStream.range(0, seedCount).parallel().forEach(offset -> {
+            if (failureCount.get() < maxFailureCount) {
+                runSeed(firstSeed + offset, output);
+            }
+        });
+        output.println(passCount + " seeds passed (" + faultCount + " faults, " + answerCount + " answers checked, "
+                + simulatedSeconds + " simulated seconds), " + failureCount + " failed");
+        return failureCount.get() == 0 ? 0 : 1;
+    }
+
+    private void runSeed(long seed, PrintWriter output) {
+        try {
+            Simulation.Summary summary = new Simulation(seed, trace ? output::println : null).run();
+            passCount.increment();
+            faultCount.add(summary.faultCount());
+            answerCount.add(summary.checkedAnswerCount());
+            simulatedSeconds.add(summary.simulatedSeconds());
+        } catch (RuntimeException e) {
+            failureCount.incrementAndGet();
+            if (trace) {
+                e.printStackTrace(output);
+            }
+            String message = e.getClass().getSimpleName() + ": " + e.getMessage();
+            output.println("seed " + seed + " failed: "
+                    + message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)) + "\n  replay: "
+                    + getReplayCommand(seed));
+        }
+    }
+}
