@@ -20,12 +20,17 @@ public final class ConnectionOptions {
 
     /** Returns a builder that has the token and the CA. */
     public ClientOptions.Builder createBuilder() throws IOException {
+        return createBuilder(tokenFile);
+    }
+
+    /** Returns a builder that has the token in {@code file}, and the CA. */
+    public ClientOptions.Builder createBuilder(@Nullable Path file) throws IOException {
         ClientOptions.Builder builder = ClientOptions.builder();
-        if (tokenFile != null) {
+        if (file != null) {
             try {
-                builder.token(Files.readString(tokenFile).replace("\uFEFF", "").strip());
+                builder.token(Files.readString(file).replace("\uFEFF", "").strip());
             } catch (IOException | IllegalArgumentException e) {
-                throw new IOException("cannot use --token-file " + tokenFile, e);
+                throw new IOException("cannot use --token-file " + file, e);
             }
         }
         return caFile == null ? builder : builder.caFile(caFile);

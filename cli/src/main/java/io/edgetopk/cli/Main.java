@@ -1,5 +1,7 @@
 package io.edgetopk.cli;
 
+import io.edgetopk.cli.load.DemoCommand;
+import io.edgetopk.cli.load.LoadCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -33,6 +35,7 @@ import picocli.CommandLine.ScopeType;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             // One command a line, in the order of the help text.
+            DemoCommand.class,
             ClusterCommand.class,
             CoordinatorCommand.class,
             SiteCommand.class,
@@ -41,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             ReplicasCommand.class,
             CertsCommand.class,
             TopCommand.class,
+            LoadCommand.class,
             CompletionCommand.class,
         })
 public final class Main {

@@ -1,0 +1,70 @@
+package io.edgetopk.cli.load;
+
+import io.edgetopk.cli.terminal.TerminalText;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.workload.history.AnalysisSettings;
+import io.edgetopk.workload.history.LoadReport;
+import io.edgetopk.workload.history.ReportText;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** The options that say how a run is judged and reported. */
+final class ReportOptions {
+    enum Output {
+        TEXT,
+        JSON
+    }
+
+    @Option(
+            names = "--max-delay",
+            paramLabel = "DURATION",
+            description = "Fail if an event takes longer from ack to answer; 2s suits a run without faults."
+                    + " Default: a late answer is a violation only if it does not flag the site as stale.")
+    private @Nullable Duration maxDelay;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "DURATION",
+            description = "Leave the start of the run out of the summary and --max-delay. Default: 0s.")
+    private Duration warmup = AnalysisSettings.DEFAULT.warmup();
+
+    @Option(
+            names = "--report-interval",
+            paramLabel = "DURATION",
+            description = "Time covered by each row of the report. Default: 10s.")
+    private Duration reportInterval = AnalysisSettings.DEFAULT.reportInterval();
+
+    @Option(names = "--output", paramLabel = "FORMAT", description = "text or json. Default: text.")
+    private Output output = Output.TEXT;
+
+    AnalysisSettings createSettings(Duration clockSkew) {
+        return new AnalysisSettings(warmup, reportInterval, maxDelay, clockSkew);
+    }
+
+    /** Prints {@code report}, and returns the exit code. */
+    int printReport(LoadReport report, PrintWriter out) throws IOException {
+        if (output == Output.JSON) {
+            out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report));
+        } else {
+            printLines(ReportText.formatIntervals(report), out);
+            out.println();
+            printLines(ReportText.formatSummary(report), out);
+        }
+        out.flush();
+        return getExitCode(report.isPassed());
+    }
+
+    static void printLines(List<String> lines, PrintWriter out) {
+        lines.forEach(line -> out.println(TerminalText.escape(line)));
+        out.flush();
+    }
+
+    static int getExitCode(boolean isPassed) {
+        return isPassed ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+}
