@@ -1,0 +1,197 @@
+package io.edgetopk.site;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.client.api.IngestAck.RecordError;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.SiteStatus;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+
+class SiteServerTest extends SiteFixture {
+    private static final String[] JSON = {"Content-Type", "application/json; charset=utf-8"};
+    private static final String[] NDJSON = {"Content-Type", "application/x-ndjson"};
+
+    @Test
+    void countsEveryBodyFormAndReportsIt() throws Exception {
+        startReadySite();
+        assertThat(toAck(postEvents("", "a\nb\n" + "x".repeat(8193) + "\na")))
+                .isEqualTo(new IngestAck(
+                        "s1", 1, 3, false, 1, List.of(new RecordError(3, "the key is longer than 8192 bytes"))));
+        postEvents("", "[{\"key\":\"a\"}]", JSON);
+        postEvents("?key_field=url", "{\"url\":\"b\"}\n{\"url\":\"a\"}", NDJSON);
+        postEvents("?format=COMBINED&key_part=path", "::1 - - [t] \"GET /c?x HTTP/1.1\" 200 1");
+        var compressed = new ByteArrayOutputStream();
+        try (var gzip = new GZIPOutputStream(compressed)) {
+            gzip.write("b\n".getBytes(UTF_8));
+        }
+        postEvents("", compressed.toByteArray(), "Content-Encoding", "gzip");
+        assertThat(toAck(postEvents("", "\n"))).isEqualTo(new IngestAck("s1", 9, 8, false, 0, List.of()));
+
+        waitForRanking("a=4", "b=3", "/c=1");
+        SiteStatus status = Json.MAPPER.treeToValue(getStatus(), SiteStatus.class);
+        assertThat(status.watermark()).isEqualTo(8);
+        assertThat(status.wan().bytesSent()).isGreaterThan(22 * status.wan().messagesSent());
+        assertThat(getText("/metrics"))
+                .contains("edgetopk_site_watermark 8.0", "edgetopk_site_rejected_records_total 1.0")
+                .contains("edgetopk_site_ack_seconds_count 6");
+    }
+
+    @Test
+    void refusesBadRequestsAndSavesNothingOfThem() throws Exception {
+        startReadySite();
+        assertThat(postEvents("", "{}", NDJSON).getCode()).isEqualTo("400 invalid_records");
+        assertThat(postEvents("", "[{\"key\":\"a\"},", JSON).getCode()).isEqualTo("400 invalid_json");
+        assertThat(postEvents("", "a", "Content-Type", "text/csv").getCode()).isEqualTo("415 unsupported_media_type");
+        assertThat(postEvents("", new byte[(32 << 20) + 1]).getCode()).isEqualTo("413 body_too_large");
+        for (String query : List.of("?format=csv", "?keyfield=a", "?key_field=a", "?key_part=path")) {
+            assertThat(postEvents(query, "a").getCode()).as(query).isEqualTo("400 invalid_parameter");
+        }
+        assertThat(postEvents("?offset_field=o", "{}", JSON).getCode()).isEqualTo("400 invalid_parameter");
+        assertThat(postEvents("", "a", "Producer-Id", "p").getCode()).isEqualTo("400 invalid_producer");
+        assertThat(postSequence("0", "a").getCode()).isEqualTo("400 invalid_producer");
+        assertThat(postSequence("one", "a").getCode()).isEqualTo("400 invalid_producer");
+        assertThat(toAck(postEvents("", "a")).watermark()).isEqualTo(1);
+    }
+
+    @Test
+    void producerSequenceCountsOnceAcrossRestart() throws Exception {
+        startReadySite();
+        postSequence("1", "a\nb");
+        assertThat(postSequence("2", "x".repeat(9000)).status()).isEqualTo(400);
+        postSequence("2", "a");
+        stopSite();
+        startReadySite();
+        assertThat(toAck(postSequence("1", "a\nb"))).isEqualTo(new IngestAck("s1", 1, 2, true, 0, List.of()));
+        assertThat(postSequence("2", "b").getCode()).isEqualTo("409 sequence_conflict");
+        assertThat(postSequence("4", "b").getCode()).isEqualTo("409 sequence_gap");
+        assertThat(toAck(postSequence("3", "a")).first()).isEqualTo(4);
+        waitForRanking("a=3", "b=1");
+    }
+
+    @Test
+    void sourceRangesCountOnceInAnyOrder() throws Exception {
+        startReadySite();
+        String query = "?source_field=file&offset_field=at&length_field=size";
+        String first = "{\"key\":\"a\",\"file\":\"f\",\"at\":0,\"size\":10}";
+        String invalid = "{\"key\":\"\",\"file\":\"f\",\"at\":10,\"size\":5}";
+        String second = "{\"key\":\"a\",\"file\":\"f\",\"at\":15,\"size\":10}";
+        postEvents(query, second, JSON);
+        assertThat(postEvents(query, first + invalid + second, JSON).json().toString())
+                .contains("\"watermark\":2", "\"repeated\":1", "\"rejected\":1");
+        postEvents(query, first + first.replace("\"f\"", "\"g\""), JSON);
+        assertThat(postEvents(query, "{\"key\":\"a\",\"file\":\"f\"}", JSON)
+                        .json()
+                        .toString())
+                .contains("field 'at' must be a non-negative integer");
+        waitForRanking("a=3");
+    }
+
+    @Test
+    void concurrentBatchesGetAdjacentPositions() throws Exception {
+        startReadySite();
+        List<Callable<IngestAck>> requests = IntStream.range(0, 600)
+                .<Callable<IngestAck>>mapToObj(index -> () -> toAck(postEvents("", "a\n".repeat(1 + index % 3))))
+                .toList();
+        List<IngestAck> acks = new ArrayList<>();
+        ExecutorService clients = Executors.newFixedThreadPool(32);
+        try {
+            for (Future<IngestAck> ack : clients.invokeAll(requests)) {
+                acks.add(ack.get());
+            }
+        } finally {
+            clients.shutdown();
+        }
+        acks.sort(Comparator.comparingLong(IngestAck::first));
+        long watermark = 0;
+        for (IngestAck ack : acks) {
+            assertThat(ack.first()).isEqualTo(watermark + 1);
+            watermark = ack.watermark();
+        }
+        waitForRanking("a=1200");
+    }
+
+    @Test
+    void newLogRefusesEventsUntilItIsRegistered() throws Exception {
+        TestCoordinator follower = startCoordinator("c2", Optional.of(leader.getAddress()));
+        leader.close();
+        startSite(createSettings("data", follower.getAddress()));
+        await().atMost(TIMEOUT).until(() -> getText("/readyz").contains("not registered"));
+        assertThat(postEvents("", "a").getCode()).isEqualTo("503 not_ready");
+        assertThat(getStatus().get("watermark").asLong()).isZero();
+    }
+
+    @Test
+    void registeredSiteAcknowledgesWithoutCoordinator() throws Exception {
+        startReadySite();
+        stopSite();
+        TestCoordinator follower = startCoordinator("c2", Optional.of(leader.getAddress()));
+        leader.close();
+        startSite(createSettings("data", follower.getAddress()));
+        waitUntilReady();
+        assertThat(postEvents("", "a").status()).isEqualTo(200);
+    }
+
+    @Test
+    void siteThatLostItsLogRefusesEvents() throws Exception {
+        startReadySite();
+        postEvents("", "a");
+        waitForRanking("a=1");
+        stopSite();
+        startSite(createSettings("empty", leader.getAddress()));
+        await().atMost(TIMEOUT).until(() -> getText("/readyz").contains("sites reset"));
+        assertThat(postEvents("", "b").status()).isEqualTo(503);
+    }
+
+    @Test
+    void reportsThroughFollowerWhenLeaderIsUnreachable() throws Exception {
+        TestCoordinator follower = startCoordinator("c2", Optional.of(leader.getAddress()));
+        startSite(createSettings("data", follower.getAddress()));
+        waitUntilReady();
+        postEvents("", "a");
+        waitForRanking("a=1");
+        assertThat(getStatus().toString()).contains("\"leader\":\"c1\"", "\"relayed\":true");
+        leader.closeLinks();
+        postEvents("", "a");
+        waitForRanking("a=2");
+    }
+
+    @Test
+    void reconnectsAfterLinkIsClosed() throws Exception {
+        startReadySite();
+        leader.closeLinks();
+        postEvents("", "a");
+        waitForRanking("a=1");
+    }
+
+    @Test
+    void secondServerCannotUseTheDataDirectory() throws Exception {
+        startReadySite();
+        assertThatThrownBy(() -> new SiteServer(createSettings("data", leader.getAddress())).run(address -> {}))
+                .hasMessageContaining("is locked");
+        assertThat(postEvents("", "a").status()).isEqualTo(200);
+    }
+
+    private Reply postSequence(String sequence, String body) throws Exception {
+        return postEvents("", body, "Producer-Id", "p", "Producer-Sequence", sequence);
+    }
+
+    private static IngestAck toAck(Reply reply) throws Exception {
+        assertThat(reply.status()).as(reply.json().toString()).isEqualTo(200);
+        return Json.MAPPER.treeToValue(reply.json(), IngestAck.class);
+    }
+}
