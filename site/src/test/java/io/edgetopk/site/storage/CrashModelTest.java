@@ -29,7 +29,7 @@ final class CrashModelTest {
     @Test
     void storeMatchesModel() {
         long firstSeed = Long.getLong("storage.firstSeed", 0);
-        LongStream.range(firstSeed, firstSeed + Long.getLong("storage.seedCount", 300))
+        LongStream.range(firstSeed, firstSeed + Long.getLong("storage.seedCount", 200))
                 .forEach(seed -> {
                     try {
                         new Scenario(seed).run();

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import java.io.IOException;
@@ -49,6 +50,13 @@ final class StoreFixture {
 
     static List<String> createKeys(String prefix, int count) {
         return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+    }
+
+    static void assertRefused(AppendResult result, AppendResult.Reason expected) {
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        AppendResult.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(expected));
     }
 
     static MemoryDisk copyFiles(ReplicatedLog source) throws IOException {

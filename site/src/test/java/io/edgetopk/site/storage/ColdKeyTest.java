@@ -1,0 +1,97 @@
+package io.edgetopk.site.storage;
+
+import static io.edgetopk.site.storage.StoreFixture.createKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.site.Cut;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ColdKeyTest {
+    private static final StoreSettings SMALL_TABLE = StoreFixture.createSettings(1000, 1 << 20, 1 << 20);
+
+    @Test
+    void returningKeyEntersTheTopWithItsColdCount() throws IOException {
+        var fixture = new StoreFixture(SMALL_TABLE);
+        fixture.commitKeys("returning");
+        fixture.commitKeys(Collections.nCopies(100, "hot"));
+        addSingleUseKeys(fixture, 20);
+        fixture.commitKeys(Collections.nCopies(100, "returning"));
+
+        assertThat(fixture.store.sealCut().findLargest(100, 10))
+                .containsExactly(new KeyCount(Key.of("returning"), 101));
+        StoreStatistics statistics = fixture.store.getStatistics();
+        assertThat(statistics.coldEntryCount()).isEqualTo(20_001);
+        assertThat(statistics.coldLookupCount()).isEqualTo(2);
+        assertThat(statistics.coldScanCount()).isZero();
+    }
+
+    @Test
+    void lowerThresholdFindsAKeyThatIsOnlyOnDiskWithOneScan() throws IOException {
+        var fixture = new StoreFixture(SMALL_TABLE);
+        for (int i = 0; i < 10; i++) {
+            fixture.commitKeys("steady");
+            fixture.commitKeys(createKeys(i + "/", 1000));
+            fixture.finishTasks();
+        }
+        fixture.restartAfterPowerLoss();
+        for (int i = 0; i < 3; i++) {
+            fixture.commitKeys("new" + i);
+            assertThat(fixture.store.sealCut().findLargest(5, 10)).containsExactly(new KeyCount(Key.of("steady"), 10));
+        }
+        assertThat(fixture.store.getStatistics().coldScanCount()).isEqualTo(1);
+    }
+
+    @Test
+    void heldCutSurvivesSpillsAndMerges() throws IOException {
+        var fixture = new StoreFixture(SMALL_TABLE);
+        fixture.commitKeys("0/1", "5/1", "5/1");
+        Cut held = fixture.store.sealCut();
+        addSingleUseKeys(fixture, 20);
+
+        assertThat(held.findLargest(0, 10))
+                .containsExactly(new KeyCount(Key.of("5/1"), 2), new KeyCount(Key.of("0/1"), 1));
+        assertThat(held.getCount(Key.of("7/1"))).isZero();
+        assertThat(List.of(fixture.getCount("0/1"), fixture.getCount("5/1"), fixture.getCount("7/1")))
+                .containsExactly(2L, 3L, 1L);
+        assertThatThrownBy(() -> held.getCount(Key.of("0/1"))).hasMessageContaining("was replaced");
+    }
+
+    @Test
+    void memoryLimitRefusesUntilTheSpillHasFinished() throws IOException {
+        var fixture = new StoreFixture(StoreSettings.forMemoryLimit(StoreSettings.MIN_MEMORY_LIMIT_BYTES));
+        for (int i = 0; fixture.store.hasCapacity(); i++) {
+            assertThat(fixture.commitKeys(createKeys(i + "/", 1000))).isInstanceOf(AppendResult.Saved.class);
+        }
+        StoreFixture.assertRefused(fixture.commitKeys("a"), AppendResult.Reason.OVERLOADED);
+        assertThat(fixture.store.getStatistics().tableBytes()).isLessThan(fixture.settings.tableBytes() * 9 / 8);
+
+        fixture.finishTasks();
+        assertThat(fixture.commitKeys("a")).isInstanceOf(AppendResult.Saved.class);
+        assertThat(fixture.store.getStatistics().tableBytes()).isLessThan(fixture.settings.tableBytes() / 2);
+    }
+
+    @Test
+    void mergesKeepDiskUseProportionalToDistinctKeys() throws IOException {
+        var fixture = new StoreFixture(SMALL_TABLE);
+        addSingleUseKeys(fixture, 3);
+        long initialBytes = fixture.store.getStatistics().coldBytes();
+        for (int i = 0; i < 50; i++) {
+            addSingleUseKeys(fixture, 3);
+            assertThat(fixture.store.getStatistics().coldBytes()).isLessThan(5 * initialBytes);
+        }
+        assertThat(fixture.getCount("2/999")).isEqualTo(51);
+    }
+
+    private static void addSingleUseKeys(StoreFixture fixture, int spillCount) {
+        for (int i = 0; i < spillCount; i++) {
+            fixture.commitKeys(createKeys(i + "/", 1000));
+            fixture.finishTasks();
+        }
+    }
+}

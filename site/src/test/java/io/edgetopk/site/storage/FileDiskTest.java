@@ -1,0 +1,69 @@
+package io.edgetopk.site.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.site.Cut;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FileDiskTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void locksTheDirectoryUntilClosed() throws IOException {
+        Path dataDirectory = directory.resolve("a/b");
+        try (FileDisk disk = FileDisk.open(dataDirectory)) {
+            assertThat(disk.listFiles()).isEmpty();
+            assertThatThrownBy(() -> FileDisk.open(dataDirectory)).hasMessageContaining(dataDirectory + " is locked");
+        }
+        FileDisk.open(dataDirectory).close();
+    }
+
+    @Test
+    void refusesAFileAsTheDirectory() throws IOException {
+        Path file = Files.createFile(directory.resolve("file"));
+        assertThatThrownBy(() -> FileDisk.open(file)).hasMessageContaining(file + " is not a directory");
+    }
+
+    @Test
+    void countsStayExactWithConcurrentBackgroundWork() throws IOException {
+        ExecutorService executor = Executors.newCachedThreadPool();
+        var random = new SplittableRandom(1);
+        long[] expected = new long[100_000];
+        StoreSettings settings = StoreFixture.createSettings(20_000, 16 << 10, 1 << 20);
+        for (int start = 0; start < 4; start++) {
+            try (FileDisk disk = FileDisk.open(directory);
+                    SiteStore store = SiteStore.open(disk, settings, executor, random)) {
+                for (int batch = 0; batch < 100; batch++) {
+                    int[] ids = random.doubles(2000)
+                            .mapToInt(x -> (int) (x * x * expected.length))
+                            .toArray();
+                    store.append(
+                            StoreFixture.createBatch(
+                                    IntStream.of(ids).mapToObj(id -> "key" + id).toList()),
+                            result -> {});
+                    store.commit();
+                    IntStream.of(ids).forEach(id -> expected[id]++);
+                    assertThat(store.sealCut().getCount(Key.of("key" + ids[0]))).isEqualTo(expected[ids[0]]);
+                }
+                long[] actual = new long[expected.length];
+                Cut cut = store.sealCut();
+                cut.findLargest(0, Integer.MAX_VALUE)
+                        .forEach(entry ->
+                                actual[Integer.parseInt(entry.key().toString().substring(3))] = entry.count());
+                assertThat(actual).isEqualTo(expected);
+            }
+        }
+        executor.shutdown();
+    }
+}
