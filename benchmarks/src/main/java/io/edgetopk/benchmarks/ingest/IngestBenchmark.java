@@ -27,6 +27,9 @@ import picocli.CommandLine.Parameters;
 public final class IngestBenchmark implements Callable<Integer> {
     private static final int K = 100;
     private static final int ANSWER_TIMEOUT_SECONDS = 60;
+    private static final String HTTP_THREAD = "http-";
+    /** The serial collector runs on this thread. */
+    private static final String GC_THREAD = "VM Thread";
 
     @Parameters(
             paramLabel = "FORM:BATCH:CONNECTIONS[:RATE]",
@@ -70,8 +73,9 @@ public final class IngestBenchmark implements Callable<Integer> {
             var load = new IngestLoad(site.getSiteUrl(), workload);
             load.sendEveryKey();
             System.out.println("site pid " + site.getPid() + "\n");
-            System.out.println("| scenario | events/s | events/CPU-s | cores | p50 ms | p99 ms | p99.9 ms | max ms"
-                    + " | disk B/event | peak RSS MB | 429s |\n" + "|---".repeat(11) + "|");
+            System.out.println(
+                    "| scenario | events/s | events/CPU-s | cores | HTTP ns/event | GC ns/event | p50 ms | p99 ms | p99.9 ms | max ms"
+                            + " | disk B/event | peak RSS MB | 429s |\n" + "|---".repeat(13) + "|");
             for (Scenario scenario : scenarios) {
                 load.runPhase(scenario, warmupSeconds);
                 measureScenario(site, load, scenario);
@@ -85,17 +89,21 @@ public final class IngestBenchmark implements Callable<Integer> {
     private void measureScenario(SiteProcess site, IngestLoad load, Scenario scenario)
             throws IOException, InterruptedException, ExecutionException {
         double startCpuSeconds = site.getCpuSeconds();
+        long startHttpNanos = site.getThreadCpuNanos(HTTP_THREAD);
+        long startGcNanos = site.getThreadCpuNanos(GC_THREAD);
         long startDiskBytes = site.getDiskWrittenBytes();
         IngestLoad.Totals totals = load.runPhase(scenario, seconds);
         double cpuSeconds = site.getCpuSeconds() - startCpuSeconds;
         Histogram latency = totals.latencyMicros();
         System.out.printf(
                 Locale.ROOT,
-                "| %s | %,.0f | %,.0f | %.3f | %.1f | %.1f | %.1f | %.0f | %.1f | %d | %d |%n",
+                "| %s | %,.0f | %,.0f | %.3f | %d | %d | %.1f | %.1f | %.1f | %.0f | %.1f | %d | %d |%n",
                 scenario,
                 totals.eventCount() / totals.seconds(),
                 totals.eventCount() / cpuSeconds,
                 cpuSeconds / totals.seconds(),
+                (site.getThreadCpuNanos(HTTP_THREAD) - startHttpNanos) / totals.eventCount(),
+                (site.getThreadCpuNanos(GC_THREAD) - startGcNanos) / totals.eventCount(),
                 latency.getValueAtPercentile(50) / 1e3,
                 latency.getValueAtPercentile(99) / 1e3,
                 latency.getValueAtPercentile(99.9) / 1e3,

@@ -63,6 +63,20 @@ final class SiteProcess implements AutoCloseable {
                 * 1e-9;
     }
 
+    /** Returns the CPU time of the site's live threads whose names start with {@code namePrefix}. */
+    long getThreadCpuNanos(String namePrefix) throws IOException {
+        long totalNanos = 0;
+        try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(getPid()), "task"))) {
+            for (Path thread : threads.toList()) {
+                if (Files.readString(thread.resolve("comm")).startsWith(namePrefix)) {
+                    totalNanos += Long.parseLong(
+                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+                }
+            }
+        }
+        return totalNanos;
+    }
+
     long getPeakResidentBytes() throws IOException {
         return 1024 * readProcField("status", "VmHWM:");
     }
