@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.coordinator.replication.PeerMethods.Membership;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,6 +102,7 @@ public final class Replica implements Closeable {
 
     /** Loads the latest snapshot, listens for peers and begins recovery. The caller closes the replica on failure. */
     public void start() throws IOException {
+        checkAddressIsFree(settings.listenAddress());
         try {
             node.start();
         } catch (RuntimeException e) {
@@ -189,6 +193,15 @@ public final class Replica implements Closeable {
         client.close();
         try (directory) {
             node.close();
+        }
+    }
+
+    /** Ratis would report a failed bind with three stack traces in the log. */
+    private static void checkAddressIsFree(InetSocketAddress address) throws IOException {
+        try (var socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(InetAddress.getAllByName(address.getHostString())[0], address.getPort()));
+        } catch (IOException e) {
+            throw new IOException("cannot listen for Raft on " + address.getHostString() + ":" + address.getPort(), e);
         }
     }
 
