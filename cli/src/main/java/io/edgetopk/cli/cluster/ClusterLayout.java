@@ -10,20 +10,12 @@ import java.util.stream.IntStream;
 
 /**
  * The node counts and ports of a local cluster, kept in its data directory as {@code layout.json}. Node indexes start
- * at 0. Coordinator i serves HTTP on {@code basePort + i} and site links on {@code basePort + 10 + i}; site i serves
- * HTTP on {@code basePort + 100 + i}.
+ * at 0. Coordinator i serves HTTP on {@code basePort + i}, site links on {@code basePort + 10 + i} and Raft on
+ * {@code basePort + 20 + i}; site i serves HTTP on {@code basePort + 100 + i}.
  *
- * @param firstRaftPort fixed when the cluster is created, because Raft stores the addresses of its peers
  * @param initialized whether the coordinators have been told to form the cluster, which must happen only once
  */
-record ClusterLayout(
-        int formatVersion,
-        int siteCount,
-        int coordinatorCount,
-        int k,
-        int basePort,
-        int firstRaftPort,
-        boolean initialized) {
+record ClusterLayout(int formatVersion, int siteCount, int coordinatorCount, int k, int basePort, boolean initialized) {
 
     private static final String FILE_NAME = "layout.json";
     private static final int FORMAT_VERSION = 1;
@@ -33,7 +25,7 @@ record ClusterLayout(
     private static final int MAX_SITE_COUNT = 5000;
     private static final int MAX_COORDINATOR_COUNT = 9;
     private static final int MAX_PORT = 65535;
-    private static final ClusterLayout DEFAULT = new ClusterLayout(FORMAT_VERSION, 5, 3, 100, 7000, 0, false);
+    private static final ClusterLayout DEFAULT = new ClusterLayout(FORMAT_VERSION, 5, 3, 100, 7000, false);
 
     /**
      * Combines {@code settings} with the layout stored in their data directory, if there is one.
@@ -42,11 +34,11 @@ record ClusterLayout(
      */
     static ClusterLayout resolve(ClusterSettings settings) throws IOException {
         Path file = settings.dataDirectory().resolve(FILE_NAME);
-        ClusterLayout stored = Files.exists(file) ? JsonFiles.readJson(file, ClusterLayout.class) : DEFAULT;
+        boolean exists = Files.exists(file);
+        ClusterLayout stored = exists ? JsonFiles.readJson(file, ClusterLayout.class) : DEFAULT;
         if (stored.formatVersion != FORMAT_VERSION) {
             throw new IOException(file + " has format_version=" + stored.formatVersion + ", not " + FORMAT_VERSION);
         }
-        boolean exists = stored.firstRaftPort != 0;
         int siteCount = requireNonNullElse(settings.siteCount(), stored.siteCount);
         int coordinatorCount = requireNonNullElse(settings.coordinatorCount(), stored.coordinatorCount);
         int k = requireNonNullElse(settings.k(), stored.k);
@@ -63,9 +55,7 @@ record ClusterLayout(
             basePort = Ports.findFreeRange(SITE_OFFSET + siteCount);
         }
         checkRange("--base-port", basePort, 1, MAX_PORT + 1 - SITE_OFFSET - siteCount);
-        int firstRaftPort = exists ? stored.firstRaftPort : basePort + RAFT_OFFSET;
-        return new ClusterLayout(
-                FORMAT_VERSION, siteCount, coordinatorCount, k, basePort, firstRaftPort, stored.initialized);
+        return new ClusterLayout(FORMAT_VERSION, siteCount, coordinatorCount, k, basePort, stored.initialized);
     }
 
     void saveTo(Path dataDirectory) throws IOException {
@@ -73,7 +63,7 @@ record ClusterLayout(
     }
 
     ClusterLayout toInitialized() {
-        return new ClusterLayout(formatVersion, siteCount, coordinatorCount, k, basePort, firstRaftPort, true);
+        return new ClusterLayout(formatVersion, siteCount, coordinatorCount, k, basePort, true);
     }
 
     int getCoordinatorPort(int index) {
@@ -85,7 +75,7 @@ record ClusterLayout(
     }
 
     int getRaftPort(int index) {
-        return firstRaftPort + index;
+        return basePort + RAFT_OFFSET + index;
     }
 
     int getSitePort(int index) {

@@ -5,7 +5,6 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -35,11 +34,7 @@ public final class Ports {
     }
 
     static void checkAvailable(List<Integer> ports) throws BindException {
-        var seen = new HashSet<Integer>();
         for (int port : ports) {
-            if (!seen.add(port)) {
-                throw new BindException("port " + port + " is a Raft port of this cluster: choose another --base-port");
-            }
             try {
                 bindAndClose(port);
             } catch (IOException e) {

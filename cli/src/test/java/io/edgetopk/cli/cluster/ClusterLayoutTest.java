@@ -33,17 +33,6 @@ class ClusterLayoutTest {
     }
 
     @Test
-    void reopeningOnAnotherBasePortKeepsTheRaftPorts() throws IOException {
-        ClusterLayout stored = storeLayout();
-
-        ClusterLayout moved =
-                ClusterLayout.resolve(createSettings().basePort(9000).build());
-
-        assertThat(moved.getCoordinatorPort(0)).isEqualTo(9000);
-        assertThat(moved.getRaftPort(0)).isEqualTo(stored.getRaftPort(0));
-    }
-
-    @Test
     void reopeningRefusesFewerSitesAndOtherCoordinators() throws IOException {
         storeLayout();
 
