@@ -1,12 +1,16 @@
 package io.edgetopk.simulator.core;
 
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /** One run of a program. A paused process queues its tasks, and a killed process drops them. */
 public final class SimulatedProcess {
     private final Scheduler scheduler;
     private final Clock clock;
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+    private Consumer<RuntimeException> failureHandler = failure -> {
+        throw failure;
+    };
     private boolean paused;
     private boolean killed;
 
@@ -23,6 +27,11 @@ public final class SimulatedProcess {
         return clock;
     }
 
+    /** Sets what happens when a task throws. By default the exception ends the simulation. */
+    public void setFailureHandler(Consumer<RuntimeException> failureHandler) {
+        this.failureHandler = failureHandler;
+    }
+
     public boolean isAlive() {
         return !killed;
     }
@@ -35,7 +44,11 @@ public final class SimulatedProcess {
     /** Runs {@code task} now, or on resumption if the process is paused. */
     public void execute(Runnable task) {
         if (isRunning()) {
-            task.run();
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                failureHandler.accept(e);
+            }
         } else if (!killed) {
             backlog.add(task);
         }
@@ -52,7 +65,7 @@ public final class SimulatedProcess {
     public void resume() {
         paused = false;
         while (isRunning() && !backlog.isEmpty()) {
-            backlog.remove().run();
+            execute(backlog.remove());
         }
     }
 

@@ -9,10 +9,10 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.core.SimulatedProcess;
-import io.edgetopk.simulator.disk.SimulatedDisk;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
 import io.edgetopk.simulator.network.Socket;
+import io.edgetopk.site.storage.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -38,7 +38,7 @@ final class FaultInjector {
     private final List<FaultKind> kinds;
     private final long maxIntervalUs;
     private final Set<Runnable> repairs = new LinkedHashSet<>();
-    private final Map<SimulatedSite, List<SimulatedDisk>> backups = new HashMap<>();
+    private final Map<SimulatedSite, List<MemoryDisk>> backups = new HashMap<>();
     private final Map<Host, LinkProfile> healthyLinks = new HashMap<>();
     private boolean stopped;
     private int faultCount;
@@ -110,7 +110,7 @@ final class FaultInjector {
             case SITE_CRASH_IN_DISK_OPERATION -> crashInDiskOperation(site);
             case SITE_PAUSE -> pause(site.getNode());
             case SITE_DISK_FULL -> fillDisk(site);
-            case SITE_DISK_EMPTIED -> replaceDisk(site, new SimulatedDisk(random));
+            case SITE_DISK_EMPTIED -> replaceDisk(site, new MemoryDisk());
             case SITE_DISK_ROLLED_BACK -> rollBackDisk(site);
             case SITE_IDLE -> toggle(idle -> site.setProducing(!idle));
             case PARTITION -> partition(siteHost, replica);
@@ -143,37 +143,34 @@ final class FaultInjector {
         if (duringRecovery) {
             site.crash(random.nextBoolean());
         }
-        SimulatedDisk disk = site.getDisk();
-        disk.setTrigger(drawLogUniform(random, 1, 30) - 1, () -> {
-            if (disk == site.getDisk()) {
-                world.trace(() -> site.getNode().getId() + " crashes in a disk operation");
-                site.crash(drawChance(random, 0.7));
-            }
-        });
+        MemoryDisk disk = site.getDisk();
+        disk.crashAfterOperations(drawLogUniform(random, 1, 100) - 1);
         site.start();
         return () -> {
-            disk.setTrigger(-1, () -> {});
+            if (disk == site.getDisk()) {
+                site.crash(false); // The site has not got that far, and must not crash after the fault has ended.
+            }
             site.start();
         };
     }
 
-    private Runnable fillDisk(SimulatedSite site) {
-        site.getDisk().setFull(true);
+    private static Runnable fillDisk(SimulatedSite site) {
+        site.setDiskFull(true);
         return () -> {
-            site.getDisk().setFull(false);
+            site.setDiskFull(false);
             site.start();
         };
     }
 
     /** Takes a backup, and restores one if there are earlier ones. A later rollback can thus undo this one. */
     private Runnable rollBackDisk(SimulatedSite site) {
-        List<SimulatedDisk> copies = backups.computeIfAbsent(site, key -> new ArrayList<>());
+        List<MemoryDisk> copies = backups.computeIfAbsent(site, key -> new ArrayList<>());
         copies.add(site.getDisk().copy());
-        SimulatedDisk backup = drawElement(random, copies);
+        MemoryDisk backup = drawElement(random, copies);
         return () -> replaceDisk(site, backup.copy()).run();
     }
 
-    private static Runnable replaceDisk(SimulatedSite site, SimulatedDisk replacement) {
+    private static Runnable replaceDisk(SimulatedSite site, MemoryDisk replacement) {
         site.replaceDisk(replacement);
         return site::start;
     }

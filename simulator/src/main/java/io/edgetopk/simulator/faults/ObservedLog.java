@@ -2,13 +2,11 @@ package io.edgetopk.simulator.faults;
 
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.SiteLog;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Forwards to a log, and reports its cuts and the failed write that would end a real process. */
-record ObservedLog(SiteLog log, Consumer<Cut> cutHandler, Consumer<UncheckedIOException> failureHandler)
-        implements SiteLog {
+/** Forwards to a log, and reports its cuts. */
+record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
     @Override
     public long getLogId() {
         return log.getLogId();
@@ -31,11 +29,7 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler, Consumer<UncheckedIOEx
 
     @Override
     public void saveRegistrationAndSync(Registration registration) {
-        try {
-            log.saveRegistrationAndSync(registration);
-        } catch (UncheckedIOException e) {
-            failureHandler.accept(e);
-        }
+        log.saveRegistrationAndSync(registration);
     }
 
     @Override

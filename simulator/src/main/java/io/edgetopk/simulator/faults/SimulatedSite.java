@@ -9,8 +9,9 @@ import io.edgetopk.simulator.check.Ledger;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.core.SimulatedProcess;
-import io.edgetopk.simulator.disk.SimulatedDisk;
 import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.CorruptDataException;
+import io.edgetopk.site.storage.MemoryDisk;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
 import java.io.IOException;
@@ -42,7 +43,8 @@ final class SimulatedSite {
     private final Producer producer;
     private final long maxBatchIntervalUs;
     private final int maxBatchSize;
-    private SimulatedDisk disk;
+    private MemoryDisk disk;
+    private boolean diskFull;
     private boolean diskReplaced;
     private boolean producing = true;
 
@@ -57,7 +59,7 @@ final class SimulatedSite {
         producer = new Producer(ledger, streams.getKeys());
         maxBatchIntervalUs = drawLogUniform(random, 200, 3_000) * MILLISECOND_US;
         maxBatchSize = drawChance(random, 0.05) ? 0 : drawLogUniform(random, 1, 300);
-        disk = new SimulatedDisk(random);
+        disk = new MemoryDisk();
     }
 
     SiteNode getNode() {
@@ -68,7 +70,7 @@ final class SimulatedSite {
         return ledger;
     }
 
-    SimulatedDisk getDisk() {
+    MemoryDisk getDisk() {
         return disk;
     }
 
@@ -87,16 +89,17 @@ final class SimulatedSite {
             return;
         }
         SimulatedProcess process = node.startProcess();
+        process.setFailureHandler(this::handleFailure);
+        process.execute(() -> run(process));
+    }
+
+    private void run(SimulatedProcess process) {
         Executor background = task -> process.schedule(drawLogUniform(random, 1, MAX_BACKGROUND_DELAY_US), task);
         SiteStore store;
         try {
             store = storeFactory.open(disk, drawSettings(), background, random);
         } catch (IOException e) {
-            exitIfDiskIsFull(new UncheckedIOException(e));
-            return;
-        }
-        if (!process.isAlive()) {
-            return;
+            throw new UncheckedIOException(e);
         }
         if (diskReplaced) {
             diskReplaced = false;
@@ -104,8 +107,7 @@ final class SimulatedSite {
             producer.restart();
         }
         ledger.checkRecovery(store.getWatermark());
-        node.runProtocol(new ObservedLog(
-                store, cut -> process.execute(() -> ledger.recordCut(cut.getWatermark())), this::exitIfDiskIsFull));
+        node.runProtocol(new ObservedLog(store, cut -> ledger.recordCut(cut.getWatermark())));
         scheduleCommit(process, store);
         scheduleMaintenance(process, store);
     }
@@ -113,22 +115,34 @@ final class SimulatedSite {
     /** Kills the process, if any. With {@code powerLoss}, unsynced writes are lost or torn. */
     void crash(boolean powerLoss) {
         node.kill(powerLoss);
-        disk = powerLoss ? disk.copyAfterPowerLoss() : disk.copy();
+        disk = powerLoss ? disk.losePower(random) : disk.killProcess();
     }
 
     /** Kills the process. The next one finds {@code replacement}, which is empty or an earlier copy. */
-    void replaceDisk(SimulatedDisk replacement) {
+    void replaceDisk(MemoryDisk replacement) {
         node.kill(random.nextBoolean());
         disk = replacement;
-        disk.setFull(false);
+        diskFull = false;
         diskReplaced = true;
     }
 
-    private void exitIfDiskIsFull(UncheckedIOException failure) {
-        if (!disk.isFull()) {
+    /** A full disk has room for a few more bytes at most. */
+    void setDiskFull(boolean full) {
+        diskFull = full;
+        disk.setCapacityBytes(full ? disk.getUsedBytes() + drawLogUniform(random, 1, 2_000) - 1 : Long.MAX_VALUE);
+    }
+
+    /** An injected crash ends the process, and so may a full disk. Any other exception is a bug. */
+    private void handleFailure(RuntimeException failure) {
+        if (failure instanceof MemoryDisk.CrashException) {
+            crash(drawChance(random, 0.7));
+        } else if (failure instanceof UncheckedIOException
+                && diskFull
+                && !(failure.getCause() instanceof CorruptDataException)) {
+            crash(false);
+        } else {
             throw failure;
         }
-        crash(false);
     }
 
     /** Limits that are low enough for snapshots and spills to happen. They change from start to start. */
@@ -161,16 +175,14 @@ final class SimulatedSite {
     private void commit(SimulatedProcess process, SiteStore store, List<Producer.Request> requests) {
         List<AppendResult> results = new ArrayList<>();
         requests.forEach(request -> store.append(producer.encode(request), results::add));
-        Runnable respond = () -> {
-            producer.handleResults(requests, results, !drawChance(random, RESPONSE_LOSS_RATE), scheduler.getNowUs());
-            scheduleCommit(process, store);
-        };
         store.write();
         process.schedule(random.nextLong(MAX_COMMIT_STEP_US), () -> {
             store.sync();
             process.schedule(random.nextLong(MAX_COMMIT_STEP_US), () -> {
                 store.apply();
-                process.execute(respond);
+                boolean delivered = !drawChance(random, RESPONSE_LOSS_RATE);
+                producer.handleResults(requests, results, delivered, scheduler.getNowUs());
+                scheduleCommit(process, store);
             });
         });
     }
