@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DiffCodec;
-import io.edgetopk.protocol.certificate.Guard;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.Rule;
 import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.certificate.Width;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
@@ -50,11 +50,11 @@ class MalformedFrameTest {
 
     @Test
     void rejectsOrAppliesMutatedDiffs() {
-        Plan.Assignment watch = new Plan.Assignment(-1, new Rule(Guard.EXACT, Rule.NO_PREDECESSOR, 0));
+        Plan.Assignment watch = new Plan.Assignment(-1, new Rule(Width.EXACT, Rule.NO_PREDECESSOR, 0));
         Certificate draft = Certificate.EMPTY.adopt(
                 List.of(new Plan(false, new Limits(0, 10, false), List.of(Key.of("a")), List.of(watch))));
         MapCut cut = new MapCut(Map.of(Key.of("a"), 900L, Key.of("b"), 70L, Key.of("bc"), 5L));
-        byte[] diff = DiffCodec.encode(draft, SiteMonitor.computeDiff(draft, cut, 1000));
+        byte[] diff = DiffCodec.encode(draft, SiteMonitor.computeDiff(draft, cut, 500, 1000));
         int rejectedCount = countRejectedMutations(
                 diff, bytes -> Verifier.verify(List.of(draft.apply(DiffCodec.decode(draft, bytes))), 2, false));
         assertThat(rejectedCount).isPositive();

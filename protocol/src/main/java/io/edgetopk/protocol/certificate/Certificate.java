@@ -24,16 +24,26 @@ import java.util.Map;
  *
  * <p>Both ends derive the next certificate with {@link #adopt} and {@link #apply}, so they stay identical.
  *
+ * @param eventsPerTick the usual growth of the watermark in a tick, or 0 while the site is idle
  * @param planEpoch the number of plans adopted in this stream
  * @param entries in ascending order of handle
  */
 public record Certificate(
-        long watermark, long planEpoch, Limits limits, long raisedBorder, int nextHandle, List<Entry> entries) {
+        long watermark,
+        long eventsPerTick,
+        long planEpoch,
+        Limits limits,
+        long raisedBorder,
+        int nextHandle,
+        List<Entry> entries) {
 
     /** With at most 8,000 sites, no sum of counts overflows. At 200,000 events/s this lasts 178 years. */
     public static final long MAX_WATERMARK = 1L << 50;
 
-    public static final Certificate EMPTY = new Certificate(0, 0, Limits.NONE, 0, 1, List.of());
+    public static final Certificate EMPTY = new Certificate(0, 0, 0, Limits.NONE, 0, 1, List.of());
+
+    /** The guard of an unwatched key is the planned border divided by this. */
+    public static final int LOCAL_GUARD_DIVISOR = 8;
 
     public long getPlannedBorder() {
         return Share.multiply(limits.borderShare(), watermark);
@@ -44,18 +54,32 @@ public record Certificate(
     }
 
     public long getEstimate(Entry entry) {
-        return entry.anchorCount();
+        return entry.estimateAt(watermark);
     }
 
+    /** Returns the Poisson standard deviation of the key's count over one tick: the unit of {@link Width}. */
+    public double getDeviation(Entry entry) {
+        return Math.sqrt(Share.toDouble(entry.slope()) * eventsPerTick);
+    }
+
+    /** An idle site has no guards, so its counts are exact. */
     public long getGuardWidth(Entry entry) {
-        if (entry.rule().guard() == Guard.EXACT || entry.anchorWatermark() == watermark) {
+        if (entry.anchorWatermark() == watermark || eventsPerTick == 0) {
             return 0;
         }
-        return entry.isWatched() ? entry.anchorCount() / 4 + getPlannedBorder() / 8 : getPlannedBorder() / 8;
+        return entry.isWatched()
+                ? (long) (Width.getMultiple(entry.rule().guard()) * getDeviation(entry))
+                : getPlannedBorder() / LOCAL_GUARD_DIVISOR;
     }
 
-    public long getSlack(Entry entry) {
-        return entry.rule().slack();
+    public long getSlack(Entry predecessor, Entry entry) {
+        return (long) (Width.getMultiple(entry.rule().slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2);
+    }
+
+    /** Returns true if a report at this watermark must give the entry's count, whatever it is. */
+    public boolean isCountDue(Entry entry) {
+        return !entry.isReported()
+                || (entry.anchorWatermark() != watermark && getGuardWidth(entry) == 0 && getDeviation(entry) >= 1);
     }
 
     public long getLowerBound(Entry entry) {
@@ -101,6 +125,11 @@ public record Certificate(
         return weight;
     }
 
+    /** Returns true if the capacity may be what keeps the site from tracking another key. */
+    public boolean isFull() {
+        return getWeight() + Limits.MAX_KEY_WEIGHT > limits.capacity();
+    }
+
     /** Returns a draft with the plans' rules. A draft states nothing until {@link #apply} completes it. */
     public Certificate adopt(Iterable<Plan> plans) {
         Certificate draft = this;
@@ -117,7 +146,7 @@ public record Certificate(
         List<Integer> newKeyIndexes = new ArrayList<>();
         for (Key key : plan.newKeys()) {
             if (indexes.putIfAbsent(key, updated.size()) == null) {
-                updated.add(new Entry(handle++, key, Entry.UNREPORTED, 0, Rule.LOCAL));
+                updated.add(Entry.createUnreported(handle++, key));
             }
             newKeyIndexes.add(indexes.get(key));
         }
@@ -133,16 +162,21 @@ public record Certificate(
             }
         }
         Limits newLimits = plan.limits() == null ? limits : plan.limits();
-        return new Certificate(watermark, planEpoch + 1, newLimits, raisedBorder, handle, updated);
+        return new Certificate(watermark, eventsPerTick, planEpoch + 1, newLimits, raisedBorder, handle, updated);
     }
 
     private int resolveReference(int reference, List<Integer> newKeyIndexes) {
         return reference < 0 ? newKeyIndexes.get(-1 - reference) : findIndex(reference);
     }
 
-    /** Returns a draft with the same entries at {@code newWatermark}. */
-    public Certificate advanceTo(long newWatermark) {
-        return new Certificate(newWatermark, planEpoch, limits, 0, nextHandle, entries);
+    /**
+     * Returns a draft with the same entries at {@code newWatermark}.
+     *
+     * @throws MalformedDataException if the watermark goes back or is too large
+     */
+    public Certificate advanceTo(long newWatermark, long newEventsPerTick) {
+        checkRange("watermark", newWatermark, watermark, MAX_WATERMARK);
+        return new Certificate(newWatermark, newEventsPerTick, planEpoch, limits, 0, nextHandle, entries);
     }
 
     /**
@@ -151,7 +185,7 @@ public record Certificate(
      * @throws MalformedDataException if the diff does not fit this certificate
      */
     public Certificate apply(CertificateDiff diff) {
-        long newWatermark = checkRange("watermark", diff.watermark(), watermark, MAX_WATERMARK);
+        long newWatermark = diff.watermark();
         checkRange("raisedBorder", diff.raisedBorder(), 0, newWatermark);
         List<Entry> anchored = new ArrayList<>(entries);
         for (CertificateDiff.ExactCount exact : diff.exactCounts()) {
@@ -177,9 +211,10 @@ public record Certificate(
                 throw new MalformedDataException("the report adds a key that is tracked already");
             }
             long count = checkRange("count", added.count(), 0, newWatermark);
-            updated.add(new Entry(handle++, added.key(), newWatermark, count, Rule.LOCAL));
+            updated.add(Entry.createUnreported(handle++, added.key()).withAnchor(newWatermark, count));
         }
         checkRange("entry count", updated.size(), 0, 2L * Limits.MAX_CAPACITY);
-        return new Certificate(newWatermark, planEpoch, limits, diff.raisedBorder(), handle, updated);
+        return new Certificate(
+                newWatermark, diff.eventsPerTick(), planEpoch, limits, diff.raisedBorder(), handle, updated);
     }
 }

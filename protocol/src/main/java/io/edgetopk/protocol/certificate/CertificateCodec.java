@@ -13,6 +13,7 @@ public final class CertificateCodec {
 
     public static void writeCertificate(BitWriter writer, Certificate certificate, Consumer<Key> keyWriter) {
         writer.writeUnsigned(certificate.watermark());
+        writer.writeUnsigned(certificate.eventsPerTick());
         writer.writeUnsigned(certificate.planEpoch());
         PlanCodec.writeLimits(writer, certificate.limits());
         writer.writeUnsigned(certificate.raisedBorder());
@@ -22,12 +23,14 @@ public final class CertificateCodec {
             keyWriter.accept(entry.key());
             writer.writeUnsigned(entry.anchorWatermark(), 30);
             writer.writeUnsigned(entry.anchorCount(), 16);
+            writer.writeUnsigned(entry.slope(), 36);
             PlanCodec.writeRule(writer, entry.rule(), entry.handle());
         });
     }
 
     public static Certificate readCertificate(BitReader reader, Supplier<Key> keyReader) {
         return new Certificate(
+                reader.readUnsigned(),
                 reader.readUnsigned(),
                 reader.readUnsigned(),
                 PlanCodec.readLimits(reader),
@@ -40,6 +43,7 @@ public final class CertificateCodec {
                             keyReader.get(),
                             reader.readUnsigned(30),
                             reader.readUnsigned(16),
+                            reader.readUnsigned(36),
                             PlanCodec.readRule(reader, handle, 0));
                 }));
     }

@@ -10,6 +10,7 @@ import java.util.List;
  */
 public record CertificateDiff(
         long watermark,
+        long eventsPerTick,
         long raisedBorder,
         List<Integer> evictedIndexes,
         List<ExactCount> exactCounts,
@@ -19,6 +20,6 @@ public record CertificateDiff(
     public record ExactCount(int index, long count) {}
 
     public CertificateDiff withAddedKeys(List<KeyCount> keys) {
-        return new CertificateDiff(watermark, raisedBorder, evictedIndexes, exactCounts, keys);
+        return new CertificateDiff(watermark, eventsPerTick, raisedBorder, evictedIndexes, exactCounts, keys);
     }
 }

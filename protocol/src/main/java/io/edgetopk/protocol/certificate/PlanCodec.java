@@ -5,6 +5,7 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.KeyListCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +23,7 @@ public final class PlanCodec {
         if (limits != null) {
             writeLimits(writer, limits);
         }
-        writer.writeList(plan.newKeys(), writer::writeKey);
+        KeyListCodec.writeKeys(writer, plan.newKeys(), List::of);
         writer.writeUnsigned(plan.assignments().size());
         long previous = -1L - plan.newKeys().size();
         for (Plan.Assignment assignment : plan.assignments()) {
@@ -35,7 +36,7 @@ public final class PlanCodec {
     public static Plan readPlan(BitReader reader) {
         boolean urgent = reader.readBoolean();
         Limits limits = reader.readBoolean() ? readLimits(reader) : null;
-        List<Key> newKeys = reader.readList(reader::readKey);
+        List<Key> newKeys = KeyListCodec.readKeys(reader, List::of);
         List<Plan.Assignment> assignments = new ArrayList<>();
         int reference = -1 - newKeys.size();
         for (int remaining = reader.readInt("assignment count"); remaining > 0; remaining--) {
@@ -59,21 +60,21 @@ public final class PlanCodec {
     }
 
     static void writeRule(BitWriter writer, Rule rule, int reference) {
-        writer.writeEnum(rule.guard());
+        writer.writeBits(rule.guard(), Width.BITS);
         writer.writeBoolean(rule.predecessor() != Rule.NO_PREDECESSOR);
         if (rule.predecessor() != Rule.NO_PREDECESSOR) {
             writer.writeSigned((long) rule.predecessor() - reference, PREDECESSOR_ORDER);
-            writer.writeUnsigned(rule.slack(), 8);
+            writer.writeBits(rule.slack(), Width.BITS);
         }
     }
 
     static Rule readRule(BitReader reader, int reference, int newKeyCount) {
-        Guard guard = reader.readEnum(Guard.class);
+        int guard = (int) reader.readBits(Width.BITS);
         if (!reader.readBoolean()) {
             return new Rule(guard, Rule.NO_PREDECESSOR, 0);
         }
         int predecessor = checkReference(reference + reader.readSigned(PREDECESSOR_ORDER), newKeyCount);
-        return new Rule(guard, predecessor, checkRange("slack", reader.readUnsigned(8), 0, Certificate.MAX_WATERMARK));
+        return new Rule(guard, predecessor, (int) checkRange("slack", reader.readBits(Width.BITS), 0, Width.MAX));
     }
 
     private static int checkReference(long reference, int newKeyCount) {

@@ -3,10 +3,12 @@ package io.edgetopk.protocol.certificate;
 /**
  * The constraints on one entry.
  *
- * @param predecessor handle of the entry that must stay ahead of this one, or {@link #NO_PREDECESSOR}
- * @param slack how much this entry may gain on its predecessor, relative to their anchors
+ * @param guard the {@link Width} by which the count may differ from its estimate
+ * @param predecessor handle of the entry that must stay ahead of this one, or {@link #NO_PREDECESSOR} if the guards
+ *     keep the order by themselves
+ * @param slack the {@link Width} by which this entry may gain on its predecessor, relative to their estimates
  */
-public record Rule(Guard guard, int predecessor, long slack) {
+public record Rule(int guard, int predecessor, int slack) {
     public static final int NO_PREDECESSOR = 0;
-    public static final Rule LOCAL = new Rule(Guard.LOCAL, NO_PREDECESSOR, 0);
+    public static final Rule LOCAL = new Rule(Width.LOCAL, NO_PREDECESSOR, 0);
 }

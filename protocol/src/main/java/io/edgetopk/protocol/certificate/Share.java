@@ -14,6 +14,10 @@ public final class Share {
                 | (share * eventCount) >>> FRACTION_BITS;
     }
 
+    public static double toDouble(long share) {
+        return (double) share / ONE;
+    }
+
     /** Returns {@code count / eventCount}, limited to {@code 0..ONE}, or 0 if there are no events. */
     public static long divide(double count, double eventCount) {
         return eventCount <= 0 ? 0 : (long) (Math.max(0, Math.min(1, count / eventCount)) * ONE);

@@ -33,9 +33,11 @@ public final class Verifier {
     public static Verdict verify(List<Certificate> certificates, int k, boolean requireExactCounts) {
         long borderSum = 0;
         Map<Key, Total> totals = new HashMap<>();
+        // For each ordered pair, how much more of a lead the order rules prove than the guards alone.
+        Map<Pair, Long> extraLeads = new HashMap<>();
         for (Certificate certificate : certificates) {
             borderSum = addExact(borderSum, certificate.getBorder());
-            addCertificate(certificate, totals);
+            addCertificate(certificate, totals, extraLeads);
         }
         List<Total> candidates = new ArrayList<>(totals.size());
         for (Total total : totals.values()) {
@@ -51,7 +53,7 @@ public final class Verifier {
             Total total = candidates.get(index);
             if (index > 0) {
                 Total predecessor = candidates.get(Math.min(index, k) - 1);
-                if (!isOrderProved(predecessor, total)) {
+                if (!isOrderProved(predecessor, total, extraLeads)) {
                     unproved.add(predecessor.key);
                     unproved.add(total.key);
                 }
@@ -68,7 +70,7 @@ public final class Verifier {
         return new Verdict(k, bounds, borderProved, unproved);
     }
 
-    private static void addCertificate(Certificate certificate, Map<Key, Total> totals) {
+    private static void addCertificate(Certificate certificate, Map<Key, Total> totals, Map<Pair, Long> extraLeads) {
         long border = certificate.getBorder();
         for (Entry entry : certificate.entries()) {
             Total total = totals.computeIfAbsent(entry.key(), Total::new);
@@ -81,19 +83,24 @@ public final class Verifier {
             int predecessorIndex = certificate.findIndex(entry.rule().predecessor());
             if (predecessorIndex >= 0) {
                 Entry predecessor = certificate.entries().get(predecessorIndex);
-                long leadByRule = certificate.getEstimate(predecessor) - estimate - certificate.getSlack(entry);
+                long leadByRule =
+                        certificate.getEstimate(predecessor) - estimate - certificate.getSlack(predecessor, entry);
                 long leadByGuards = certificate.getLowerBound(predecessor) - upper;
                 if (leadByRule > leadByGuards) {
-                    total.extraLeads.merge(predecessor.key(), leadByRule - leadByGuards, Math::addExact);
+                    extraLeads.merge(
+                            new Pair(predecessor.key(), entry.key()), leadByRule - leadByGuards, Math::addExact);
                 }
             }
         }
     }
 
-    private static boolean isOrderProved(Total first, Total second) {
-        long lead = addExact(subtractExact(first.lower, second.upper), second.extraLeads.getOrDefault(first.key, 0L));
+    private static boolean isOrderProved(Total first, Total second, Map<Pair, Long> extraLeads) {
+        long lead = addExact(
+                subtractExact(first.lower, second.upper), extraLeads.getOrDefault(new Pair(first.key, second.key), 0L));
         return lead > 0 || (lead == 0 && first.key.compareTo(second.key) < 0);
     }
+
+    private record Pair(Key first, Key second) {}
 
     /** One key's sums over the sites. */
     private static final class Total {
@@ -101,9 +108,6 @@ public final class Verifier {
         long estimate;
         long lower;
         long upper;
-
-        /** For each predecessor, how much more of a lead the order rules prove than the guards alone. */
-        final Map<Key, Long> extraLeads = new HashMap<>();
 
         Total(Key key) {
             this.key = key;

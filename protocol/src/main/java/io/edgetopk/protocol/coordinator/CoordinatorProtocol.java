@@ -148,16 +148,15 @@ public final class CoordinatorProtocol {
     }
 
     public ProtocolStatistics getStatistics() {
-        long trackedEntries = 0;
-        List<Entry> sample = List.of();
-        for (SiteRecord site : state.sites.values()) {
-            trackedEntries += site.certificate.entries().size();
-            sample = site.reachable ? site.certificate.entries() : sample;
-        }
-        int watchedKeys = (int) sample.stream().filter(Entry::isWatched).count();
+        int watchedKeys = state.getReachableScope().sites().stream()
+                .limit(1)
+                .mapToInt(site -> (int) site.certificate.entries().stream()
+                        .filter(Entry::isWatched)
+                        .count())
+                .sum();
         return leader == null
-                ? new ProtocolStatistics(0, trackedEntries, watchedKeys, 0, 0)
-                : leader.getStatistics(trackedEntries, watchedKeys);
+                ? new ProtocolStatistics(0, state.getEntryCount(), watchedKeys, 0, 0)
+                : leader.getStatistics(watchedKeys);
     }
 
     public byte[] createSnapshot() {

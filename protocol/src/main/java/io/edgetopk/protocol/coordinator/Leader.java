@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.certificate.Verdict;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.Update;
@@ -29,8 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
     private static final long SCAN_INTERVAL_MS = 100;
 
-    /** Reports that arrive after the deadline are collected for this long. */
+    /** Reports that arrive after the deadline are collected for at least this long. */
     private static final long LATE_REPORT_DELAY_MS = 30;
+
+    /** With a large state they are collected for longer, so that verifying it takes a bounded share of a core. */
+    private static final long ENTRIES_PER_DELAY_MS = 2500;
 
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
     private static final long SESSION_TIMEOUT_MS = 10_000;
@@ -76,8 +80,8 @@ final class Leader {
         openAllLinks();
     }
 
-    ProtocolStatistics getStatistics(long trackedEntries, int watchedKeys) {
-        return new ProtocolStatistics(schedule.getTickMs(), trackedEntries, watchedKeys, roundCount, planCount);
+    ProtocolStatistics getStatistics(int watchedKeys) {
+        return new ProtocolStatistics(schedule.getTickMs(), state.getEntryCount(), watchedKeys, roundCount, planCount);
     }
 
     long getNextDeadlineMs() {
@@ -151,7 +155,7 @@ final class Leader {
         }
         if (targets == null) {
             reachability.inherit(state.sites.values(), nowMs);
-            targets = planner.update(createSituation(nowMs));
+            targets = planner.update(createSituation(nowMs)).targets();
         }
         result.rejectedSites().forEach((siteId, cause) -> {
             Session session = sessions.get(siteId);
@@ -183,7 +187,8 @@ final class Leader {
             nextScanMs = nowMs + SCAN_INTERVAL_MS;
         }
         if (queue.size() > 0 && proposeAtMs == Long.MAX_VALUE) {
-            proposeAtMs = Math.max(awaitedSites.isEmpty() ? nowMs : awaitDeadlineMs, nowMs + LATE_REPORT_DELAY_MS);
+            long delayMs = Math.max(LATE_REPORT_DELAY_MS, state.getEntryCount() / ENTRIES_PER_DELAY_MS);
+            proposeAtMs = Math.max(awaitedSites.isEmpty() ? nowMs : awaitDeadlineMs, nowMs + delayMs);
         }
         queue.retryIfDue(nowMs, output);
         if (!queue.hasBatchInFlight() && nowMs >= getProposalTimeMs()) {
@@ -194,8 +199,9 @@ final class Leader {
 
     private void runPlanner(long nowMs, Output output) {
         Situation situation = createSituation(nowMs);
-        Targets updated = planner.update(situation);
-        boolean urgent = !situation.isProved();
+        Planner.Decision decision = planner.update(situation);
+        Targets updated = decision.targets();
+        boolean urgent = decision.urgent();
         boolean changed = !updated.equals(targets);
         targets = updated;
         boolean sent = false;
@@ -245,7 +251,9 @@ final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
-        reachability.expireSites(state.getReachableScope().verdict().isProved(), nowMs);
+        Verdict verdict = state.getReachableScope().verdict();
+        // While the borders fall, the links are busy and every report is late.
+        reachability.expireSites(!verdict.isProved() && verdict.borderProved(), nowMs);
         awaitedSites.removeIf(siteId -> !reachability.isReachable(siteId));
         for (Session session : new ArrayList<>(sessions.values())) {
             if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {

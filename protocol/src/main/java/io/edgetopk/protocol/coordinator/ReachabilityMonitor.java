@@ -46,13 +46,13 @@ final class ReachabilityMonitor {
         }
     }
 
-    void expireSites(boolean rankingProved, long nowMs) {
+    void expireSites(boolean rankingWaits, long nowMs) {
         Iterator<Map.Entry<String, Expectation>> iterator =
                 reachableSites.entrySet().iterator();
         while (iterator.hasNext()) {
             Map.Entry<String, Expectation> entry = iterator.next();
             long shortTimeoutMs = entry.getValue().roundTripMs() + UNPROVED_TIMEOUT_MS;
-            if (nowMs - entry.getValue().tickMs() > (rankingProved ? TIMEOUT_MS : shortTimeoutMs)) {
+            if (nowMs - entry.getValue().tickMs() > (rankingWaits ? shortTimeoutMs : TIMEOUT_MS)) {
                 queue.add(new SetReachable(entry.getKey(), false));
                 iterator.remove();
             }

@@ -69,6 +69,12 @@ final class ReplicatedState {
         return reachableScope;
     }
 
+    long getEntryCount() {
+        return sites.values().stream()
+                .mapToLong(site -> site.certificate.entries().size())
+                .sum();
+    }
+
     long getNextExpiryMs() {
         return Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs());
     }

@@ -2,7 +2,6 @@ package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
-import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Verdict;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
@@ -25,7 +24,7 @@ record Scope(List<SiteRecord> sites, Verdict verdict) {
         List<SiteRecord> unreachable =
                 imprecise.stream().filter(site -> !site.reachable).toList();
         List<SiteRecord> full =
-                imprecise.stream().filter(site -> isFull(site.certificate)).toList();
+                imprecise.stream().filter(site -> site.certificate.isFull()).toList();
         if (!unreachable.isEmpty()) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
         }
@@ -48,11 +47,6 @@ record Scope(List<SiteRecord> sites, Verdict verdict) {
         return certificate.getBorder() > 0
                 && (!verdict.borderProved()
                         || trackedCount < verdict.unprovedKeys().size());
-    }
-
-    private static boolean isFull(Certificate certificate) {
-        return certificate.getWeight() + Limits.MAX_KEY_WEIGHT
-                > certificate.limits().capacity();
     }
 
     private static List<String> getIds(List<SiteRecord> sites) {

@@ -71,7 +71,7 @@ public sealed interface Message {
         public enum Kind {
             /** A tick that sealed a cut. */
             NEW_CUT,
-            /** The answer to an urgent plan, at the previous cut. */
+            /** At the previous cut: the answer to an urgent plan, or keys that did not fit in the last report. */
             REPLY,
             /** A tick that kept the previous cut. */
             HELD_CUT

@@ -1,106 +1,120 @@
 package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.certificate.Guard;
 import io.edgetopk.protocol.certificate.Limits;
-import io.edgetopk.protocol.certificate.Share;
 import io.edgetopk.protocol.certificate.Verdict;
-import io.edgetopk.protocol.certificate.Verdict.Bounds;
+import io.edgetopk.protocol.certificate.Width;
+import io.edgetopk.protocol.planner.SlackAllocator.Allocation;
+import io.edgetopk.protocol.planner.SlackAllocator.Constraints;
 import io.edgetopk.protocol.planner.Targets.Target;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * Resolution and reallocation after Babcock and Olston, "Distributed Top-K Monitoring" (SIGMOD 2003).
+ * Decides when to change the sites' rules. It changes them for one of three reasons:
  *
- * <p>While the order is unproved, the targets ask for the exact counts of the watch list. Once it is proved, they
- * divide each gap between neighbours evenly among the sites.
+ * <ol>
+ *   <li>the order is unproved, which starts a resolution round for the exact counts of the unproved keys;
+ *   <li>the slack is about to run out, so one plan now is cheaper than a round in the next tick;
+ *   <li>wider guards would save more bytes than the plan takes.
+ * </ol>
+ *
+ * <p>A poor decision costs bytes or time, never a wrong answer: the verifier does not trust the planner.
  */
 public final class Planner {
-    private static final Target EXACT = new Target(Guard.EXACT, null, 0);
-    private static final double MAX_BORDER_RATIO = 0.5;
-    private static final long HOLD_DELAY_MS = 3000;
+    private static final long REVIEW_INTERVAL_MS = 5000;
 
+    /** Savings are counted over at most this many ticks, and must exceed the plan's cost. */
+    private static final double MAX_PAYBACK_TICKS = 100;
+
+    /** The targets, which are {@code urgent} if the sites that lack them must report again at once. */
+    public record Decision(Targets targets, boolean urgent) {}
+
+    private final TrendTracker trendTracker = new TrendTracker();
+    private final BorderPolicy borderPolicy = new BorderPolicy();
     private Targets targets = new Targets(Limits.NONE, Map.of());
-    private boolean reallocationDue = true;
-    private double borderRatio = MAX_BORDER_RATIO;
-    private long provedAtMs = Long.MIN_VALUE;
+    private boolean resolving;
 
-    /** Returns the targets for {@code situation}, which are usually the previous ones. */
-    public Targets update(Situation situation) {
-        if (provedAtMs == Long.MIN_VALUE || situation.reachableVerdict().isProved()) {
-            provedAtMs = situation.nowMs();
-        }
-        int capacity = Math.min(
-                Limits.MAX_CAPACITY,
-                situation.maxTrackedEntries() / Math.max(1, situation.sites().size()));
-        if (situation.isProved()
-                && !reallocationDue
-                && chooseLimits(situation, capacity).equals(targets.limits())) {
-            return targets;
-        }
-        Map<Key, Target> watchList = new LinkedHashMap<>();
-        int maxWatched = Math.min(capacity, 4 * situation.verdict().k() + 1000);
-        addWatchedKeys(situation.reachableVerdict(), watchList, maxWatched);
-        addWatchedKeys(situation.verdict(), watchList, maxWatched);
-        if (situation.isProved()) {
-            divideSlack(situation, watchList);
-        } else if (watchList.size() == maxWatched) {
-            borderRatio /= 2;
-        }
-        reallocationDue = !situation.isProved();
-        targets = new Targets(chooseLimits(situation, capacity), watchList);
-        return targets;
-    }
+    /** True while the capacity limits the watch list. More rounds would not help, so it changes only at reviews. */
+    private boolean watchListFull;
 
-    private void addWatchedKeys(Verdict verdict, Map<Key, Target> watchList, int maxWatched) {
-        List<Bounds> ranking = verdict.getRanking();
-        long threshold = ranking.isEmpty() ? 0 : ranking.get(ranking.size() - 1).lower();
-        for (Bounds bounds : verdict.candidates()) {
-            boolean near = bounds.upper() >= (targets.watchList().containsKey(bounds.key()) ? 0.5 : 0.9) * threshold;
-            if (watchList.size() < maxWatched && (near || verdict.unprovedKeys().contains(bounds.key()))) {
-                watchList.put(bounds.key(), EXACT);
-            }
-        }
-    }
+    private long reviewedAtMs = Long.MIN_VALUE;
 
-    private static void divideSlack(Situation situation, Map<Key, Target> watchList) {
-        List<Bounds> candidates = situation.verdict().candidates();
+    public Decision update(Situation situation) {
+        Map<Key, Trend> trends = trendTracker.update(situation);
+        Limits limits = borderPolicy.chooseLimits(situation, targets.limits());
+        boolean wasResolving = resolving;
+        resolving = !situation.reachableVerdict().isProved();
+        if (!situation.reachableVerdict().borderProved()
+                || situation.getReachableCertificates().isEmpty()) {
+            // Every key is in doubt, and which ones matter shows only when the borders are down.
+            targets = new Targets(limits, targets.watchList());
+            return new Decision(targets, resolving);
+        }
+        List<Verdict> verdicts = selectVerdicts(situation);
+        List<Projection> projections = IntStream.range(0, verdicts.size())
+                .mapToObj(index -> new Projection(verdicts.get(index), trends, /* includeLost= */ index > 0))
+                .toList();
+        Set<Key> exactKeys = findExactKeys(verdicts, situation.exactCounts());
+
+        boolean roundNeeded = !situation.isProved() && !exactKeys.stream().allMatch(this::isExact);
+        boolean planNeeded = !limits.equals(targets.limits())
+                || (!watchListFull && (roundNeeded || projections.stream().anyMatch(this::isSlackRunningOut)));
+        if (!planNeeded && situation.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
+            return new Decision(targets, !situation.isProved());
+        }
+        reviewedAtMs = situation.nowMs();
+
         int k = situation.verdict().k();
-        for (int index = 0; index < candidates.size(); index++) {
-            Bounds bounds = candidates.get(index);
-            Guard guard = situation.exactCounts() && index < k ? Guard.EXACT : Guard.WIDE;
-            if (index == 0) {
-                watchList.replace(bounds.key(), new Target(guard, null, 0));
-            } else {
-                Bounds predecessor = candidates.get(Math.min(index, k) - 1);
-                long gap = Math.max(0, predecessor.estimate() - bounds.estimate() - 1);
-                watchList.replace(
-                        bounds.key(),
-                        new Target(
-                                guard,
-                                predecessor.key(),
-                                gap / situation.sites().size()));
-            }
+        SlackAllocator allocator = new SlackAllocator(
+                projections,
+                targets.watchList(),
+                k,
+                situation.getReachableCertificates().size());
+        Allocation allocation =
+                allocator.allocate(new Constraints(exactKeys, !(resolving && wasResolving), limits.capacity()));
+        double savedBytes = (allocator.estimateCurrentBytes(trends) - allocation.reportBytes())
+                * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
+        if (!planNeeded && !roundNeeded && savedBytes < allocation.planBytes()) {
+            return new Decision(targets, !situation.isProved());
         }
+        if (borderPolicy.prefersLowerBorder(situation, limits, allocation.newKeysPerSite())) {
+            targets = new Targets(borderPolicy.chooseLimits(situation, limits), targets.watchList());
+        } else {
+            targets = new Targets(limits, allocation.watchList());
+            watchListFull = allocation.truncated();
+        }
+        return new Decision(targets, roundNeeded || resolving);
     }
 
-    private Limits chooseLimits(Situation situation, int capacity) {
-        Verdict verdict = situation.reachableVerdict();
-        boolean holdCut = situation.nowMs() - provedAtMs > HOLD_DELAY_MS;
-        if (verdict.candidates().size() < verdict.k()) {
-            // No k-th count is known, so each site sends its own largest keys.
-            return new Limits(0, Math.min(capacity, 3 * verdict.k() * (holdCut ? Limits.MAX_KEY_WEIGHT : 1)), holdCut);
+    /** The ranking over all sites is left out if it is the same, or if the lost sites' borders make it hopeless. */
+    private static List<Verdict> selectVerdicts(Situation situation) {
+        boolean allReachable = situation.sites().stream().allMatch(Situation.Site::reachable);
+        return allReachable || !situation.verdict().borderProved()
+                ? List.of(situation.reachableVerdict())
+                : List.of(situation.reachableVerdict(), situation.verdict());
+    }
+
+    private static Set<Key> findExactKeys(List<Verdict> verdicts, boolean exactCounts) {
+        Set<Key> keys = new HashSet<>();
+        for (Verdict verdict : verdicts) {
+            keys.addAll(verdict.unprovedKeys());
+            if (exactCounts) {
+                verdict.getRanking().forEach(bounds -> keys.add(bounds.key()));
+            }
         }
-        double eventCount = situation.sites().stream()
-                .filter(Situation.Site::reachable)
-                .mapToDouble(site -> site.certificate().watermark())
-                .sum();
-        long share = Share.divide(
-                borderRatio * verdict.candidates().get(verdict.k() - 1).estimate(), eventCount);
-        long current = targets.limits().borderShare();
-        boolean close = share > 0.77 * current && share < 1.4 * current;
-        return new Limits(close ? current : share, capacity, holdCut);
+        return keys;
+    }
+
+    private boolean isSlackRunningOut(Projection projection) {
+        return projection.isSlackRunningOut(targets.watchList());
+    }
+
+    private boolean isExact(Key key) {
+        Target target = targets.watchList().get(key);
+        return target != null && target.guard() == Width.EXACT;
     }
 }

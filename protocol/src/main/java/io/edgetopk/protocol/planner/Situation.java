@@ -21,7 +21,11 @@ public record Situation(
     /** A site's latest certificate. */
     public record Site(Certificate certificate, boolean reachable) {}
 
-    public boolean isProved() {
+    List<Certificate> getReachableCertificates() {
+        return sites.stream().filter(Site::reachable).map(Site::certificate).toList();
+    }
+
+    boolean isProved() {
         return verdict.isProved() && reachableVerdict.isProved();
     }
 }

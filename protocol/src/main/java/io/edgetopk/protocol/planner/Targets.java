@@ -3,7 +3,6 @@ package io.edgetopk.protocol.planner;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
-import io.edgetopk.protocol.certificate.Guard;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.Plan.Assignment;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Targets(Limits limits, Map<Key, Target> watchList) {
     /** A {@link Rule} that names its predecessor by key. */
-    public record Target(Guard guard, @Nullable Key predecessor, long slack) {}
+    public record Target(int guard, @Nullable Key predecessor, int slack) {}
 
     /** A plan, which is not {@code complete} if keys were omitted to pace the link. */
     public record Delta(Plan plan, boolean complete) {}

@@ -17,31 +17,26 @@ final class Reporter {
     /** A tick that runs at most this late reports its nominal time, which is cheaper and still a lower bound. */
     private static final long TICK_TOLERANCE_MS = 50;
 
-    /** The part of the link that new keys may take. The rest is for headers and counts. */
-    private static final double LINK_UTILIZATION = 0.85;
-
-    private static final long MAX_BURST_BYTES = 1 << 20;
-
     private final SiteLog log;
     private final CertificateStream stream;
     private final TickTimeCoder timeCoder;
-    private final long bytesPerSecond;
+    private final LoadMeter loadMeter = new LoadMeter();
+    private final LinkPacer pacer;
     private final List<Plan> pendingPlans = new ArrayList<>();
 
     private @Nullable Cut cut;
+    private long sealedAtMs;
     private long leaderClockOffsetMs;
     private long nextTickMs;
     private int tickMs;
-    private long byteBudget;
-    private long budgetUpdatedAtMs;
+    /** When to send the keys that the last report had no room for. */
+    private long continueAtMs = Long.MAX_VALUE;
 
     Reporter(SiteSettings settings, SiteLog log, CertificateStream stream, Schedule schedule, long nowMs) {
         this.log = log;
         this.stream = stream;
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
-        bytesPerSecond = Math.min(MAX_BURST_BYTES, (long) (settings.linkBytesPerSecond() * LINK_UTILIZATION));
-        byteBudget = bytesPerSecond;
-        budgetUpdatedAtMs = nowMs;
+        pacer = new LinkPacer(settings.linkBytesPerSecond(), nowMs);
         nextTickMs = schedule.nextTickMs();
         handleSchedule(schedule, nowMs);
     }
@@ -63,13 +58,13 @@ final class Reporter {
     }
 
     long getNextDeadlineMs() {
-        return nextTickMs - leaderClockOffsetMs;
+        return Math.min(continueAtMs, nextTickMs - leaderClockOffsetMs);
     }
 
     Optional<Report> handleTimer(long nowMs) {
-        long lateMs = nowMs - getNextDeadlineMs();
+        long lateMs = nowMs + leaderClockOffsetMs - nextTickMs;
         if (lateMs < 0) {
-            return Optional.empty();
+            return nowMs < continueAtMs ? Optional.empty() : Optional.of(createReport(false, 0, nowMs));
         }
         long timeMs = lateMs <= TICK_TOLERANCE_MS ? nextTickMs : nextTickMs + lateMs;
         nextTickMs += (lateMs / tickMs + 1) * tickMs;
@@ -77,19 +72,26 @@ final class Reporter {
     }
 
     private Report createReport(boolean isTick, long leaderTimeMs, long nowMs) {
-        byteBudget = Math.min(bytesPerSecond, byteBudget + (nowMs - budgetUpdatedAtMs) * bytesPerSecond / 1000);
-        budgetUpdatedAtMs = nowMs;
-
+        long byteBudget = pacer.refillBudget(nowMs);
         Certificate draft = stream.getLatest().adopt(pendingPlans);
         Report.Kind kind = isTick ? Report.Kind.HELD_CUT : Report.Kind.REPLY;
+        long eventsPerTick = draft.eventsPerTick();
         if (cut == null || (isTick && !draft.limits().holdCut() && byteBudget > 0)) {
+            boolean firstCut = cut == null;
             cut = log.sealCut();
+            if (!firstCut) {
+                eventsPerTick = loadMeter.update(
+                        eventsPerTick, cut.getWatermark() - draft.watermark(), (double) (nowMs - sealedAtMs) / tickMs);
+            }
+            sealedAtMs = nowMs;
             kind = Report.Kind.NEW_CUT;
         }
-        CertificateDiff diff = SiteMonitor.computeDiff(draft, cut, byteBudget);
-        stream.append(draft.apply(diff));
+        CertificateDiff diff = SiteMonitor.computeDiff(draft, cut, eventsPerTick, byteBudget);
+        Certificate next = draft.apply(diff);
+        stream.append(next);
         byte[] encodedDiff = DiffCodec.encode(draft, diff);
-        byteBudget -= encodedDiff.length;
+        pacer.consume(encodedDiff.length);
+        continueAtMs = next.raisedBorder() > 0 && !next.isFull() ? pacer.getRefilledAtMs() : Long.MAX_VALUE;
 
         Report report = new Report(kind, pendingPlans.size(), isTick ? timeCoder.encode(leaderTimeMs) : 0, encodedDiff);
         pendingPlans.clear();

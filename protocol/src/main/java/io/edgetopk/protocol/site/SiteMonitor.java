@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.Entry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** Checks the local rules at a cut, and reports the exact counts that make the certificate true again. */
 public final class SiteMonitor {
@@ -17,8 +18,8 @@ public final class SiteMonitor {
      *
      * @param byteBudget how many bytes of new keys the link can take now
      */
-    public static CertificateDiff computeDiff(Certificate base, Cut cut, long byteBudget) {
-        Certificate draft = base.advanceTo(cut.getWatermark());
+    public static CertificateDiff computeDiff(Certificate base, Cut cut, long eventsPerTick, long byteBudget) {
+        Certificate draft = base.advanceTo(cut.getWatermark(), eventsPerTick);
         List<Entry> entries = draft.entries();
         long[] counts = new long[entries.size()];
         for (int index = 0; index < counts.length; index++) {
@@ -37,30 +38,53 @@ public final class SiteMonitor {
             }
         }
         return new CertificateDiff(
-                cut.getWatermark(), selection.raisedBorder(), evicted, exactCounts, selection.addedKeys());
+                cut.getWatermark(),
+                eventsPerTick,
+                selection.raisedBorder(),
+                evicted,
+                exactCounts,
+                selection.addedKeys());
     }
 
-    /** Constant offsets are relative to one cut, so one violation anchors every ordered entry again. */
+    /**
+     * Returns the entries to anchor again. This is the local repair: only the keys that broke a rule are reported,
+     * and the coordinator's reserve of slack absorbs the change.
+     */
     private static BitSet findViolations(Certificate draft, long[] counts, BitSet retained) {
-        List<Entry> entries = draft.entries();
+        List<Entry> entries = new ArrayList<>(draft.entries());
         BitSet violations = new BitSet();
-        BitSet ordered = new BitSet();
-        for (int index = 0; index < counts.length; index++) {
+        IntConsumer repair = index -> {
+            violations.set(index);
+            entries.set(index, entries.get(index).withAnchor(draft.watermark(), counts[index]));
+        };
+        List<OrderedPair> pairs = new ArrayList<>();
+        for (int index = retained.nextSetBit(0); index >= 0; index = retained.nextSetBit(index + 1)) {
             Entry entry = entries.get(index);
-            long residual = counts[index] - draft.getEstimate(entry);
-            boolean violated = !entry.isReported() || Math.abs(residual) > draft.getGuardWidth(entry);
+            if (draft.isCountDue(entry)
+                    || Math.abs(counts[index] - draft.getEstimate(entry)) > draft.getGuardWidth(entry)) {
+                repair.accept(index);
+            }
             int predecessor = draft.findIndex(entry.rule().predecessor());
             if (predecessor >= 0 && retained.get(predecessor)) {
-                long predecessorResidual = counts[predecessor] - draft.getEstimate(entries.get(predecessor));
-                violated |= residual - predecessorResidual > draft.getSlack(entry);
-                ordered.set(index);
-                ordered.set(predecessor);
+                pairs.add(new OrderedPair(predecessor, index));
             }
-            violations.set(index, violated);
         }
-        if (violations.intersects(ordered)) {
-            violations.or(ordered);
+        // A repair can break the rule of a neighbor. Each one zeroes a residual, so this ends.
+        for (boolean repaired = true; repaired; ) {
+            repaired = false;
+            for (OrderedPair pair : pairs) {
+                Entry first = entries.get(pair.first());
+                Entry second = entries.get(pair.second());
+                long deficit = draft.getEstimate(first) - counts[pair.first()];
+                long excess = counts[pair.second()] - draft.getEstimate(second);
+                if (deficit + excess > draft.getSlack(first, second)) {
+                    repair.accept(deficit > excess ? pair.first() : pair.second());
+                    repaired = true;
+                }
+            }
         }
         return violations;
     }
+
+    private record OrderedPair(int first, int second) {}
 }

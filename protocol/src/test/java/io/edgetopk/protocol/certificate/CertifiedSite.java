@@ -44,7 +44,7 @@ final class CertifiedSite {
         List<Key> newKeys = keys.stream().filter(key -> random.nextInt(3) > 0).toList();
         List<Plan.Assignment> assignments = new ArrayList<>();
         for (int reference = -newKeys.size(); reference < 0; reference++) {
-            Guard guard = List.of(Guard.values()).get(random.nextInt(Guard.values().length));
+            int guard = random.nextInt(random.nextBoolean() ? 3 : Width.LOCAL + 1);
             int predecessor = random.nextBoolean() ? reference + 1 : random.nextInt(-newKeys.size(), 5);
             assignments.add(new Plan.Assignment(
                     reference, new Rule(guard, predecessor, predecessor == 0 ? 0 : random.nextInt(4))));
@@ -62,7 +62,7 @@ final class CertifiedSite {
         }
         cut = new MapCut(counts);
         Certificate draft = certificate.adopt(plans);
-        CertificateDiff diff = SiteMonitor.computeDiff(draft, cut, 1 << 20);
+        CertificateDiff diff = SiteMonitor.computeDiff(draft, cut, cut.getWatermark() - draft.watermark(), 1 << 20);
         certificate = draft.apply(DiffCodec.decode(draft, DiffCodec.encode(draft, diff)));
         assertThat(certificate).isEqualTo(draft.apply(diff));
         checkCertificateIsTrue();
@@ -80,7 +80,7 @@ final class CertifiedSite {
             if (index >= 0) {
                 Entry predecessor = certificate.entries().get(index);
                 assertThat(getResidual(entry) - getResidual(predecessor))
-                        .isLessThanOrEqualTo(certificate.getSlack(entry));
+                        .isLessThanOrEqualTo(certificate.getSlack(predecessor, entry));
             }
         }
     }

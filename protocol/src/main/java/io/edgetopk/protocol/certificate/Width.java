@@ -1,0 +1,34 @@
+package io.edgetopk.protocol.certificate;
+
+/**
+ * The levels in which plans state guards and slack. A level is a multiple of the key's {@link
+ * Certificate#getDeviation} at the site, so one plan serves sites of any size and mix.
+ */
+public final class Width {
+    /** No slack: the site reports every change. */
+    public static final int EXACT = 0;
+
+    public static final int MAX = 14;
+
+    /** The guard of a key that is not on the watch list: a fraction of the border. The site may evict the key. */
+    public static final int LOCAL = 15;
+
+    static final int BITS = 4;
+
+    private static final double[] MULTIPLES = {0, 2, 3, 4, 5, 6.5, 8, 11, 16, 22, 32, 45, 64, 128, 256};
+
+    private Width() {}
+
+    public static double getMultiple(int level) {
+        return MULTIPLES[level];
+    }
+
+    /** Returns the widest level of at most {@code multiple} deviations. */
+    public static int findLevel(double multiple) {
+        int level = MAX;
+        while (level > EXACT && MULTIPLES[level] > multiple) {
+            level--;
+        }
+        return level;
+    }
+}

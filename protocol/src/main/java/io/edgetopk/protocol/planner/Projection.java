@@ -1,0 +1,125 @@
+package io.edgetopk.protocol.planner;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Verdict;
+import io.edgetopk.protocol.certificate.Width;
+import io.edgetopk.protocol.planner.Targets.Target;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The future of one ranking, over all sites or over the reachable ones: how close each key comes to another. */
+final class Projection {
+    /** The half-width of a key's projected band, in standard deviations. */
+    private static final double HORIZON_DEVIATIONS = 1.2;
+
+    private static final double NEXT_TICK_DEVIATIONS = 0.7;
+
+    /**
+     * How close a key comes to others within a horizon. A negative distance means that they may meet.
+     *
+     * @param predecessor the key directly above if both are ranked, and otherwise this key
+     * @param above distance to the keys above, or to the k-th count if the key is not ranked
+     * @param below distance to the keys below; infinite if the key is not ranked
+     * @param reach the most that the key's upper bound would be without watching it, relative to the k-th count
+     */
+    record Clearance(Trend trend, int rank, Trend predecessor, double above, double below, double reach) {}
+
+    private final List<Trend> order;
+    private final int k;
+    private final boolean includeLost;
+
+    Projection(Verdict verdict, Map<Key, Trend> trends, boolean includeLost) {
+        order = verdict.candidates().stream()
+                .map(bounds -> Objects.requireNonNull(trends.get(bounds.key())))
+                .toList();
+        k = Math.min(verdict.k(), order.size());
+        this.includeLost = includeLost;
+    }
+
+    /** Returns each key's clearance from now until {@code horizonTicks}, by descending estimate. */
+    List<Clearance> computeClearances(int horizonTicks) {
+        int size = order.size();
+        double[] above = createInfiniteArray(size);
+        double[] below = createInfiniteArray(size);
+        double[] reach = new double[size];
+        // Bands are concave below and convex above, so two that are apart at both ends are apart in between.
+        for (int ticks : new int[] {0, horizonTicks}) {
+            double[] lower = new double[size];
+            double[] upper = new double[size];
+            for (int index = 0; index < size; index++) {
+                lower[index] = order.get(index).getLower(ticks, HORIZON_DEVIATIONS, includeLost);
+                upper[index] = order.get(index).getUpper(ticks, HORIZON_DEVIATIONS, includeLost);
+            }
+            double threshold = findKthLargest(lower);
+            double lowestAbove = Double.POSITIVE_INFINITY;
+            for (int index = 0; index < size; index++) {
+                Trend trend = order.get(index);
+                above[index] = Math.min(above[index], (index < k ? lowestAbove : threshold) - upper[index]);
+                lowestAbove = Math.min(lowestAbove, lower[index]);
+                double unwatchedUpper = upper[index] + trend.unwatchedUpper - trend.estimate - trend.untracked;
+                reach[index] = Math.max(reach[index], unwatchedUpper / Math.max(threshold, Double.MIN_NORMAL));
+            }
+            double highestBelow = 0;
+            for (int index = size - 1; index >= 0; index--) {
+                if (index < k) {
+                    below[index] = Math.min(below[index], lower[index] - highestBelow);
+                }
+                highestBelow = Math.max(highestBelow, upper[index]);
+            }
+        }
+        List<Clearance> clearances = new ArrayList<>(size);
+        for (int index = 0; index < size; index++) {
+            Trend predecessor = order.get(index > 0 && index < k ? index - 1 : index);
+            clearances.add(
+                    new Clearance(order.get(index), index + 1, predecessor, above[index], below[index], reach[index]));
+        }
+        return clearances;
+    }
+
+    /** Returns true if the slack in {@code watchList} is likely to leave the next tick's order unproved. */
+    boolean isSlackRunningOut(Map<Key, Target> watchList) {
+        List<Trend> next = new ArrayList<>(order);
+        next.sort(Comparator.comparingDouble(trend -> -trend.getLower(1, 0, includeLost)));
+        for (int index = 1; index < next.size(); index++) {
+            Trend first = next.get(Math.min(index, k) - 1);
+            Trend second = next.get(index);
+            double slack = getSlack(first, watchList) + getSlack(second, watchList);
+            Target target = watchList.get(second.key);
+            if (target != null && first.key.equals(target.predecessor())) {
+                slack = Math.min(
+                        slack, Width.getMultiple(target.slack()) * (first.deviationSum + second.deviationSum) / 2);
+            }
+            double gap = first.getLower(1, NEXT_TICK_DEVIATIONS, includeLost)
+                    - second.getUpper(1, NEXT_TICK_DEVIATIONS, includeLost);
+            boolean narrowable = slack > 0 || (target == null && second.untracked > 0);
+            if (narrowable && gap < slack) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the slack that the reachable sites hold for a key, apart from their borders. */
+    private static double getSlack(Trend trend, Map<Key, Target> watchList) {
+        Target target = watchList.get(trend.key);
+        return target == null
+                ? Math.max(0, trend.unwatchedUpper - trend.estimate - trend.untracked)
+                : Width.getMultiple(target.guard()) * trend.deviationSum;
+    }
+
+    private double findKthLargest(double[] values) {
+        double[] sorted = values.clone();
+        Arrays.sort(sorted);
+        return k == 0 ? 0 : sorted[sorted.length - k];
+    }
+
+    private static double[] createInfiniteArray(int size) {
+        double[] values = new double[size];
+        Arrays.fill(values, Double.POSITIVE_INFINITY);
+        return values;
+    }
+}

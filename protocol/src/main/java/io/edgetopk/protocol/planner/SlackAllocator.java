@@ -1,0 +1,202 @@
+package io.edgetopk.protocol.planner;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.Width;
+import io.edgetopk.protocol.planner.Projection.Clearance;
+import io.edgetopk.protocol.planner.Targets.Target;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Divides the projected gaps between neighbors into slack for the sites, after Babcock and Olston, "Distributed Top-K
+ * Monitoring" (SIGMOD 2003). What is not handed out is the coordinator's reserve, which absorbs local repairs.
+ *
+ * <p>Keys that may meet within the horizon get no slack, so they can change order any number of times without a
+ * round. A long horizon makes plans rare but more keys exact, so the allocator takes the cheapest horizon.
+ */
+final class SlackAllocator {
+    private static final int[] HORIZON_TICKS = {8, 12, 18, 27, 40, 60, 90, 135, 200, 300};
+
+    /** The part of a gap that each of its two keys gets as a guard when the guards alone keep the order. */
+    private static final double GUARD_SHARE = 0.45;
+
+    /** The part that each guard, and the pair's slack, get when the order rule keeps the order. */
+    private static final double ORDERED_SHARE = 0.7;
+
+    /**
+     * A lost site's guards stay in the sum and block swaps that fall within them. So a guard is at most this many
+     * deviations, or a small part of the gap if that is more, since a distant key will not swap soon.
+     */
+    private static final double NEAR_GUARD_LIMIT = 11;
+
+    private static final double DISTANT_GUARD_SHARE = 0.01;
+
+    /** A key joins the watch list at the first {@link Clearance#reach}, and leaves it at the second. */
+    private static final double WATCH_REACH = 0.93;
+
+    private static final double UNWATCH_REACH = 0.8;
+
+    /**
+     * A watch list with its expected cost.
+     *
+     * @param truncated true if more keys needed watching than the list may hold
+     */
+    record Allocation(
+            Map<Key, Target> watchList,
+            boolean truncated,
+            int horizonTicks,
+            double newKeysPerSite,
+            double reportBytes,
+            double planBytes) {
+        double getBytesPerTick() {
+            return reportBytes + planBytes / horizonTicks;
+        }
+    }
+
+    /**
+     * What an allocation must respect.
+     *
+     * @param exactKeys keys that get no slack
+     * @param mayWiden false within a resolution, which ends only if bounds keep narrowing
+     */
+    record Constraints(Set<Key> exactKeys, boolean mayWiden, int capacity) {}
+
+    private final List<Projection> projections;
+    private final Map<Key, Target> current;
+    private final int k;
+    private final int siteCount;
+
+    SlackAllocator(List<Projection> projections, Map<Key, Target> current, int k, int siteCount) {
+        this.projections = projections;
+        this.current = current;
+        this.k = k;
+        this.siteCount = Math.max(1, siteCount);
+    }
+
+    Allocation allocate(Constraints constraints) {
+        Allocation best = allocate(constraints, HORIZON_TICKS[0]);
+        for (int index = 1; index < HORIZON_TICKS.length; index++) {
+            Allocation candidate = allocate(constraints, HORIZON_TICKS[index]);
+            if (candidate.truncated() || candidate.getBytesPerTick() > 1.2 * best.getBytesPerTick()) {
+                break;
+            }
+            best = candidate.getBytesPerTick() < best.getBytesPerTick() ? candidate : best;
+        }
+        return best;
+    }
+
+    /** Returns the expected report bytes a tick of the current watch list. */
+    double estimateCurrentBytes(Map<Key, Trend> trends) {
+        double bytes = 0;
+        for (Map.Entry<Key, Target> entry : current.entrySet()) {
+            Trend trend = trends.get(entry.getKey());
+            bytes += trend == null ? 0 : estimateBytes(trend, entry.getValue().guard());
+        }
+        return bytes;
+    }
+
+    private Allocation allocate(Constraints constraints, int horizonTicks) {
+        Map<Trend, Integer> widestGuards = new LinkedHashMap<>();
+        List<Clearance> clearances = List.of();
+        for (Projection projection : projections) {
+            clearances = projection.computeClearances(horizonTicks);
+            for (int index = 0; index < clearances.size(); index++) {
+                Clearance clearance = clearances.get(index);
+                Key key = clearance.trend().key;
+                boolean exact = constraints.exactKeys().contains(key);
+                boolean watched = current.containsKey(key);
+                if (exact
+                        || index < k
+                        || clearance.reach() > (watched ? UNWATCH_REACH : WATCH_REACH)
+                        || (watched && !constraints.mayWiden())) {
+                    int guard = exact ? Width.EXACT : findWidestGuard(clearances, index);
+                    widestGuards.merge(clearance.trend(), guard, Math::min);
+                }
+            }
+        }
+        Map<Key, Target> watchList = new LinkedHashMap<>();
+        int remainingCapacity = constraints.capacity();
+        double newKeysPerSite = 0;
+        double reportBytes = 0;
+        double planBytes = CostModel.PLAN_BYTES;
+        for (Map.Entry<Trend, Integer> entry : widestGuards.entrySet()) {
+            remainingCapacity -= Limits.getWeight(entry.getKey().key);
+            if (remainingCapacity >= 0) {
+                if (!current.containsKey(entry.getKey().key)) {
+                    double untrackedShare = 1 - (double) entry.getKey().trackingSiteCount / siteCount;
+                    newKeysPerSite += untrackedShare;
+                    planBytes += untrackedShare * entry.getKey().key.getLength() * CostModel.KEY_COMPRESSION_RATIO;
+                }
+                int guard = chooseGuard(entry.getKey(), entry.getValue(), horizonTicks, constraints.mayWiden());
+                watchList.put(entry.getKey().key, new Target(guard, null, 0));
+                reportBytes += estimateBytes(entry.getKey(), guard);
+            }
+        }
+        addOrderRules(clearances, watchList);
+        for (Map.Entry<Key, Target> entry : watchList.entrySet()) {
+            planBytes += entry.getValue().equals(current.get(entry.getKey())) ? 0 : CostModel.ASSIGNMENT_BYTES;
+        }
+        return new Allocation(watchList, remainingCapacity < 0, horizonTicks, newKeysPerSite, reportBytes, planBytes);
+    }
+
+    private int findWidestGuard(List<Clearance> clearances, int index) {
+        Clearance clearance = clearances.get(index);
+        boolean orderedBelow = index + 1 < clearances.size() && isOrderable(clearances.get(index + 1));
+        double width = Math.min(
+                clearance.above() * (isOrderable(clearance) ? ORDERED_SHARE : GUARD_SHARE),
+                clearance.below() * (orderedBelow ? ORDERED_SHARE : GUARD_SHARE));
+        if (width <= 0 || clearance.trend().deviationSum == 0) {
+            return Width.EXACT;
+        }
+        double multiple = width / clearance.trend().deviationSum;
+        return Width.findLevel(Math.min(multiple, Math.max(NEAR_GUARD_LIMIT, multiple * DISTANT_GUARD_SHARE)));
+    }
+
+    /**
+     * The order rule bounds the difference of two residuals, so it allows wider guards than they would by themselves.
+     * That pays against noise. Drift moves all sites alike, and an order holds for one set of sites only.
+     */
+    private boolean isOrderable(Clearance clearance) {
+        return projections.size() == 1
+                && !clearance.predecessor().key.equals(clearance.trend().key)
+                && CostModel.isStationary(clearance.trend());
+    }
+
+    /** Keeps the current guard if it is still safe and a wider one would not repay its assignment. */
+    private int chooseGuard(Trend trend, int widest, int horizonTicks, boolean mayWiden) {
+        int guard = estimateBytes(trend, widest) < estimateBytes(trend, Width.EXACT) ? widest : Width.EXACT;
+        Target old = current.get(trend.key);
+        if (old == null || old.guard() > widest) {
+            return guard;
+        }
+        double savedBytes = (estimateBytes(trend, old.guard()) - estimateBytes(trend, guard)) * horizonTicks;
+        return mayWiden && savedBytes > 2 * CostModel.ASSIGNMENT_BYTES ? guard : old.guard();
+    }
+
+    /** Gives the order rule to each pair of neighbors whose guards do not imply it. */
+    private void addOrderRules(List<Clearance> clearances, Map<Key, Target> watchList) {
+        for (Clearance clearance : clearances.subList(0, Math.min(k, clearances.size()))) {
+            Trend first = clearance.predecessor();
+            Trend second = clearance.trend();
+            Target firstTarget = watchList.get(first.key);
+            Target target = watchList.get(second.key);
+            if (firstTarget == null || target == null || !isOrderable(clearance)) {
+                continue;
+            }
+            double guardSum = Width.getMultiple(firstTarget.guard()) * first.deviationSum
+                    + Width.getMultiple(target.guard()) * second.deviationSum;
+            if (guardSum > 0 && guardSum > 2 * GUARD_SHARE * clearance.above()) {
+                int slack = Width.findLevel(
+                        ORDERED_SHARE * clearance.above() * 2 / (first.deviationSum + second.deviationSum));
+                watchList.put(second.key, new Target(target.guard(), first.key, slack));
+            }
+        }
+    }
+
+    private double estimateBytes(Trend trend, int guard) {
+        return CostModel.estimateBytesPerTick(trend, guard, siteCount);
+    }
+}
