@@ -76,6 +76,13 @@ final class KeyArena {
         return key;
     }
 
+    /** Loads the first and the last byte of a record that probably has a key of {@code length}, and returns their sum. */
+    int prefetchRecord(long address, int length) {
+        ByteBuffer slab = memory.getSlab(address);
+        int offset = PageMemory.getOffset(address);
+        return slab.get(offset) + slab.get(Math.min(offset + HEADER_BYTES + length, slab.limit()) - 1);
+    }
+
     boolean hasKey(long address, byte[] bytes, int offset, int length) {
         ByteBuffer slab = memory.getSlab(address);
         int keyOffset = PageMemory.getOffset(address) + HEADER_BYTES;

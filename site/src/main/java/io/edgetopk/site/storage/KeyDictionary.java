@@ -15,6 +15,7 @@ final class KeyDictionary {
 
     private static final int SLOTS_PER_PAGE = PageMemory.PAGE_BYTES / Long.BYTES;
     private static final int MAX_KEYS_PER_PAGE = SLOTS_PER_PAGE / 5 * 4;
+    private static final int GROUP_SIZE = 256;
 
     /** The slots of the keys whose hashes share {@code depth} high bits. */
     private static final class IndexPage {
@@ -35,7 +36,12 @@ final class KeyDictionary {
     private final PageMemory memory;
     private final KeyHasher hasher;
     private final KeyArena arena;
+    private final int[] groupHashes = new int[GROUP_SIZE];
+    private final long[] groupSlots = new long[GROUP_SIZE];
     private IndexPage[] directory;
+    /** Keeps the compiler from removing the loads that prefetch. */
+    @SuppressWarnings("unused")
+    private int prefetchSum;
 
     KeyDictionary(PageMemory memory, KeyHasher hasher) {
         this.memory = memory;
@@ -54,13 +60,20 @@ final class KeyDictionary {
         return slot == 0 ? NO_ID : arena.getId(getRecordAddress(slot));
     }
 
-    /** Stores the id of each event's key in {@code ids}, adding the keys that are new. */
+    /**
+     * Stores the id of each event's key in {@code ids}, adding the keys that are new.
+     *
+     * <p>A lookup is two dependent cache misses: the slot, then the record. Each stage runs over a group of events in
+     * a loop without unpredictable branches, so the processor overlaps the misses. The last stage finds both in cache.
+     */
     void resolveIds(EventBatch batch, int[] ids) {
-        byte[] bytes = batch.getBytes();
-        for (int i = 0; i < batch.getEventCount(); i++) {
-            int offset = batch.getKeyOffset(i);
-            int length = batch.getKeyLength(i);
-            ids[i] = resolveId(hasher.computeHash(bytes, offset, length), bytes, offset, length);
+        for (int start = 0; start < batch.getEventCount(); start += GROUP_SIZE) {
+            int count = Math.min(GROUP_SIZE, batch.getEventCount() - start);
+            computeHashes(batch, start, count);
+            loadFirstSlots(count);
+            findMatchingSlots(count);
+            prefetchRecords(batch, start, count);
+            compareKeys(batch, start, count, ids);
         }
     }
 
@@ -95,6 +108,53 @@ final class KeyDictionary {
     void free() {
         Arrays.stream(directory).distinct().forEach(page -> memory.freePage(page.address));
         arena.free();
+    }
+
+    private void computeHashes(EventBatch batch, int start, int count) {
+        for (int i = 0; i < count; i++) {
+            groupHashes[i] =
+                    hasher.computeHash(batch.getBytes(), batch.getKeyOffset(start + i), batch.getKeyLength(start + i));
+        }
+    }
+
+    private void loadFirstSlots(int count) {
+        for (int i = 0; i < count; i++) {
+            groupSlots[i] = memory.getLong(directory[getDirectoryIndex(groupHashes[i])].getSlotAddress(groupHashes[i]));
+        }
+    }
+
+    /** Advances each slot to the first with the event's hash, or to an empty one. */
+    private void findMatchingSlots(int count) {
+        for (int i = 0; i < count; i++) {
+            int hash = groupHashes[i];
+            long slot = groupSlots[i];
+            for (int slotIndex = hash + 1; getHash(slot) != hash && slot != 0; slotIndex++) {
+                slot = memory.getLong(directory[getDirectoryIndex(hash)].getSlotAddress(slotIndex));
+            }
+            groupSlots[i] = slot;
+        }
+    }
+
+    private void prefetchRecords(EventBatch batch, int start, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            if (groupSlots[i] != 0) {
+                sum += arena.prefetchRecord(getRecordAddress(groupSlots[i]), batch.getKeyLength(start + i));
+            }
+        }
+        prefetchSum = sum;
+    }
+
+    private void compareKeys(EventBatch batch, int start, int count, int[] ids) {
+        byte[] bytes = batch.getBytes();
+        for (int i = 0; i < count; i++) {
+            int offset = batch.getKeyOffset(start + i);
+            int length = batch.getKeyLength(start + i);
+            long address = getRecordAddress(groupSlots[i]);
+            ids[start + i] = groupSlots[i] != 0 && arena.hasKey(address, bytes, offset, length)
+                    ? arena.getId(address)
+                    : resolveId(groupHashes[i], bytes, offset, length);
+        }
     }
 
     /** Returns the address of the slot that holds the key, or of the empty slot that would hold it. */
