@@ -5,10 +5,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteOrder;
 import java.util.Objects;
 
 /**
- * The count of each key id, in two parts: the 64-bit sealed count at the latest cut, and the 32-bit unsealed count of
+ * The count of each key id, in two parts: the 64-bit sealed count at the latest cut, and the 16-bit unsealed count of
  * later events.
  *
  * <p>Ingest changes only unsealed counts, so a cut needs no copy however long it is held. {@link #seal()} adds them to
@@ -16,16 +17,22 @@ import java.util.Objects;
  */
 final class CountArray {
     private static final int SEALED_SHIFT = PageMemory.PAGE_SHIFT - 3;
-    private static final int UNSEALED_SHIFT = PageMemory.PAGE_SHIFT - 2;
+    private static final int UNSEALED_SHIFT = PageMemory.PAGE_SHIFT - 1;
+    private static final int GROUP_SIZE = 2048;
+    private static final char[] ZERO_INCREMENTS = new char[GROUP_SIZE];
     private static final int MIN_LARGE_ID_COUNT = 1024;
 
     private final PageMemory memory;
     private final LongArrayList sealedPages = new LongArrayList();
     private final LongArrayList unsealedPages = new LongArrayList();
-    /** The part of an unsealed count that does not fit in an int. */
+    /** The part of an unsealed count that does not fit in 16 bits. */
     private final Int2LongOpenHashMap unsealedOverflow = new Int2LongOpenHashMap();
     /** Holds every id whose sealed count is greater than {@link #floor}, and none whose count is less. */
     private final IntOpenHashSet largeIds = new IntOpenHashSet();
+
+    private final long[] addresses = new long[GROUP_SIZE];
+    private final char[] groupIncrements = new char[GROUP_SIZE];
+    private final char[] changedIndexes = new char[GROUP_SIZE];
 
     private long floor = Long.MAX_VALUE;
     private int maxLargeIdCount;
@@ -52,19 +59,26 @@ final class CountArray {
     }
 
     void incrementUnsealed(int[] ids, int count) {
-        for (int i = 0; i < count; i++) {
-            addUnsealed(Objects.checkIndex(ids[i], size), 1);
+        for (int start = 0; start < count; start += addresses.length) {
+            int groupSize = Math.min(addresses.length, count - start);
+            for (int i = 0; i < groupSize; i++) {
+                addresses[i] = getUnsealedAddress(Objects.checkIndex(ids[start + i], size));
+            }
+            memory.prefetch(addresses, groupSize);
+            for (int i = 0; i < groupSize; i++) {
+                addUnsealed(ids[start + i], 1);
+            }
         }
     }
 
     void addUnsealed(int id, long increment) {
         long address = getUnsealedAddress(id);
-        long sum = memory.getInt(address) + increment;
-        if (sum > Integer.MAX_VALUE) {
+        long sum = memory.getChar(address) + increment;
+        if (sum > Character.MAX_VALUE) {
             unsealedOverflow.addTo(id, sum);
             sum = 0;
         }
-        memory.putInt(address, (int) sum);
+        memory.putChar(address, (char) sum);
         hasUnsealedCounts = true;
     }
 
@@ -83,7 +97,7 @@ final class CountArray {
     }
 
     long getUnsealed(int id) {
-        return memory.getInt(getUnsealedAddress(id)) + (unsealedOverflow.isEmpty() ? 0 : unsealedOverflow.get(id));
+        return memory.getChar(getUnsealedAddress(id)) + (unsealedOverflow.isEmpty() ? 0 : unsealedOverflow.get(id));
     }
 
     long getTotal(int id) {
@@ -94,13 +108,8 @@ final class CountArray {
         if (!hasUnsealedCounts) {
             return;
         }
-        for (int id = 0; id < size; id++) {
-            long address = getUnsealedAddress(id);
-            int increment = memory.getInt(address);
-            if (increment != 0) {
-                memory.putInt(address, 0);
-                addSealed(id, increment);
-            }
+        for (int startId = 0; startId < size; startId += GROUP_SIZE) {
+            sealGroup(startId);
         }
         unsealedOverflow.int2LongEntrySet().forEach(entry -> addSealed(entry.getIntKey(), entry.getLongValue()));
         unsealedOverflow.clear();
@@ -127,6 +136,29 @@ final class CountArray {
         unsealedPages.forEach(memory::freePage);
     }
 
+    /** Lists the changed ids without a branch, because which ones have changed is unpredictable. */
+    private void sealGroup(int startId) {
+        long address = getUnsealedAddress(startId);
+        memory.getSlab(address)
+                .slice(PageMemory.getOffset(address), GROUP_SIZE * Character.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asCharBuffer()
+                .get(0, groupIncrements)
+                .put(0, ZERO_INCREMENTS);
+        int changedCount = 0;
+        for (int i = 0; i < GROUP_SIZE; i++) {
+            changedIndexes[changedCount] = (char) i;
+            changedCount += -groupIncrements[i] >>> (Integer.SIZE - 1);
+        }
+        for (int i = 0; i < changedCount; i++) {
+            addresses[i] = getSealedAddress(startId + changedIndexes[i]);
+        }
+        memory.prefetch(addresses, changedCount);
+        for (int i = 0; i < changedCount; i++) {
+            addSealed(startId + changedIndexes[i], groupIncrements[changedIndexes[i]]);
+        }
+    }
+
     /** Chooses a floor with some margin below what this query needs, so that similar queries need no scan. */
     private void rebuildLargeIds(long threshold, int limit) {
         var largest = new Largest<Integer>(
@@ -149,6 +181,7 @@ final class CountArray {
     }
 
     private long getUnsealedAddress(int id) {
-        return unsealedPages.getLong(id >>> UNSEALED_SHIFT) + (long) (id & ((1 << UNSEALED_SHIFT) - 1)) * Integer.BYTES;
+        return unsealedPages.getLong(id >>> UNSEALED_SHIFT)
+                + (long) (id & ((1 << UNSEALED_SHIFT) - 1)) * Character.BYTES;
     }
 }

@@ -76,11 +76,9 @@ final class KeyArena {
         return key;
     }
 
-    /** Loads the first and the last byte of a record that probably has a key of {@code length}, and returns their sum. */
-    int prefetchRecord(long address, int length) {
-        ByteBuffer slab = memory.getSlab(address);
-        int offset = PageMemory.getOffset(address);
-        return slab.get(offset) + slab.get(Math.min(offset + HEADER_BYTES + length, slab.limit()) - 1);
+    /** Returns where the record ends if its key has {@code length}. The result is in the record's page in any case. */
+    static long getLastByteAddress(long address, int length) {
+        return Math.min(address + HEADER_BYTES + length - 1, address | (PageMemory.PAGE_BYTES - 1));
     }
 
     boolean hasKey(long address, byte[] bytes, int offset, int length) {

@@ -38,10 +38,8 @@ final class KeyDictionary {
     private final KeyArena arena;
     private final int[] groupHashes = new int[GROUP_SIZE];
     private final long[] groupSlots = new long[GROUP_SIZE];
+    private final long[] addresses = new long[2 * GROUP_SIZE];
     private IndexPage[] directory;
-    /** Keeps the compiler from removing the loads that prefetch. */
-    @SuppressWarnings("unused")
-    private int prefetchSum;
 
     KeyDictionary(PageMemory memory, KeyHasher hasher) {
         this.memory = memory;
@@ -63,15 +61,13 @@ final class KeyDictionary {
     /**
      * Stores the id of each event's key in {@code ids}, adding the keys that are new.
      *
-     * <p>A lookup is two dependent cache misses: the slot, then the record. Each stage runs over a group of events in
-     * a loop without unpredictable branches, so the processor overlaps the misses. The last stage finds both in cache.
+     * <p>A lookup is two dependent cache misses: the slot, then the record. For a group of events it prefetches all
+     * slots, then all records, so that the misses overlap.
      */
     void resolveIds(EventBatch batch, int[] ids) {
         for (int start = 0; start < batch.getEventCount(); start += GROUP_SIZE) {
             int count = Math.min(GROUP_SIZE, batch.getEventCount() - start);
-            computeHashes(batch, start, count);
-            loadFirstSlots(count);
-            findMatchingSlots(count);
+            prefetchSlots(batch, start, count);
             prefetchRecords(batch, start, count);
             compareKeys(batch, start, count, ids);
         }
@@ -110,39 +106,35 @@ final class KeyDictionary {
         arena.free();
     }
 
-    private void computeHashes(EventBatch batch, int start, int count) {
+    private void prefetchSlots(EventBatch batch, int start, int count) {
         for (int i = 0; i < count; i++) {
-            groupHashes[i] =
+            int hash =
                     hasher.computeHash(batch.getBytes(), batch.getKeyOffset(start + i), batch.getKeyLength(start + i));
+            IndexPage page = directory[getDirectoryIndex(hash)];
+            groupHashes[i] = hash;
+            addresses[i] = page.getSlotAddress(hash);
         }
+        memory.prefetch(addresses, count);
     }
 
-    private void loadFirstSlots(int count) {
-        for (int i = 0; i < count; i++) {
-            groupSlots[i] = memory.getLong(directory[getDirectoryIndex(groupHashes[i])].getSlotAddress(groupHashes[i]));
-        }
-    }
-
-    /** Advances each slot to the first with the event's hash, or to an empty one. */
-    private void findMatchingSlots(int count) {
+    /** Finds each event's first slot with an equal hash, and prefetches both ends of its record. */
+    private void prefetchRecords(EventBatch batch, int start, int count) {
+        int addressCount = 0;
         for (int i = 0; i < count; i++) {
             int hash = groupHashes[i];
-            long slot = groupSlots[i];
+            IndexPage page = directory[getDirectoryIndex(hash)];
+            long slot = memory.getLong(page.getSlotAddress(hash));
             for (int slotIndex = hash + 1; getHash(slot) != hash && slot != 0; slotIndex++) {
-                slot = memory.getLong(directory[getDirectoryIndex(hash)].getSlotAddress(slotIndex));
+                slot = memory.getLong(page.getSlotAddress(slotIndex));
             }
             groupSlots[i] = slot;
-        }
-    }
-
-    private void prefetchRecords(EventBatch batch, int start, int count) {
-        int sum = 0;
-        for (int i = 0; i < count; i++) {
-            if (groupSlots[i] != 0) {
-                sum += arena.prefetchRecord(getRecordAddress(groupSlots[i]), batch.getKeyLength(start + i));
+            if (slot != 0) {
+                addresses[addressCount++] = getRecordAddress(slot);
+                addresses[addressCount++] =
+                        KeyArena.getLastByteAddress(getRecordAddress(slot), batch.getKeyLength(start + i));
             }
         }
-        prefetchSum = sum;
+        memory.prefetch(addresses, addressCount);
     }
 
     private void compareKeys(EventBatch batch, int start, int count, int[] ids) {

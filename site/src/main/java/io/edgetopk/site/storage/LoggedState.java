@@ -131,6 +131,7 @@ final class LoggedState implements ReplicaStore {
         }
         collectTasks();
         if (snapshotter.isDue()) {
+            state.getCounts().seal(getWatermark()); // A replica has no cut, so nothing else empties the overflow map.
             snapshotter.startSnapshot();
         }
         return true;

@@ -26,6 +26,9 @@ final class PageMemory {
     private final LongArrayList freePages = new LongArrayList();
     private int slabCount;
     private long usedBytes;
+    /** Keeps the compiler from removing the loads of {@link #prefetch}. */
+    @SuppressWarnings("unused")
+    private int prefetchSum;
 
     long allocatePage() {
         if (freePages.isEmpty()) {
@@ -59,12 +62,28 @@ final class PageMemory {
         return (int) address & ((1 << SLAB_SHIFT) - 1);
     }
 
+    /**
+     * Brings the first {@code count} addresses into the cache. Java has no prefetch instruction, so this loads them.
+     * The loop does nothing else, because the fewer instructions lie between loads, the more misses overlap.
+     */
+    void prefetch(long[] addresses, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += getSlab(addresses[i]).get(getOffset(addresses[i]));
+        }
+        prefetchSum = sum;
+    }
+
     int getInt(long address) {
         return getSlab(address).getInt(getOffset(address));
     }
 
-    void putInt(long address, int value) {
-        getSlab(address).putInt(getOffset(address), value);
+    char getChar(long address) {
+        return getSlab(address).getChar(getOffset(address));
+    }
+
+    void putChar(long address, char value) {
+        getSlab(address).putChar(getOffset(address), value);
     }
 
     long getLong(long address) {

@@ -76,16 +76,16 @@ final class CountTableTest {
     }
 
     @Test
-    void unsealedCountPassesTheRangeOfAnInt() {
+    void unsealedCountOverflowsExactly() {
         var counts = new CountArray(memory);
         counts.growTo(1);
-        counts.addUnsealed(0, Integer.MAX_VALUE - 1);
+        counts.addUnsealed(0, Character.MAX_VALUE - 1);
         counts.incrementUnsealed(new int[5], 5);
         assertThat(counts.getSealed(0)).isZero();
-        assertThat(counts.getTotal(0)).isEqualTo(Integer.MAX_VALUE + 4L);
+        assertThat(counts.getTotal(0)).isEqualTo(Character.MAX_VALUE + 4L);
 
         counts.seal();
-        assertThat(counts.getSealed(0)).isEqualTo(Integer.MAX_VALUE + 4L);
+        assertThat(counts.getSealed(0)).isEqualTo(Character.MAX_VALUE + 4L);
         assertThat(counts.getUnsealed(0)).isZero();
     }
 
