@@ -83,8 +83,11 @@ public final class AnswerChecker {
         return checkedCount;
     }
 
-    /** Describes a batch of a site that was acknowledged before {@code timeUs} and that {@code watermark} omits. */
-    public Optional<String> findOmission(String siteId, long watermark, long timeUs) {
+    /** Describes a batch of a site that was acknowledged before {@code timeUs} and that {@code answer} omits. */
+    public Optional<String> findOmission(Optional<Answer> answer, String siteId, long timeUs) {
+        long watermark = answer.flatMap(present -> findSite(present, siteId))
+                .map(Answer.Site::watermark)
+                .orElse(0L);
         Ledger ledger = getLedger(siteId);
         return ledger.findOmission(ledger.findBatch(watermark), timeUs)
                 .map(batch -> "site=" + siteId + " at watermark=" + watermark + " omits positions " + batch.getFirst()
@@ -139,7 +142,7 @@ public final class AnswerChecker {
         for (String siteId : ledgers.keySet()) {
             Optional<Answer.Site> site = findSite(answer, siteId);
             if (!site.map(Answer.Site::stale).orElse(answer.excludedSites().contains(siteId))) {
-                findOmission(siteId, site.map(Answer.Site::watermark).orElse(0L), stampedAtUs - FRESHNESS_BOUND_US)
+                findOmission(Optional.of(answer), siteId, stampedAtUs - FRESHNESS_BOUND_US)
                         .ifPresent(omission -> {
                             throw new PromiseViolation("P4: in version=" + answer.version() + ", " + omission
                                     + ", acknowledged over 2 s ago, without a stale flag: " + site);
@@ -148,7 +151,7 @@ public final class AnswerChecker {
         }
     }
 
-    public static Optional<Answer.Site> findSite(Answer answer, String siteId) {
+    private static Optional<Answer.Site> findSite(Answer answer, String siteId) {
         return answer.sites().stream().filter(site -> site.id().equals(siteId)).findFirst();
     }
 

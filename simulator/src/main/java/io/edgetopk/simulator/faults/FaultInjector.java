@@ -113,7 +113,7 @@ final class FaultInjector {
             case SITE_DISK_EMPTIED -> replaceDisk(site, new MemoryDisk());
             case SITE_DISK_ROLLED_BACK -> rollBackDisk(site);
             case SITE_IDLE -> toggle(idle -> site.setProducing(!idle));
-            case PARTITION -> partition(siteHost, replica);
+            case PARTITION -> partition(siteHost, drawHosts(replica), random);
             case CONNECTION_RESET -> runOnce(() -> breakConnections(siteHost, Socket::reset));
             case CONNECTION_BLACK_HOLE -> runOnce(() -> breakConnections(siteHost, Socket::dropSilently));
             case SLOW_LINK -> slowDown(siteHost);
@@ -181,19 +181,24 @@ final class FaultInjector {
         return process::resume;
     }
 
-    private Runnable partition(Host site, CoordinatorNode replica) {
-        List<CoordinatorNode> replicas = random.nextBoolean() ? List.of(replica) : world.cluster.getCoordinators();
+    /** Blocks one or both directions between {@code site} and {@code replicas}, and returns the action that heals. */
+    static Runnable partition(Host site, List<Host> replicas, RandomGenerator random) {
         int directions = random.nextInt(1, 4);
         return toggle(blocked -> {
-            for (CoordinatorNode node : replicas) {
+            for (Host replica : replicas) {
                 if ((directions & 1) != 0) {
-                    site.setBlocked(node.getHost(), blocked);
+                    site.setBlocked(replica, blocked);
                 }
                 if ((directions & 2) != 0) {
-                    node.getHost().setBlocked(site, blocked);
+                    replica.setBlocked(site, blocked);
                 }
             }
         });
+    }
+
+    private List<Host> drawHosts(CoordinatorNode replica) {
+        List<CoordinatorNode> replicas = random.nextBoolean() ? List.of(replica) : world.cluster.getCoordinators();
+        return replicas.stream().map(Node::getHost).toList();
     }
 
     private void breakConnections(Host host, Consumer<Socket> action) {

@@ -7,32 +7,33 @@ import static io.edgetopk.simulator.faults.Draws.drawElement;
 
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
-import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
+import io.edgetopk.simulator.network.Host;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One deterministic run, which depends on its seed alone.
  *
- * <p>The safety checks apply throughout. After a phase of faults the run checks liveness: the answer becomes live, it
- * stays within 2 s of the acknowledgements, the reachable sites advance while one site is lost, and in the end every
- * acknowledged event is counted.
+ * <p>The safety checks apply throughout. A phase of random faults is followed by the recovery from them, by a few
+ * single faults with a deadline for each, and by a phase without events.
  */
 public final class Simulation {
-    /** Covers a user timeout on a silently dropped link, a session timeout, and the reconnection after each. */
-    private static final long RECOVERY_TIMEOUT_US = 30 * SECOND_US;
-
     private static final long SETTLING_US = 5 * SECOND_US;
-    private static final long STEADY_PHASE_US = 6 * SECOND_US;
-    private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
     private static final long OPERATOR_INTERVAL_US = 4 * SECOND_US;
+    private static final long FAILOVER_TIMEOUT_US = 3 * SECOND_US;
+
+    /** The reconnection delay and the handshakes at the longest round trip, and then two ticks. */
+    private static final long SITE_RETURN_TIMEOUT_US = 4_500 * MILLISECOND_US;
+
+    /** The user timeout of the direct link, the wait before a relay is tried, and one attempt at each replica. */
+    private static final long RELAY_TIMEOUT_US = 15 * SECOND_US;
+
+    private static final double SINGLE_FAULT_PROBABILITY = 0.2;
 
     /** Faults after which a rebuilt cluster cannot continue the old versions, generations or watermarks. */
     private static final List<FaultKind> FAULTS_WITHOUT_REBUILD = List.of(
@@ -41,11 +42,15 @@ public final class Simulation {
             FaultKind.SITE_DISK_EMPTIED,
             FaultKind.SITE_DISK_ROLLED_BACK);
 
+    private static final List<FaultKind> FAULTS_THAT_DROP_LINKS = List.of(FaultKind.CONNECTION_BLACK_HOLE);
+
     /** The amount of work in a run. Two runs of one seed have equal summaries. */
     public record Summary(long eventCount, int faultCount, long checkedAnswerCount, long simulatedSeconds) {}
 
     private final World world;
     private final FaultInjector injector;
+    private final Liveness liveness;
+    private long nextOperatorActionUs;
 
     /** {@code traceWriter} receives a line for each fault, frame and log entry. */
     public Simulation(long seed, @Nullable Consumer<String> traceWriter) {
@@ -55,6 +60,7 @@ public final class Simulation {
     Simulation(long seed, StoreFactory storeFactory, @Nullable Consumer<String> traceWriter) {
         world = new World(seed, storeFactory, traceWriter);
         injector = new FaultInjector(world);
+        liveness = new Liveness(world);
     }
 
     /**
@@ -72,15 +78,23 @@ public final class Simulation {
         world.scheduler.runFor(world.random.nextLong(5, 40) * SECOND_US);
         injector.stop();
         recover();
-        if (Collections.disjoint(injector.getKinds(), FAULTS_WITHOUT_REBUILD) && drawChance(world.random, 0.3)) {
-            rebuildCoordinators();
-        }
-        checkFreshness("with all sites", Optional.empty());
-        if (world.sites.size() > 1 && drawChance(world.random, 0.3)) {
-            loseOneSite();
-        }
+        liveness.checkFreshness(world.sites);
+        boolean replicated = world.cluster.getCoordinators().size() > 1;
+        runSometimes("rebuild", Collections.disjoint(injector.getKinds(), FAULTS_WITHOUT_REBUILD), this::rebuild);
+        runSometimes("loss of a site", world.sites.size() > 1, this::loseSite);
+        runSometimes("partition from the leader", replicated, this::partitionFromLeader);
+        // A silently dropped idle link to the next leader costs a user timeout, which the deadline does not allow for.
+        runSometimes(
+                "failover",
+                replicated && Collections.disjoint(injector.getKinds(), FAULTS_THAT_DROP_LINKS),
+                this::failOver);
+        world.trace(() -> "PHASE no more events");
         world.sites.forEach(site -> site.setProducing(false));
-        waitUntil("every acknowledged event is counted", this::isEverythingCounted);
+        liveness.waitUntilEverythingIsCounted();
+        runSometimes("silence", true, () -> {
+            world.scheduler.runFor(SETTLING_US);
+            liveness.checkSilence();
+        });
         return new Summary(
                 world.scheduler.getEventCount(),
                 injector.getFaultCount(),
@@ -88,19 +102,25 @@ public final class Simulation {
                 world.scheduler.getNowUs() / SECOND_US);
     }
 
+    private void runSometimes(String name, boolean possible, Runnable phase) {
+        if (possible && drawChance(world.random, SINGLE_FAULT_PROBABILITY)) {
+            world.trace(() -> "PHASE " + name);
+            phase.run();
+        }
+    }
+
     /** Waits for a live answer. The operator resets the sites that it reports as having lost their logs. */
     private void recover() {
         world.trace(() -> "PHASE recovery");
-        long deadlineUs = world.scheduler.getNowUs() + RECOVERY_TIMEOUT_US;
-        // The latest answer can be older than the last faults, so it counts only after some time.
-        do {
-            world.scheduler.runFor(OPERATOR_INTERVAL_US);
-            resetLostSites();
-        } while (!isLive() && world.scheduler.getNowUs() < deadlineUs);
+        world.scheduler.runFor(OPERATOR_INTERVAL_US); // Until then the latest answer can be older than the faults.
+        liveness.waitUntil("a live answer after the faults", Liveness.RECOVERY_TIMEOUT_US, () -> {
+            if (world.scheduler.getNowUs() >= nextOperatorActionUs) {
+                nextOperatorActionUs = world.scheduler.getNowUs() + OPERATOR_INTERVAL_US;
+                resetLostSites();
+            }
+            return liveness.isLive();
+        });
         world.scheduler.runFor(SETTLING_US);
-        if (!isLive() && world.scheduler.getNowUs() >= deadlineUs) {
-            throw createLivenessViolation("the answer is not live");
-        }
     }
 
     private void resetLostSites() {
@@ -121,95 +141,47 @@ public final class Simulation {
     }
 
     /** Destroys the disks of all coordinators, and forms the cluster again from its id and its roster. */
-    private void rebuildCoordinators() {
-        world.trace(() -> "PHASE rebuild");
-        long version = world.checker.getLatest().map(Answer::version).orElse(0L);
+    private void rebuild() {
         world.cluster.eraseCoordinators();
         world.checker.handleLogErased();
         world.cluster.getCoordinators().forEach(world::startCoordinator);
         world.cluster.initialize(
                 world.sites.stream().map(site -> site.getNode().getId()).toList());
-        waitUntil(
-                "the rebuilt cluster is live",
-                () -> isAtStateLimit()
-                        || (isLive() && world.checker.getLatest().orElseThrow().version() > version));
+        liveness.waitUntilLive("after the rebuild", Liveness.RECOVERY_TIMEOUT_US);
         world.scheduler.runFor(SETTLING_US);
     }
 
-    private void loseOneSite() {
-        SimulatedSite site = drawElement(world.random, world.sites);
-        world.trace(() -> "PHASE loss of " + site.getNode().getId());
-        site.crash(true);
-        world.scheduler.runFor(2 * SETTLING_US);
-        checkFreshness(
-                "without " + site.getNode().getId(), Optional.of(site.getNode().getId()));
-        site.start();
-        waitUntil("the answer is live after the return of a site", this::isLive);
+    private void loseSite() {
+        SimulatedSite lost = drawElement(world.random, world.sites);
+        lost.crash(true);
+        world.scheduler.runFor(SETTLING_US);
+        liveness.checkFreshness(
+                world.sites.stream().filter(site -> site != lost).toList());
+        lost.start();
+        liveness.waitUntilLive("after the return of a site", SITE_RETURN_TIMEOUT_US);
     }
 
-    /** P4: for some seconds, the latest answer counts all but the last 2 s of the sites other than the lost one. */
-    private void checkFreshness(String phase, Optional<String> lostSiteId) {
-        world.trace(() -> "PHASE steady, " + phase);
-        for (long elapsedUs = 0; elapsedUs < STEADY_PHASE_US; elapsedUs += POLL_INTERVAL_US) {
-            world.scheduler.runFor(POLL_INTERVAL_US);
-            Optional<Answer> answer =
-                    lostSiteId.isPresent() ? world.checker.getLatestReachable() : world.checker.getLatest();
-            long timeUs = world.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US;
-            for (SimulatedSite site : world.sites) {
-                String siteId = site.getNode().getId();
-                Optional<String> omission = findOmission(answer, siteId, timeUs);
-                if (omission.isPresent() && !lostSiteId.equals(Optional.of(siteId)) && !isAtStateLimit()) {
-                    throw new PromiseViolation("P4 delay: " + phase + " and no fault, " + omission.get()
-                            + ", acknowledged over 2 s ago: " + answer.map(World::summarize));
-                }
-            }
+    private void partitionFromLeader() {
+        Host site = drawElement(world.random, world.sites).getNode().getHost();
+        Host leader = world.getLeader().getHost();
+        Runnable healing = FaultInjector.partition(site, List.of(leader), world.random);
+        world.scheduler.runFor(RELAY_TIMEOUT_US);
+        liveness.checkFreshness(world.sites);
+        healing.run();
+        world.scheduler.runFor(SETTLING_US);
+    }
+
+    private void failOver() {
+        CoordinatorNode leader = world.getLeader();
+        long term = world.cluster.getLog().getTerm();
+        if (world.random.nextBoolean()) {
+            leader.getProcess().pause();
+        } else {
+            leader.kill(world.random.nextBoolean());
         }
-    }
-
-    private boolean isLive() {
-        return isAtStateLimit()
-                || world.checker
-                        .getLatest()
-                        .filter(answer -> answer.sites().size() == world.sites.size()
-                                && answer.sites().stream().noneMatch(Answer.Site::stale))
-                        .isPresent();
-    }
-
-    private boolean isEverythingCounted() {
-        return isAtStateLimit()
-                || world.sites.stream()
-                        .allMatch(site -> !site.hasPendingBatches()
-                                && findOmission(
-                                                world.checker.getLatest(),
-                                                site.getNode().getId(),
-                                                Long.MAX_VALUE)
-                                        .isEmpty());
-    }
-
-    private Optional<String> findOmission(Optional<Answer> answer, String siteId, long timeUs) {
-        long watermark = answer.flatMap(present -> AnswerChecker.findSite(present, siteId))
-                .map(Answer.Site::watermark)
-                .orElse(0L);
-        return world.checker.findOmission(siteId, watermark, timeUs);
-    }
-
-    /** Liveness is not promised while a leader's limit is too low for one entry for each site and key. */
-    private boolean isAtStateLimit() {
-        CoordinatorNode leader = world.cluster.getLog().getLeader();
-        return leader != null && leader.getSettings().maxTrackedEntries() < world.getMaxEntryCount();
-    }
-
-    private void waitUntil(String description, BooleanSupplier condition) {
-        for (long elapsedUs = 0; !condition.getAsBoolean(); elapsedUs += POLL_INTERVAL_US) {
-            if (elapsedUs >= RECOVERY_TIMEOUT_US) {
-                throw createLivenessViolation("expected that " + description);
-            }
-            world.scheduler.runFor(POLL_INTERVAL_US);
-        }
-    }
-
-    private PromiseViolation createLivenessViolation(String description) {
-        return new PromiseViolation("liveness: after " + RECOVERY_TIMEOUT_US / SECOND_US + " s without a fault, "
-                + description + ": " + world.checker.getLatest().map(World::summarize));
+        long deadlineUs = world.scheduler.getNowUs() + FAILOVER_TIMEOUT_US;
+        liveness.waitUntil(
+                "an election", FAILOVER_TIMEOUT_US, () -> world.cluster.getLog().getTerm() > term);
+        liveness.waitUntilLive("after a failover", deadlineUs - world.scheduler.getNowUs());
     }
 }

@@ -5,6 +5,7 @@ import static io.edgetopk.simulator.faults.Draws.drawChance;
 import static io.edgetopk.simulator.faults.Draws.drawElement;
 import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
 
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +44,7 @@ final class World implements ClusterObserver {
     final AnswerChecker checker;
 
     private final EventStreams streams;
+    private final long maxEntryCount;
     private final @Nullable Consumer<String> traceWriter;
     private CoordinatorSettings settings;
     private int commitStallCount;
@@ -65,11 +68,18 @@ final class World implements ClusterObserver {
             ledgers.put(site.getNode().getId(), site.getLedger());
         }
         checker = new AnswerChecker(ledgers, streams.getKeys());
+        maxEntryCount = sites.size()
+                * streams.getKeys().stream().mapToLong(Limits::getWeight).sum();
     }
 
-    /** Returns the number of (site, key) pairs. */
+    /** Returns the entries that every key at every site would take. A long key takes several. */
     long getMaxEntryCount() {
-        return (long) sites.size() * streams.getKeys().size();
+        return maxEntryCount;
+    }
+
+    /** Returns the leader, in a phase that must have one. */
+    CoordinatorNode getLeader() {
+        return Objects.requireNonNull(cluster.getLog().getLeader(), "no leader");
     }
 
     void redrawSettings() {

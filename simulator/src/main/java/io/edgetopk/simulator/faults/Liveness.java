@@ -1,0 +1,138 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.simulator.check.AnswerChecker;
+import io.edgetopk.simulator.check.PromiseViolation;
+import io.edgetopk.simulator.cluster.CoordinatorNode;
+import io.edgetopk.simulator.network.Host;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Checks that take time: each runs the simulation until a condition holds, or while one must.
+ *
+ * <p>Progress is not promised while the leader's limit on tracked entries is too low for every key at every site. The
+ * answer must then either make progress or name that limit, and no deadline but the longest applies.
+ */
+final class Liveness {
+    /** Covers a user timeout on a silently dropped link, a session timeout, and the reconnection after each. */
+    static final long RECOVERY_TIMEOUT_US = 30 * SECOND_US;
+
+    private static final long OBSERVATION_US = 6 * SECOND_US;
+    private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
+
+    /** Allows for a tick at each end of the observation, a change of the schedule, and a last plan. */
+    private static final int EXTRA_IDLE_MESSAGES = 4;
+
+    private final World world;
+
+    Liveness(World world) {
+        this.world = world;
+    }
+
+    /** Returns whether the latest answer lists every site, none of them stale. */
+    boolean isLive() {
+        return isBlockedByLimit()
+                || world.checker
+                        .getLatest()
+                        .filter(answer -> answer.sites().size() == world.sites.size()
+                                && answer.sites().stream().noneMatch(Answer.Site::stale))
+                        .isPresent();
+    }
+
+    /** Waits for a live answer that was made after this call. */
+    void waitUntilLive(String cause, long timeoutUs) {
+        long version = world.checker.getLatest().map(Answer::version).orElse(Long.MIN_VALUE);
+        waitUntil(
+                "a live answer " + cause,
+                timeoutUs,
+                () -> isBlockedByLimit()
+                        || (isLive() && world.checker.getLatest().orElseThrow().version() > version));
+    }
+
+    /** P1: waits until no batch is pending and the answer counts every acknowledged one. */
+    void waitUntilEverythingIsCounted() {
+        waitUntil(
+                "an answer with every acknowledged event",
+                RECOVERY_TIMEOUT_US,
+                () -> world.sites.stream().noneMatch(SimulatedSite::hasPendingBatches)
+                        && (isBlockedByLimit()
+                                || findOmission(world.checker.getLatest(), world.sites, Long.MAX_VALUE)
+                                        .isEmpty()));
+    }
+
+    /**
+     * P4: for some seconds, all but the last 2 s of the events of {@code sites} are in the main answer or, if these are
+     * not all sites, in the ranking over reachable sites.
+     */
+    void checkFreshness(List<SimulatedSite> sites) {
+        for (long elapsedUs = 0; elapsedUs < OBSERVATION_US && !hasLowLimit(); elapsedUs += POLL_INTERVAL_US) {
+            world.scheduler.runFor(POLL_INTERVAL_US);
+            Optional<Answer> answer =
+                    sites.size() == world.sites.size() ? world.checker.getLatest() : world.checker.getLatestReachable();
+            Optional<String> omission =
+                    findOmission(answer, sites, world.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US);
+            if (omission.isPresent()) {
+                throw new PromiseViolation(
+                        "P4 delay: " + omission.get() + ", acknowledged over 2 s ago: " + answer.map(World::summarize));
+            }
+        }
+    }
+
+    /** P5: while no site has events, each sends its keepalive and hears nothing. */
+    void checkSilence() {
+        long[] before = world.sites.stream().mapToLong(Liveness::countMessages).toArray();
+        world.scheduler.runFor(OBSERVATION_US);
+        long tickUs = world.getLeader().getProtocol().getStatistics().tickMs() * MILLISECOND_US;
+        for (int i = 0; i < before.length; i++) {
+            long messageCount = countMessages(world.sites.get(i)) - before[i];
+            if (messageCount > OBSERVATION_US / tickUs + EXTRA_IDLE_MESSAGES && !hasLowLimit()) {
+                throw new PromiseViolation(
+                        "P5: idle site=" + world.sites.get(i).getNode().getId() + " exchanged " + messageCount
+                                + " messages in " + OBSERVATION_US / tickUs + " ticks");
+            }
+        }
+    }
+
+    void waitUntil(String expectation, long timeoutUs, BooleanSupplier condition) {
+        for (long elapsedUs = 0; !condition.getAsBoolean(); elapsedUs += POLL_INTERVAL_US) {
+            if (elapsedUs >= (hasLowLimit() ? RECOVERY_TIMEOUT_US : timeoutUs)) {
+                throw new PromiseViolation("liveness: expected " + expectation + " within " + elapsedUs / MILLISECOND_US
+                        + " ms: " + world.checker.getLatest().map(World::summarize));
+            }
+            world.scheduler.runFor(POLL_INTERVAL_US);
+        }
+    }
+
+    private Optional<String> findOmission(Optional<Answer> answer, List<SimulatedSite> sites, long timeUs) {
+        return sites.stream()
+                .map(site -> site.getNode().getId())
+                .flatMap(siteId -> world.checker.findOmission(answer, siteId, timeUs).stream())
+                .findFirst();
+    }
+
+    private static long countMessages(SimulatedSite site) {
+        Host host = site.getNode().getHost();
+        return host.getSent().getMessageCount() + host.getReceived().getMessageCount();
+    }
+
+    /** A cluster that has never proved a ranking has no answer in which to name the limit. */
+    private boolean isBlockedByLimit() {
+        CoordinatorNode leader = world.cluster.getLog().getLeader();
+        return leader != null
+                && hasLowLimit()
+                && leader.getProtocol()
+                        .getAnswer()
+                        .map(answer -> answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT)
+                        .orElse(true);
+    }
+
+    private boolean hasLowLimit() {
+        CoordinatorNode leader = world.cluster.getLog().getLeader();
+        return leader != null && leader.getSettings().maxTrackedEntries() < world.getMaxEntryCount();
+    }
+}
