@@ -8,10 +8,12 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
@@ -29,10 +31,8 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         versionProvider = Main.VersionProvider.class,
         sortOptions = false,
-        abbreviateSynopsis = true,
         usageHelpAutoWidth = true,
         usageHelpWidth = 110,
-        synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             // One command a line, in the order of the help text.
             DemoCommand.class,
@@ -74,7 +74,11 @@ public final class Main {
         var main = new Main();
         var defaults = new OptionDefaults(environment, () -> main.configFile);
         var errorReporter = new ErrorReporter();
-        return new CommandLine(main)
+        var commandLine = new CommandLine(main);
+        var helpSections = new LinkedHashMap<>(commandLine.getHelpSectionMap());
+        helpSections.put(UsageMessageSpec.SECTION_KEY_SYNOPSIS, new Synopsis());
+        return commandLine
+                .setHelpSectionMap(helpSections)
                 // Unlike System.out, this writer does not depend on the locale, and reports a closed pipe.
                 .setOut(new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8))
                 .registerConverter(Duration.class, new DurationConverter())

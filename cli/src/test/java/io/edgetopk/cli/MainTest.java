@@ -126,6 +126,13 @@ class MainTest {
         assertThat(err.toString()).isEmpty();
     }
 
+    @Test
+    void usageLineNamesTheRequiredOptions() {
+        assertThat(execute(Map.of(), "cluster", "--help")).isZero();
+
+        assertThat(out.toString().lines()).first().isEqualTo("Usage: edgetopk cluster --data-dir DIR [OPTIONS]");
+    }
+
     static Stream<String> listCommands() {
         return listDescendants(Main.createCommandLine(Map.of()))
                 .map(command -> command.getCommandSpec().qualifiedName().substring("edgetopk ".length()));
