@@ -43,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             SitesCommand.class,
             ReplicasCommand.class,
             CertsCommand.class,
+            ShipCommand.class,
             TopCommand.class,
             LoadCommand.class,
             CompletionCommand.class,

@@ -1,21 +1,14 @@
 package io.edgetopk.client.format;
 
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable {@code text/plain} request body that holds only keys that a site accepts. Not thread-safe. */
 public final class KeyBatch {
-    public static final int MAX_KEY_LENGTH = 8192;
-
     /** The body starts with an empty line, so that a site does not strip a key's leading U+FEFF as a byte-order mark. */
     private static final int HEADER_LENGTH = 1;
 
-    private final CharsetDecoder utf8Decoder = StandardCharsets.UTF_8.newDecoder();
-    private final CharBuffer decodedKey = CharBuffer.allocate(MAX_KEY_LENGTH);
+    private final KeyValidator validator = new KeyValidator();
     private byte[] bytes = {'\n'};
     private int length = HEADER_LENGTH;
     private int keyCount;
@@ -23,14 +16,9 @@ public final class KeyBatch {
     /** Appends the key {@code source[offset..offset+keyLength)}. Returns null, or the cause if the key is invalid. */
     public @Nullable Rejection add(byte[] source, int offset, int keyLength) {
         int end = offset + keyLength;
-        if (keyLength == 0) {
-            return Rejection.EMPTY_KEY;
-        } else if (keyLength > MAX_KEY_LENGTH) {
-            return Rejection.KEY_TOO_LONG;
-        } else if (ByteArrays.find(source, offset, end, '\n') < end) {
-            return Rejection.KEY_HAS_LINE_FEED;
-        } else if (!ByteArrays.isAscii(source, offset, end) && !isUtf8(source, offset, keyLength)) {
-            return Rejection.KEY_NOT_UTF8;
+        Rejection rejection = validator.validateKey(source, offset, end);
+        if (rejection != null) {
+            return rejection;
         }
         appendBytes(source, offset, keyLength);
         if (source[end - 1] == '\r') {
@@ -70,12 +58,5 @@ public final class KeyBatch {
         }
         System.arraycopy(source, offset, bytes, length, count);
         length += count;
-    }
-
-    private boolean isUtf8(byte[] source, int offset, int count) {
-        return !utf8Decoder
-                .reset()
-                .decode(ByteBuffer.wrap(source, offset, count), decodedKey.clear(), true)
-                .isError();
     }
 }

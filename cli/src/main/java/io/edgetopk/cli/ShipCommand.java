@@ -1,0 +1,188 @@
+package io.edgetopk.cli;
+
+import io.edgetopk.cli.terminal.TerminalText;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.ship.ShipSettings;
+import io.edgetopk.client.ship.ShipStatistics;
+import io.edgetopk.client.ship.Shipper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.AccessMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "ship",
+        description = {
+            "Send log files to a site, counting each line once.",
+            "A rerun, also after a crash, sends only what this site has not counted from the same path."
+        })
+final class ShipCommand implements Callable<Integer> {
+    private static final Path STANDARD_INPUT = Path.of("-");
+    private static final Duration FILE_PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration FOLLOW_PROGRESS_INTERVAL = Duration.ofMinutes(1);
+    private static final long STOP_TIMEOUT_SECONDS = 3;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "Plain or gzip files, or - for standard input.")
+    private List<Path> files;
+
+    @Option(names = "--url", required = true, paramLabel = "SITE", description = "Base URL of the site.")
+    private URI url;
+
+    @Mixin
+    private LogFormatOptions logFormat = new LogFormatOptions();
+
+    @Option(names = "--follow", description = "Keep sending new lines, across rotations, until stopped.")
+    private boolean follow;
+
+    @Option(names = "--again", description = "Count the files again from their start. Not with --follow.")
+    private boolean again;
+
+    @Option(
+            names = "--state-dir",
+            paramLabel = "DIR",
+            description = "Where the read positions are kept. Default: ~/.local/state/edgetopk/ship.")
+    private @Nullable Path stateDirectory;
+
+    @Option(
+            names = "--rotation-wait",
+            paramLabel = "DURATION",
+            description = "Idle time after which a rotated file's unterminated last line counts, and a deleted file is"
+                    + " closed. Default: 30s.")
+    private Duration rotationWait = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--retry-timeout",
+            paramLabel = "DURATION",
+            description = "Give up when the site has been unavailable this long. Default: 30s; never with --follow.")
+    private @Nullable Duration retryTimeout;
+
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    private final ShipReporter reporter = new ShipReporter();
+
+    @Override
+    public Integer call() throws IOException {
+        checkArguments();
+        ClientOptions.Builder options = connection.createBuilder().retryListener(reporter::logRetry);
+        if (retryTimeout != null || follow) {
+            options.retryTimeout(retryTimeout == null ? ClientOptions.UNLIMITED : retryTimeout);
+        }
+        var shipper = new Shipper(
+                new SiteClient(url, options.build()),
+                new ShipSettings(logFormat::createParser, getStateDirectory(), rotationWait, reporter::logNotice));
+        shipWithReports(shipper, spec.commandLine().getOut());
+        ShipStatistics.Snapshot statistics = shipper.getStatistics();
+        if (!follow && statistics.readCount() > 0 && statistics.countedCount() == 0) {
+            throw new IOException("every line was rejected; check --format");
+        }
+        return 0;
+    }
+
+    /** Fails before anything is counted. */
+    private void checkArguments() throws IOException {
+        logFormat.createParser();
+        if (follow && (again || files.contains(STANDARD_INPUT))) {
+            throw new ParameterException(spec.commandLine(), "--follow cannot be used with --again or with -");
+        }
+        for (Path file : files) {
+            if (Files.isDirectory(file)) {
+                throw new IOException(file + " is a directory");
+            } else if (!follow && !file.equals(STANDARD_INPUT)) {
+                file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+            }
+        }
+    }
+
+    private void shipWithReports(Shipper shipper, PrintWriter out) throws IOException {
+        var finished = new CountDownLatch(1);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(shipper, finished, out)));
+        Duration interval = follow ? FOLLOW_PROGRESS_INTERVAL : FILE_PROGRESS_INTERVAL;
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        try {
+            var unused = timer.scheduleAtFixedRate(
+                    () -> reporter.logProgress(shipper, interval),
+                    interval.toSeconds(),
+                    interval.toSeconds(),
+                    TimeUnit.SECONDS);
+            if (follow) {
+                shipper.followFiles(files);
+            } else {
+                for (Path file : files) {
+                    shipSource(shipper, file, out);
+                }
+            }
+            reporter.printSummary(out, shipper.getStatistics());
+        } finally {
+            timer.shutdownNow();
+            if (shipper.getStatistics().readCount() > 0) {
+                reporter.printSummary(out, shipper.getStatistics());
+            }
+            finished.countDown();
+        }
+    }
+
+    private void shipSource(Shipper shipper, Path file, PrintWriter out) throws IOException {
+        try {
+            if (file.equals(STANDARD_INPUT)) {
+                shipper.shipStream("standard input", System.in);
+            } else if (!Files.isRegularFile(file)) {
+                try (InputStream pipe = Files.newInputStream(file)) {
+                    shipper.shipStream(file.toString(), pipe);
+                }
+            } else {
+                long skippedCount = shipper.shipFile(file, again);
+                if (skippedCount > 0) {
+                    out.println(
+                            TerminalText.escape(file.toString()) + ": skipped " + TerminalText.formatCount(skippedCount)
+                                    + " lines that were shipped to this site before (--again counts them again)");
+                }
+            }
+        } catch (IOException e) {
+            throw new IOException("cannot ship " + file, e);
+        }
+    }
+
+    /** Waiting is only for a complete summary: the state is safe at any moment. */
+    private void stopOnSignal(Shipper shipper, CountDownLatch finished, PrintWriter out) {
+        shipper.requestStop();
+        try {
+            if (!finished.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                reporter.printSummary(out, shipper.getStatistics());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private Path getStateDirectory() {
+        if (stateDirectory != null) {
+            return stateDirectory;
+        }
+        String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+        String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+        return (stateHome.isEmpty() ? Path.of(home, ".local", "state") : Path.of(stateHome)).resolve("edgetopk/ship");
+    }
+}

@@ -1,0 +1,100 @@
+package io.edgetopk.client.ship;
+
+import io.edgetopk.client.ApiException;
+import io.edgetopk.client.BatchQueue;
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.client.format.KeyBatch;
+import java.io.IOException;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the batches of one source so that each counts once.
+ *
+ * <p>Invariant: a batch is in the state file, with its sequence and the checkpoint after it, before it is sent. After a
+ * crash the same bytes are sent again, which the site counts only if it had not, and reading resumes at the checkpoint.
+ * Recovery therefore does not depend on the input file, the options or the batch boundaries being the same.
+ */
+final class BatchSender implements BatchQueue.Handler<Checkpoint> {
+    private static final byte[] NO_BODY = {};
+
+    private final SiteClient site;
+    private final @Nullable StateFile stateFile;
+    private final ShipStatistics statistics;
+    private StateFile.State state;
+    private boolean isNew = true;
+    private boolean hasSavedBody;
+
+    /** {@code stateFile} is null for a source that cannot be read again. */
+    BatchSender(SiteClient site, String source, @Nullable StateFile stateFile, ShipStatistics statistics) {
+        this.site = site;
+        this.stateFile = stateFile;
+        this.statistics = statistics;
+        this.state = new StateFile.State(source, "ship-" + UUID.randomUUID(), 0, Checkpoint.EMPTY);
+    }
+
+    /** Completes the batch that an earlier run left pending. Returns its checkpoint, or null if there was no run. */
+    @Nullable
+    Checkpoint recover(Consumer<String> noticeListener) throws IOException {
+        StateFile.Content content = stateFile == null ? null : stateFile.load();
+        if (content == null) {
+            return null;
+        }
+        isNew = false;
+        state = content.state();
+        hasSavedBody = content.pendingBody().length > 0;
+        if (hasSavedBody) {
+            IngestAck ack = send(content.pendingBody());
+            if (!ack.duplicate()) {
+                long keyCount = ack.watermark() - ack.first() + 1;
+                noticeListener.accept(state.source() + ": counted " + keyCount + " lines that an earlier run had read");
+            }
+        }
+        return state.checkpoint();
+    }
+
+    @Override
+    public void handleBatch(KeyBatch batch, Checkpoint checkpoint) throws IOException {
+        boolean hasKeys = batch.getKeyCount() > 0;
+        if (!hasKeys && !isNew && checkpoint.equals(state.checkpoint())) {
+            return;
+        }
+        isNew = false;
+        state = new StateFile.State(
+                state.source(), state.producerId(), state.sequence() + (hasKeys ? 1 : 0), checkpoint);
+        byte[] body = hasKeys ? batch.toByteArray() : NO_BODY;
+        save(body);
+        if (hasKeys) {
+            statistics.addAcknowledgedBatch(batch.getKeyCount(), send(body).rejected());
+        }
+    }
+
+    /** Removes the last batch, which must be acknowledged, from the state file. */
+    void finish() throws IOException {
+        if (hasSavedBody) {
+            save(NO_BODY);
+        }
+    }
+
+    private void save(byte[] pendingBody) throws IOException {
+        if (stateFile != null) {
+            stateFile.saveAndSync(state, pendingBody);
+            hasSavedBody = pendingBody.length > 0;
+        }
+    }
+
+    private IngestAck send(byte[] body) throws IOException {
+        try {
+            return site.send(state.producerId(), state.sequence(), body);
+        } catch (ApiException e) {
+            if (e.getStatusCode() == 409 && stateFile != null) {
+                throw new IOException(
+                        stateFile.getPath() + " does not match the site's log: one of them was replaced or restored",
+                        e);
+            }
+            throw e;
+        }
+    }
+}

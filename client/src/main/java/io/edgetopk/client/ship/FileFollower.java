@@ -1,0 +1,305 @@
+package io.edgetopk.client.ship;
+
+import io.edgetopk.client.ship.Checkpoint.Cursor;
+import io.edgetopk.client.ship.RotationResolver.Claim;
+import io.edgetopk.client.ship.RotationResolver.Kind;
+import io.edgetopk.client.ship.RotationResolver.Resolution;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the file at one path and the files that are rotated away from it. Whenever a file is replaced or truncated,
+ * and at the start, {@link RotationResolver} decides where reading continues, so a rotation is handled alike whether or
+ * not this process was running. Not thread-safe.
+ */
+final class FileFollower implements Closeable {
+    /** Idle rotated files beyond this number are no longer watched for late writes. */
+    private static final int MAX_ROTATED_FILE_COUNT = 8;
+
+    private final Path path;
+    private final LinePipeline pipeline;
+    private final Duration rotationWait;
+    private final Consumer<String> noticeListener;
+
+    /** The checkpoint of an earlier run, until its files are open. */
+    private @Nullable Checkpoint recovered;
+
+    private long horizonNs;
+    private List<TrackedFile> rotated = new ArrayList<>();
+    private @Nullable TrackedFile live;
+    private @Nullable FileStatus lastEmptyLiveStatus;
+    private boolean needsResolution = true;
+
+    /** {@code saved} is null on the first run, which leaves out the files that have been rotated already. */
+    FileFollower(
+            Path path,
+            @Nullable Checkpoint saved,
+            LinePipeline pipeline,
+            Duration rotationWait,
+            Consumer<String> noticeListener)
+            throws IOException {
+        this.path = path;
+        this.pipeline = pipeline;
+        this.rotationWait = rotationWait;
+        this.noticeListener = noticeListener;
+        this.recovered = saved == null ? new Checkpoint(findHorizonNs(path), List.of(), null) : saved;
+        this.horizonNs = recovered.horizonNs();
+    }
+
+    /** Returns the latest modification time of the files that have been rotated away from {@code path}. */
+    static long findHorizonNs(Path path) throws IOException {
+        return RotationListing.read(path).rotated().stream()
+                .mapToLong(FileStatus::modifiedNs)
+                .max()
+                .orElse(0);
+    }
+
+    /** Reads at most one chunk of each file. Returns false if there was nothing to do. */
+    boolean poll() throws IOException {
+        pipeline.throwIfFailed();
+        FileStatus liveStatus = FileStatus.read(path);
+        needsResolution |= liveStatus == null
+                ? live != null
+                : live == null || live.getStatus().inode() != liveStatus.inode();
+        if (needsResolution) {
+            return resolveFiles();
+        }
+        boolean hasRead = false;
+        for (TrackedFile file : List.copyOf(rotated)) {
+            hasRead |= pollRotatedFile(file);
+        }
+        if (live != null && liveStatus != null) {
+            hasRead |= live.hasConsumedContent() ? pollFile(live) : pollEmptyLiveFile(live, liveStatus);
+        }
+        return hasRead || needsResolution;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closeAll(getOpenFiles());
+    }
+
+    private boolean pollFile(TrackedFile file) throws IOException {
+        boolean hasChunk = file.readChunk();
+        if (!file.isIntact()) {
+            file.discardBuffer();
+            needsResolution = true;
+        } else if (hasChunk) {
+            shipLines(file, false);
+        }
+        return hasChunk;
+    }
+
+    /** Without a fingerprint, only a new rotated file reveals that the file was filled, copied and truncated. */
+    private boolean pollEmptyLiveFile(TrackedFile file, FileStatus status) throws IOException {
+        if (status.equals(lastEmptyLiveStatus)) {
+            return false;
+        }
+        file.discardBuffer();
+        boolean hasChunk = file.readChunk();
+        List<TrackedFile> filesBefore = getOpenFiles();
+        if (resolveFiles() && getOpenFiles().equals(filesBefore)) {
+            lastEmptyLiveStatus = status;
+            if (hasChunk) {
+                shipLines(file, false);
+            }
+        } else if (getOpenFiles().contains(file)) {
+            file.discardBuffer();
+        }
+        return true;
+    }
+
+    private boolean pollRotatedFile(TrackedFile file) throws IOException {
+        boolean isComplete = file.isGzip();
+        try {
+            if (pollFile(file)) {
+                return true;
+            }
+        } catch (EOFException | ZipException e) {
+            noticeListener.accept(file.getStatus().path() + " is corrupt; its remaining lines are lost: " + e);
+            dropFile(file);
+            return true;
+        }
+        if (isComplete || file.isIdleFor(rotationWait)) {
+            if (file.getReader().hasPartialLine()) {
+                shipLines(file, true);
+            }
+            if (isComplete) {
+                dropFile(file);
+            } else if (!file.getStatus().isCurrent()) {
+                needsResolution = true; // To release a deleted file.
+            }
+        }
+        return false;
+    }
+
+    private void shipLines(TrackedFile file, boolean isFinal) throws IOException {
+        pipeline.parseLines(file.getStatus().path().toString(), file.getReader(), isFinal);
+        pipeline.commit(createCheckpoint());
+    }
+
+    private void dropFile(TrackedFile file) throws IOException {
+        rotated.remove(file);
+        raiseHorizon(file.getStatus());
+        file.close();
+        pipeline.commit(createCheckpoint());
+    }
+
+    /** Returns false, and changes nothing, if the directory changed meanwhile. */
+    private boolean resolveFiles() throws IOException {
+        needsResolution = true;
+        Checkpoint checkpoint = Objects.requireNonNullElseGet(recovered, this::createCheckpoint);
+        var intactFiles = new HashMap<Cursor, TrackedFile>();
+        var openFileSizes = new HashMap<Cursor, Long>();
+        for (TrackedFile file : getOpenFiles()) {
+            if (file.isIntact()) {
+                openFileSizes.put(file.getCursor(), file.getSize());
+                intactFiles.put(file.getCursor(), file);
+            }
+        }
+        RotationListing listing = RotationListing.read(path);
+        var nextFiles = new ArrayList<TrackedFile>();
+        try {
+            Resolution resolution = RotationResolver.resolve(checkpoint, listing, openFileSizes);
+            openFiles(resolution, listing, intactFiles, nextFiles);
+            if (listing.hasSameFiles(RotationListing.read(path))) {
+                applyResolution(resolution, listing, checkpoint, intactFiles, nextFiles);
+            }
+        } catch (NoSuchFileException e) {
+            return false;
+        } finally {
+            nextFiles.removeAll(getOpenFiles());
+            closeAll(nextFiles);
+        }
+        if (!needsResolution) {
+            pipeline.commit(createCheckpoint());
+        }
+        return !needsResolution;
+    }
+
+    /** Adds the files to read to {@code nextFiles}, oldest first. */
+    private void openFiles(
+            Resolution resolution,
+            RotationListing listing,
+            Map<Cursor, TrackedFile> intactFiles,
+            List<TrackedFile> nextFiles)
+            throws IOException {
+        boolean isLiveClaimed = false;
+        for (Claim claim : resolution.claims()) {
+            Cursor cursor = claim.cursor();
+            TrackedFile open = intactFiles.get(cursor);
+            FileStatus status = claim.file();
+            isLiveClaimed |= status != null && status.equals(listing.live());
+            if (status != null && (claim.kind() == Kind.COPY || (claim.kind() == Kind.SAME_FILE && open == null))) {
+                nextFiles.add(TrackedFile.open(status, cursor.startedNs(), cursor.position()));
+            } else if (open != null
+                    && (claim.kind() == Kind.SAME_FILE || isUnlistedFileActive(open, resolution, listing))) {
+                nextFiles.add(open);
+            }
+        }
+        for (FileStatus status : resolution.newFiles()) {
+            nextFiles.add(TrackedFile.openAtStart(status));
+        }
+        if (listing.live() != null && !isLiveClaimed) {
+            nextFiles.add(TrackedFile.openAtStart(listing.live()));
+        }
+    }
+
+    /** A deleted file, or one that was moved to another directory, is read until it has been idle as a rotated file. */
+    private boolean isUnlistedFileActive(TrackedFile file, Resolution resolution, RotationListing listing)
+            throws IOException {
+        boolean isAtPath = listing.live() != null
+                && listing.live().inode() == file.getStatus().inode();
+        // A file without a fingerprint cannot claim its archive, which is then among the new files.
+        boolean isArchived =
+                !file.hasConsumedContent() && !resolution.newFiles().isEmpty();
+        return !isAtPath && !isArchived && !isDrained(file);
+    }
+
+    private boolean isDrained(TrackedFile file) throws IOException {
+        return !file.equals(live) && file.isIdleFor(rotationWait) && file.isConsumedToEnd();
+    }
+
+    private void applyResolution(
+            Resolution resolution,
+            RotationListing listing,
+            Checkpoint checkpoint,
+            Map<Cursor, TrackedFile> intactFiles,
+            List<TrackedFile> nextFiles)
+            throws IOException {
+        for (Claim claim : resolution.claims()) {
+            TrackedFile open = intactFiles.get(claim.cursor());
+            ReadPosition position = claim.cursor().position();
+            if (claim.file() != null && claim.kind() == Kind.REDUNDANT_COPY) {
+                raiseHorizon(claim.file());
+            } else if (claim.file() != null && claim.kind() == Kind.SAME_FILE && open != null) {
+                open.setStatus(claim.file());
+            } else if (claim.file() == null
+                    && open == null
+                    && position.hasContent()
+                    && claim.cursor().equals(checkpoint.live())) {
+                noticeListener.accept(path + " was truncated or replaced, and no rotated file has its content;"
+                        + " any lines after line " + position.lineCount() + " are lost");
+            }
+        }
+        List<TrackedFile> unusedFiles = getOpenFiles();
+        TrackedFile previousLive = live;
+        live = nextFiles.stream()
+                .filter(file -> file.getStatus().equals(listing.live()))
+                .findFirst()
+                .orElse(null);
+        rotated = new ArrayList<>(nextFiles);
+        rotated.remove(live);
+        if (previousLive != null && !previousLive.equals(live)) {
+            previousLive.resetIdleTime();
+        }
+        while (rotated.size() > MAX_ROTATED_FILE_COUNT && isDrained(rotated.get(0))) {
+            raiseHorizon(rotated.remove(0).getStatus());
+        }
+        unusedFiles.removeAll(getOpenFiles());
+        closeAll(unusedFiles);
+        if (live != null && live.isGzip()) {
+            throw new IOException("a gzip file cannot be followed");
+        }
+        lastEmptyLiveStatus = null;
+        recovered = null;
+        needsResolution = false;
+    }
+
+    private void raiseHorizon(FileStatus finishedFile) {
+        horizonNs = Math.max(horizonNs, finishedFile.modifiedNs());
+    }
+
+    private Checkpoint createCheckpoint() {
+        return new Checkpoint(
+                horizonNs,
+                rotated.stream().map(TrackedFile::getCursor).toList(),
+                live == null ? null : live.getCursor());
+    }
+
+    private List<TrackedFile> getOpenFiles() {
+        var files = new ArrayList<>(rotated);
+        if (live != null) {
+            files.add(live);
+        }
+        return files;
+    }
+
+    private static void closeAll(List<TrackedFile> files) throws IOException {
+        for (TrackedFile file : files) {
+            file.close();
+        }
+    }
+}

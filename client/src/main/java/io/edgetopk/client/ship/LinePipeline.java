@@ -1,0 +1,77 @@
+package io.edgetopk.client.ship;
+
+import io.edgetopk.client.BatchQueue;
+import io.edgetopk.client.format.KeyBatch;
+import io.edgetopk.client.format.KeyParser;
+import io.edgetopk.client.format.Rejection;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Parses the lines of one source on the caller's thread, and queues their keys for a {@link BatchSender}. */
+final class LinePipeline implements AutoCloseable {
+    private static final int REPORTED_LINES_PER_CAUSE = 3;
+    private static final int MAX_EXCERPT_LENGTH = 160;
+
+    private final KeyParser parser;
+    private final BatchSender sender;
+    private final BatchQueue<Checkpoint> queue;
+    private final ShipStatistics statistics;
+    private final Consumer<String> noticeListener;
+    private final KeyBatch parsedKeys = new KeyBatch();
+    private boolean hasAcceptedLine;
+
+    LinePipeline(KeyParser parser, BatchSender sender, ShipStatistics statistics, Consumer<String> noticeListener) {
+        this.parser = parser;
+        this.sender = sender;
+        this.queue = BatchQueue.start(Duration.ZERO, sender);
+        this.statistics = statistics;
+        this.noticeListener = noticeListener;
+    }
+
+    /** Consumes the lines that {@code reader} has read. Their keys are held until {@link #commit}. */
+    void parseLines(String sourceName, LineReader reader, boolean isFinal) {
+        reader.consumeLines(isFinal, (bytes, start, end, lineNumber) -> {
+            Rejection cause = end - start > LineReader.MAX_LINE_LENGTH
+                    ? Rejection.LINE_TOO_LONG
+                    : parser.parse(bytes, start, end);
+            if (cause == null) {
+                cause = parsedKeys.add(parser.getKeyBuffer(), parser.getKeyOffset(), parser.getKeyLength());
+            }
+            if (cause != null && statistics.addRejectedLine(cause) <= REPORTED_LINES_PER_CAUSE) {
+                var excerpt =
+                        new String(bytes, start, Math.min(end - start, MAX_EXCERPT_LENGTH), StandardCharsets.UTF_8);
+                noticeListener.accept(
+                        sourceName + ":" + lineNumber + ": rejected, " + cause.getDescription() + ": " + excerpt);
+            }
+        });
+        hasAcceptedLine |= parsedKeys.getKeyCount() > 0;
+    }
+
+    boolean hasAcceptedLine() {
+        return hasAcceptedLine;
+    }
+
+    /** Queues the parsed keys together with {@code checkpoint}, which must be the position right after their lines. */
+    void commit(Checkpoint checkpoint) throws IOException {
+        statistics.addAcceptedLines(parsedKeys.getKeyCount());
+        queue.append(checkpoint, batch -> batch.addAll(parsedKeys));
+        parsedKeys.clear();
+    }
+
+    void throwIfFailed() throws IOException {
+        queue.throwIfFailed();
+    }
+
+    /** Waits until everything committed is acknowledged. */
+    void finish() throws IOException {
+        queue.flush();
+        sender.finish();
+    }
+
+    @Override
+    public void close() {
+        queue.close();
+    }
+}

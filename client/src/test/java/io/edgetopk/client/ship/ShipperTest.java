@@ -1,0 +1,221 @@
+package io.edgetopk.client.ship;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.FakeSite;
+import io.edgetopk.client.FakeSite.Fault;
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.format.AccessLogParser;
+import io.edgetopk.client.format.KeyParser;
+import io.edgetopk.client.format.Rejection;
+import io.edgetopk.client.format.WholeLineParser;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShipperTest {
+    /** The first failure ends the run, as a crash would. */
+    private static final ClientOptions NO_RETRIES =
+            ClientOptions.builder().retryTimeout(Duration.ZERO).build();
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private final FakeSite site = new FakeSite();
+
+    private final List<String> notices = new ArrayList<>();
+    private Supplier<KeyParser> parserFactory = WholeLineParser::new;
+    private Path file;
+
+    @BeforeEach
+    void setFile() {
+        file = directory.resolve("input");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsEachLineOnceWhenRunsFailAtAnyBatch(boolean isGzip) throws IOException {
+        List<String> keys =
+                IntStream.range(0, 100_000).mapToObj(i -> "k".repeat(80) + i).toList();
+        byte[] content = String.join("\n", keys).getBytes(UTF_8);
+        Files.write(file, isGzip ? TestLog.gzip(content) : content);
+        var requestCount = new AtomicInteger();
+        site.setFaults(() -> Fault.ALL.get(requestCount.getAndIncrement() % Fault.ALL.size()));
+        int failureCount = 0;
+        for (boolean isDone = false; !isDone; ) {
+            try {
+                createShipper(site).shipFile(file, false);
+                isDone = true;
+            } catch (IOException e) {
+                assertThat(++failureCount).isLessThan(100);
+            }
+        }
+        assertThat(failureCount).isGreaterThan(3);
+        assertThat(site.getKeys()).isEqualTo(keys);
+    }
+
+    @Test
+    void sendsOnlyNewLinesOnARerunUnlessAskedToCountAgain() throws IOException {
+        Files.writeString(file, "a\nb");
+        assertThat(createShipper(site).shipFile(file, false)).isZero();
+        assertThat(createShipper(site).shipFile(directory.resolve("./input"), false))
+                .isEqualTo(2);
+        Files.writeString(file, "\nc\n", StandardOpenOption.APPEND);
+        createShipper(site).shipFile(file, false);
+        assertThat(site.getKeys()).containsExactly("a", "b", "c");
+        createShipper(site).shipFile(file, true);
+        assertThat(site.getKeys()).containsExactly("a", "b", "c", "a", "b", "c");
+    }
+
+    @Test
+    void countsOtherContentAtThePathAndEqualContentAtAnotherPath() throws IOException {
+        createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
+        createShipper(site).shipFile(Files.writeString(file, "b\n"), false);
+        createShipper(site).shipFile(Files.copy(file, directory.resolve("copy")), false);
+        assertThat(site.getKeys()).containsExactly("a", "b", "b");
+    }
+
+    @Test
+    void keepsOneStateForEachSiteLog() throws IOException {
+        createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
+        try (var otherSite = new FakeSite()) {
+            createShipper(otherSite).shipFile(file, false);
+            assertThat(otherSite.getKeys()).containsExactly("a");
+        }
+        site.replaceLog();
+        createShipper(site).shipFile(file, false);
+        assertThat(site.getKeys()).containsExactly("a");
+    }
+
+    @Test
+    void repeatsARunThatRejectedEveryLine() throws IOException {
+        parserFactory = () -> new AccessLogParser(AccessLogParser.KeyPart.TARGET);
+        createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
+        parserFactory = WholeLineParser::new;
+        createShipper(site).shipFile(file, false);
+        assertThat(site.getKeys()).containsExactly("a");
+    }
+
+    @Test
+    void accountsForEveryLineAndNamesTheCauses() throws IOException {
+        String content = "a\n\nÿ\n" + "x".repeat(8193) + "\n" + "y".repeat(3_000_000) + "\nb\r\r\n";
+        Shipper shipper = createShipper(site);
+        shipper.shipFile(Files.writeString(file, content, ISO_8859_1), false);
+        assertThat(site.getKeys()).containsExactly("a", "b\r");
+        assertThat(shipper.getStatistics())
+                .isEqualTo(new ShipStatistics.Snapshot(
+                        5,
+                        2,
+                        Map.of(
+                                Rejection.KEY_NOT_UTF8.getDescription(), 1L,
+                                Rejection.KEY_TOO_LONG.getDescription(), 1L,
+                                Rejection.LINE_TOO_LONG.getDescription(), 1L)));
+        assertThat(notices).hasSize(3).last().asString().contains("input:5: rejected, the line is longer");
+    }
+
+    @Test
+    void splitsRandomInputAlikeForAnyReadSizes() throws IOException {
+        var random = new Random(1);
+        var expected = new ArrayList<String>();
+        for (int i = 0; i < 100; i++) {
+            var text = new StringBuilder();
+            random.ints(200, 0, 6).forEach(index -> text.append("ab é\r\n".charAt(index)));
+            Arrays.stream(text.toString().split("\n", -1))
+                    .map(line -> line.replaceFirst("\r\\z", ""))
+                    .filter(line -> !line.isEmpty())
+                    .forEach(expected::add);
+            byte[] bytes = ((random.nextBoolean() ? "\uFEFF" : "") + text).getBytes(UTF_8);
+            createShipper(site).shipStream("stream", new ByteArrayInputStream(bytes) {
+                @Override
+                public synchronized int read(byte[] target, int offset, int length) {
+                    return super.read(target, offset, Math.min(length, 1 + random.nextInt(20)));
+                }
+            });
+        }
+        assertThat(site.getKeys()).isEqualTo(expected);
+    }
+
+    @Test
+    void readsEveryGzipMemberOfAPipe() throws IOException {
+        InputStream first = new ByteArrayInputStream(TestLog.gzip("a\n".getBytes(UTF_8)));
+        InputStream second = new ByteArrayInputStream(TestLog.gzip("b\n".getBytes(UTF_8)));
+        createShipper(site).shipStream("pipe", new SequenceInputStream(first, second));
+        assertThat(site.getKeys()).containsExactly("a", "b");
+    }
+
+    @Test
+    void reportsIncompleteGzipDataAndResumesInTheCompleteFile() throws IOException {
+        List<String> keys = IntStream.range(0, 50_000).mapToObj(i -> "k" + i).toList();
+        byte[] archive = TestLog.gzip(String.join("\n", keys).getBytes(UTF_8));
+        Files.write(file, Arrays.copyOf(archive, archive.length / 2));
+        assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasMessageContaining("incomplete");
+        createShipper(site).shipFile(Files.write(file, archive), false);
+        assertThat(site.getKeys()).isEqualTo(keys);
+    }
+
+    @Test
+    void refusesUtf16() throws IOException {
+        Files.writeString(file, "a\nb\n", UTF_16);
+        assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasMessageContaining("UTF-16");
+        assertThat(site.getKeys()).isEmpty();
+    }
+
+    @Test
+    void refusesACorruptOrARestoredStateFile() throws IOException {
+        createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
+        Path stateFile;
+        try (Stream<Path> entries = Files.list(directory.resolve("state"))) {
+            stateFile = entries.filter(path -> path.toString().endsWith(".state"))
+                    .findAny()
+                    .orElseThrow();
+        }
+        byte[] backup = Files.readAllBytes(stateFile);
+        createShipper(site).shipFile(Files.writeString(file, "a\nb\n"), false);
+
+        Files.write(stateFile, backup);
+        Files.writeString(file, "a\nb\nc\n");
+        assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasMessageContaining("restored");
+        backup[backup.length / 2] ^= 1;
+        Files.write(stateFile, backup);
+        assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasMessageContaining("corrupt");
+        assertThat(site.getKeys()).containsExactly("a", "b");
+    }
+
+    @Test
+    void refusesToFollowAFileTogetherWithItsRotation() {
+        assertThatThrownBy(() -> createShipper(site).followFiles(List.of(file, directory.resolve("input.1"))))
+                .hasMessageContaining("would count twice");
+    }
+
+    private Shipper createShipper(FakeSite target) {
+        return new Shipper(
+                new SiteClient(target.getUrl(), NO_RETRIES),
+                new ShipSettings(parserFactory, directory.resolve("state"), Duration.ofSeconds(30), notices::add));
+    }
+}

@@ -1,0 +1,102 @@
+package io.edgetopk.client.ship;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.zip.GZIPOutputStream;
+
+/** Writes and rotates a log as a server and logrotate do. Modification times come from a counter, so they never tie. */
+final class TestLog {
+    private static final int MAX_INDEX = 100;
+
+    private final Path path;
+    private Instant clock = Instant.parse("2027-01-01T00:00:00Z");
+
+    TestLog(Path path) {
+        this.path = path;
+    }
+
+    static byte[] gzip(byte[] content) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(bytes)) {
+            output.write(content);
+        }
+        return bytes.toByteArray();
+    }
+
+    Path getPath(String suffix) {
+        return path.resolveSibling(path.getFileName() + suffix);
+    }
+
+    void append(String text) throws IOException {
+        appendTo("", text);
+    }
+
+    void appendTo(String suffix, String text) throws IOException {
+        Files.writeString(getPath(suffix), text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        touch(suffix);
+    }
+
+    /** Writes as a process without {@code O_APPEND} does. */
+    void writeAt(long offset, String text) throws IOException {
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            file.write(text.getBytes(UTF_8));
+        }
+        touch("");
+    }
+
+    void rotateByRename() throws IOException {
+        shiftRotatedFiles();
+        Files.move(path, getPath(".1"));
+        append("");
+    }
+
+    void copyToRotatedFile() throws IOException {
+        shiftRotatedFiles();
+        Files.copy(path, getPath(".1"));
+        touch(".1");
+    }
+
+    void truncate() throws IOException {
+        Files.write(path, new byte[0]);
+        touch("");
+    }
+
+    void rotateByCopy() throws IOException {
+        copyToRotatedFile();
+        truncate();
+    }
+
+    /** Keeps the modification time. Does nothing if the file does not exist. */
+    void compress(String suffix) throws IOException {
+        Path plain = getPath(suffix);
+        if (Files.exists(plain)) {
+            Path archive = Files.write(getPath(suffix + ".gz"), gzip(Files.readAllBytes(plain)));
+            Files.setLastModifiedTime(archive, Files.getLastModifiedTime(plain));
+            Files.delete(plain);
+        }
+    }
+
+    void touch(String suffix) throws IOException {
+        clock = clock.plusSeconds(1);
+        Files.setLastModifiedTime(getPath(suffix), FileTime.from(clock));
+    }
+
+    private void shiftRotatedFiles() throws IOException {
+        for (int index = MAX_INDEX; index >= 1; index--) {
+            for (String extension : new String[] {"", ".gz"}) {
+                if (Files.exists(getPath("." + index + extension))) {
+                    Files.move(getPath("." + index + extension), getPath("." + (index + 1) + extension));
+                }
+            }
+        }
+    }
+}
