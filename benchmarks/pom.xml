@@ -23,6 +23,10 @@
       <artifactId>edgetopk-simulator</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.edgetopk</groupId>
+      <artifactId>edgetopk-transport</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

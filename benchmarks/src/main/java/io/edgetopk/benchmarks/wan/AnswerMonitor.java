@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Checks one series of answers against the ground truth, and measures how long events take to appear in it. */
-final class AnswerMonitor {
+public final class AnswerMonitor {
     private static final double MAX_FRESH_AGE_SECONDS = 2;
 
     private final Catalogue catalogue;
@@ -25,7 +25,7 @@ final class AnswerMonitor {
     private long advanceCount;
     private double measurementStartSeconds = Double.POSITIVE_INFINITY;
 
-    AnswerMonitor(Traffic traffic, List<ModelledLog> logs, Map<String, Integer> siteIndexes) {
+    public AnswerMonitor(Traffic traffic, List<ModelledLog> logs, Map<String, Integer> siteIndexes) {
         this.catalogue = traffic.getCatalogue();
         this.logs = logs;
         this.siteIndexes = siteIndexes;
@@ -38,7 +38,7 @@ final class AnswerMonitor {
     }
 
     /** Counts the delays of the events from {@code seconds} on. */
-    void startMeasurement(double seconds) {
+    public void startMeasurement(double seconds) {
         measurementStartSeconds = seconds;
     }
 
@@ -47,7 +47,7 @@ final class AnswerMonitor {
      *
      * @throws IllegalStateException if the answer is wrong
      */
-    void check(Answer answer, double stampSeconds, double nowSeconds) {
+    public void check(Answer answer, double stampSeconds, double nowSeconds) {
         if (answer.version() == version) {
             return;
         }
@@ -125,7 +125,7 @@ final class AnswerMonitor {
     }
 
     /** Returns the delays of the first {@code siteCount} sites. Overdue events count with their delay so far. */
-    ProtocolResult.Delay finishDelays(int siteCount, double endSeconds) {
+    public ProtocolResult.Delay finishDelays(int siteCount, double endSeconds) {
         double maxSeconds = 0;
         double p99Seconds = 0;
         for (int site = 0; site < siteCount; site++) {

@@ -16,7 +16,7 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A site's log on the traffic model. It retains its recent cuts, so that answers can be checked against them. */
-final class ModelledLog implements SiteLog {
+public final class ModelledLog implements SiteLog {
     private static final int RETAINED_CUT_COUNT = 6;
 
     private final Traffic traffic;
@@ -89,7 +89,7 @@ final class ModelledLog implements SiteLog {
         }
     }
 
-    ModelledLog(Traffic traffic, int site, DoubleSupplier clockSeconds) {
+    public ModelledLog(Traffic traffic, int site, DoubleSupplier clockSeconds) {
         this.traffic = traffic;
         this.catalogue = traffic.getCatalogue();
         this.site = site;
@@ -123,8 +123,15 @@ final class ModelledLog implements SiteLog {
         return truncatedSearchCount;
     }
 
+    /** Sites on several threads may share one model, which is not thread-safe. */
     @Override
     public Cut sealCut() {
+        synchronized (traffic) {
+            return advanceAndSeal();
+        }
+    }
+
+    private Cut advanceAndSeal() {
         traffic.advance(site, clockSeconds.getAsDouble());
         long[] buffer;
         if (!retainedCuts.isEmpty() && !retainedCuts.getLast().reportable) {

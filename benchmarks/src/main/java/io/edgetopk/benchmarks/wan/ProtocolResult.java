@@ -9,7 +9,7 @@ package io.edgetopk.benchmarks.wan;
  * @param leaderCores the real time spent in the leader's protocol class, over the simulated time
  * @param truncatedSearchShare the share of searches that the traffic model could not answer in full
  */
-record ProtocolResult(
+public record ProtocolResult(
         double tickSeconds,
         Cost cost,
         long roundCount,
@@ -26,5 +26,5 @@ record ProtocolResult(
         double truncatedSearchShare) {
 
     /** The longest delay of any event, and the 99th percentile at the site where it is highest. */
-    record Delay(double maxSeconds, double p99Seconds) {}
+    public record Delay(double maxSeconds, double p99Seconds) {}
 }

@@ -1,0 +1,37 @@
+package io.edgetopk.benchmarks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The resources that a running process has used so far. Linux only. */
+public record ProcessUsage(long pid) {
+    /** Returns the user and system time of all threads. */
+    public double getCpuSeconds() {
+        return ProcessHandle.of(pid)
+                        .orElseThrow()
+                        .info()
+                        .totalCpuDuration()
+                        .orElseThrow()
+                        .toNanos()
+                * 1e-9;
+    }
+
+    public long getPeakResidentBytes() throws IOException {
+        return 1024 * readProcField("status", "VmHWM:");
+    }
+
+    public long getDiskWrittenBytes() throws IOException {
+        return readProcField("io", "write_bytes:");
+    }
+
+    private long readProcField(String fileName, String field) throws IOException {
+        List<String> lines = Files.readAllLines(Path.of("/proc", Long.toString(pid), fileName));
+        String line = lines.stream()
+                .filter(text -> text.startsWith(field))
+                .findFirst()
+                .orElseThrow();
+        return Long.parseLong(line.replaceAll("\\D", ""));
+    }
+}

@@ -1,0 +1,158 @@
+package io.edgetopk.benchmarks.coordinator;
+
+import io.edgetopk.benchmarks.wan.AnswerMonitor;
+import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.TopKReader;
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.coordinator.Answer;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Polls every replica, checks each version against the traffic model, and times the fresh ones. Thread-safe. */
+final class AnswerPoller implements AutoCloseable {
+    private static final int POLL_INTERVAL_MS = 50;
+
+    /** Guards the fields below, and the model's cuts. */
+    private final Traffic traffic;
+
+    private final SiteFleet fleet;
+    private final AnswerMonitor monitor;
+    private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(ReplicaProcess.COUNT);
+    private volatile long highestVersion;
+    private volatile @Nullable RuntimeException violation;
+    private long checkedCount;
+    private long freshEventCount;
+    private double lastFreshSeconds = Double.NaN;
+    private double maxGapSeconds;
+
+    AnswerPoller(Traffic traffic, SiteFleet fleet, List<URI> urls) {
+        this.traffic = traffic;
+        this.fleet = fleet;
+        monitor = fleet.createMonitor();
+        ClientOptions options =
+                ClientOptions.builder().retryTimeout(Duration.ZERO).build();
+        for (URI url : urls) {
+            var reader = new TopKReader(List.of(url), options);
+            var unused = threads.scheduleWithFixedDelay(
+                    () -> pollReplica(reader), 0, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    boolean hasFreshAnswer() {
+        synchronized (traffic) {
+            checkNoViolation();
+            return !Double.isNaN(lastFreshSeconds);
+        }
+    }
+
+    /** Returns the longest time, since the last call, between two live answers of which the second has more events. */
+    double takeMaxGapSeconds() {
+        synchronized (traffic) {
+            checkNoViolation();
+            double gapSeconds = Math.max(maxGapSeconds, fleet.getNowSeconds() - lastFreshSeconds);
+            maxGapSeconds = 0;
+            return gapSeconds;
+        }
+    }
+
+    void startDelayMeasurement() {
+        synchronized (traffic) {
+            monitor.startMeasurement(fleet.getNowSeconds());
+        }
+    }
+
+    /** Returns the longest time from an event to its first answer, since {@link #startDelayMeasurement}. */
+    double getMaxDelaySeconds() {
+        synchronized (traffic) {
+            return monitor.finishDelays(traffic.getSpec().siteCount, fleet.getNowSeconds())
+                    .maxSeconds();
+        }
+    }
+
+    long getCheckedCount() {
+        synchronized (traffic) {
+            return checkedCount;
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private void checkNoViolation() {
+        if (violation != null) {
+            throw new IllegalStateException("wrong answer", violation);
+        }
+    }
+
+    private void pollReplica(TopKReader reader) {
+        long minimumVersion = highestVersion;
+        try {
+            TopK answer = reader.getTopK();
+            if (answer.version() < minimumVersion) {
+                throw new IllegalStateException(
+                        "read version=" + answer.version() + " after version=" + minimumVersion);
+            }
+            checkIfNew(answer, fleet.getNowSeconds());
+        } catch (IOException unavailable) {
+            // A replica that does not answer shows as a gap.
+        } catch (RuntimeException e) {
+            violation = e;
+        }
+    }
+
+    private void checkIfNew(TopK answer, double nowSeconds) {
+        synchronized (traffic) {
+            if (answer.version() <= highestVersion) {
+                return;
+            }
+            highestVersion = answer.version();
+            double provedSeconds = fleet.getNowSeconds()
+                    - (System.currentTimeMillis() - answer.asOf().toEpochMilli()) / 1e3;
+            // A real site has no events before it registers. The model has, so stale flags count once all have
+            // reported.
+            boolean isComplete =
+                    answer.sites().stream().filter(site -> site.watermark() > 0).count() == traffic.getSpec().siteCount;
+            monitor.check(convertAnswer(answer), isComplete ? provedSeconds : 0, nowSeconds);
+            checkedCount++;
+            long eventCount =
+                    answer.sites().stream().mapToLong(TopK.Site::watermark).sum();
+
+            if (isComplete && answer.status() == TopK.Status.LIVE && eventCount > freshEventCount) {
+                if (!Double.isNaN(lastFreshSeconds)) {
+                    maxGapSeconds = Math.max(maxGapSeconds, nowSeconds - lastFreshSeconds);
+                }
+                freshEventCount = eventCount;
+                lastFreshSeconds = nowSeconds;
+            }
+        }
+    }
+
+    /** Converts the fields that the monitor checks. */
+    private static Answer convertAnswer(TopK answer) {
+        List<Answer.RankedKey> ranking = answer.ranking().stream()
+                .map(entry -> new Answer.RankedKey(Key.of(entry.key()), entry.countMin(), entry.countMax()))
+                .toList();
+        List<Answer.Site> sites = answer.sites().stream()
+                .map(site -> new Answer.Site(
+                        site.id(),
+                        site.generation(),
+                        site.watermark(),
+                        site.stale(),
+                        site.reachable(),
+                        Answer.SiteState.ACTIVE,
+                        site.lagMs()))
+                .toList();
+        return new Answer(
+                answer.version(), answer.k(), Answer.Status.LIVE, 0, List.of(), null, ranking, sites, List.of());
+    }
+}

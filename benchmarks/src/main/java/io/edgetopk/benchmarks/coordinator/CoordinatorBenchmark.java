@@ -1,0 +1,237 @@
+package io.edgetopk.benchmarks.coordinator;
+
+import io.edgetopk.benchmarks.ProcessUsage;
+import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
+import io.edgetopk.client.api.Admin;
+import io.edgetopk.client.api.CoordinatorStatus;
+import io.edgetopk.transport.tls.CertificateAuthority;
+import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.NodeRole;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Measures three real coordinator processes under modelled sites, and checks every version that it reads. */
+@Command(
+        name = "benchmarks/coordinator",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Measure the coordinator's cost, its reads and its failover, on drifting regional traffic.")
+public final class CoordinatorBenchmark implements Callable<Integer> {
+    private static final double DRIFT_SIGMA = 0.5;
+    private static final int FAULT_MS = 5_000;
+    private static final int START_TIMEOUT_SECONDS = 300;
+
+    enum Phase {
+        /** Only the checker reads, 60 times a second. */
+        STEADY,
+        LEADER_READS,
+        FOLLOWER_READS,
+        /** The streams are all on the leader. */
+        STREAMS,
+        KILL,
+        PAUSE
+    }
+
+    @Parameters(
+            paramLabel = "PHASE",
+            split = ",",
+            defaultValue = "steady,leader_reads,follower_reads,streams,kill,pause",
+            description = "Run in order: ${COMPLETION-CANDIDATES}.")
+    private List<Phase> phases;
+
+    @Option(names = "--launcher", defaultValue = "${sys:edgetopk.home}/bin/edgetopk", description = "Version to run.")
+    private Path launcher;
+
+    @Option(names = "--dir", required = true, description = "A new directory for the replicas' data and logs.")
+    private Path directory;
+
+    @Option(names = "--base-port", defaultValue = "7000", description = "The first of 9 ports.")
+    private int basePort;
+
+    @Option(names = "--sites", defaultValue = "400", description = "Sites of 200,000 events/s on average.")
+    private int siteCount;
+
+    @Option(names = "--flash-crowd", description = "300 keys climb to rank 100 in the first 30 s, and stay there.")
+    private boolean hasFlashCrowd;
+
+    @Option(names = "--reads", defaultValue = "10000", description = "Requests a second to one replica.")
+    private int readsPerSecond;
+
+    @Option(names = "--connections", defaultValue = "300", description = "Connections that share the requests.")
+    private int connectionCount;
+
+    @Option(names = "--streams", defaultValue = "1000", description = "Stream readers.")
+    private int streamCount;
+
+    @Option(names = "--seconds", defaultValue = "20", description = "Duration of the warm-up and of each phase.")
+    private int seconds;
+
+    @Option(names = "--seed", defaultValue = "1", description = "Seed of the traffic.")
+    private long seed;
+
+    private final List<ReplicaProcess> replicas = new CopyOnWriteArrayList<>();
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new CoordinatorBenchmark())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(args));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> replicas.forEach(ReplicaProcess::killProcess)));
+        var authority = CertificateAuthority.openOrCreate(
+                Files.createDirectory(directory).resolve("ca"));
+        Path tlsDirectory = directory.resolve("tls");
+        for (int index = 0; index < ReplicaProcess.COUNT; index++) {
+            String id = ReplicaProcess.getId(index);
+            authority.issueCertificate(new NodeIdentity(NodeRole.COORDINATOR, id), tlsDirectory.resolve(id));
+            replicas.add(new ReplicaProcess(launcher, directory, index, basePort));
+        }
+        Traffic traffic = createTraffic();
+        replicas.get(0).createClient().post("/v1/admin/init", null, Admin.Result.class);
+        List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
+        try (var fleet = new SiteFleet(traffic);
+                var poller = new AnswerPoller(traffic, fleet, urls)) {
+            fleet.connectSites(authority, tlsDirectory, replicas);
+            waitForFreshAnswer(poller);
+            new ReadLoad(urls, seconds).runRequests(connectionCount, readsPerSecond / 5);
+            System.out.println(
+                    "| phase | cores | peak RSS MB | longest gap s | elections | result |\n" + "|---".repeat(6) + "|");
+            for (Phase phase : phases) {
+                measurePhase(phase, poller);
+            }
+            System.out.println("\nAll " + poller.getCheckedCount() + " versions that were read are exact.");
+        }
+        return 0;
+    }
+
+    private Traffic createTraffic() {
+        var spec = new TrafficSpec();
+        spec.siteCount = siteCount;
+        spec.driftSigma = DRIFT_SIGMA;
+        if (hasFlashCrowd) {
+            spec.extraKeys = TrafficSpec.ExtraKeys.FLASH_CROWD;
+            spec.extraKeysStartSeconds = 0;
+        }
+        return new Traffic(spec, seed);
+    }
+
+    private void measurePhase(Phase phase, AnswerPoller poller)
+            throws IOException, InterruptedException, ExecutionException {
+        ReplicaProcess leader = findReplica(CoordinatorStatus.Role.LEADER);
+        ReplicaProcess follower = findReplica(CoordinatorStatus.Role.FOLLOWER);
+        ReplicaProcess measured = switch (phase) {
+            case STEADY, LEADER_READS, STREAMS -> leader;
+            case FOLLOWER_READS, KILL, PAUSE -> follower;
+        };
+        var usage = new ProcessUsage(measured.getPid());
+        long startTerm = measured.getStatus().term();
+        double startCpuSeconds = usage.getCpuSeconds();
+        long startNanos = System.nanoTime();
+        poller.takeMaxGapSeconds();
+        String result = runPhase(phase, leader, measured, poller);
+        System.out.printf(
+                Locale.ROOT,
+                "| %s | %.2f | %d | %.2f | %d | %s |%n",
+                phase.name().toLowerCase(Locale.ROOT),
+                (usage.getCpuSeconds() - startCpuSeconds) * 1e9 / (System.nanoTime() - startNanos),
+                usage.getPeakResidentBytes() / 1_000_000,
+                poller.takeMaxGapSeconds(),
+                measured.getStatus().term() - startTerm,
+                result);
+    }
+
+    private String runPhase(Phase phase, ReplicaProcess leader, ReplicaProcess measured, AnswerPoller poller)
+            throws IOException, InterruptedException, ExecutionException {
+        var load = new ReadLoad(List.of(measured.getUrl()), seconds);
+        return switch (phase) {
+            case STEADY -> {
+                poller.startDelayMeasurement();
+                Thread.sleep(seconds * 1000L);
+                yield String.format(
+                        Locale.ROOT,
+                        "longest delay so far %.2f s, %s",
+                        poller.getMaxDelaySeconds(),
+                        leader.getStatus().statistics());
+            }
+            case LEADER_READS, FOLLOWER_READS -> {
+                load.runRequests(connectionCount, readsPerSecond);
+                yield describeLoad(load);
+            }
+            case STREAMS -> {
+                load.runStreams(streamCount);
+                yield describeLoad(load);
+            }
+            case KILL -> {
+                leader.killProcess();
+                Thread.sleep(FAULT_MS);
+                leader.restartProcess();
+                yield waitForRejoin(leader);
+            }
+            case PAUSE -> {
+                leader.sendSignal("STOP");
+                Thread.sleep(FAULT_MS);
+                leader.sendSignal("CONT");
+                yield waitForRejoin(leader);
+            }
+        };
+    }
+
+    private static String waitForRejoin(ReplicaProcess replica) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (replica.getStatus().notReadyReason() != null) {
+            Thread.sleep(50);
+        }
+        String result = String.format(Locale.ROOT, "ready again after %.1f s", (System.nanoTime() - startNanos) / 1e9);
+        // A random duration, so that the next fault comes at another point of the tick.
+        Thread.sleep(FAULT_MS + (long) (Math.random() * FAULT_MS / 2));
+        return result;
+    }
+
+    private ReplicaProcess findReplica(CoordinatorStatus.Role role) throws IOException, InterruptedException {
+        for (int attempt = 0; attempt < START_TIMEOUT_SECONDS; attempt++) {
+            for (ReplicaProcess replica : replicas) {
+                if (replica.getStatus().role() == role) {
+                    return replica;
+                }
+            }
+            Thread.sleep(1000);
+        }
+        throw new IOException("no replica has role=" + role + "; see the logs in " + directory);
+    }
+
+    private void waitForFreshAnswer(AnswerPoller poller) throws IOException, InterruptedException {
+        for (int second = 0; !poller.hasFreshAnswer(); second++) {
+            if (second == START_TIMEOUT_SECONDS) {
+                throw new IOException("no live answer within " + second + " s; see the logs in " + directory);
+            }
+            Thread.sleep(1000);
+        }
+    }
+
+    private static String describeLoad(ReadLoad load) {
+        Histogram latency = load.getLatencyMicros();
+        return String.format(
+                Locale.ROOT,
+                "%,d answers, %d failures, p50 %.1f ms, p99 %.1f ms, max %.0f ms",
+                latency.getTotalCount(),
+                load.getFailureCount(),
+                latency.getValueAtPercentile(50) / 1e3,
+                latency.getValueAtPercentile(99) / 1e3,
+                latency.getMaxValue() / 1e3);
+    }
+}

@@ -1,0 +1,90 @@
+package io.edgetopk.benchmarks.coordinator;
+
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.api.CoordinatorStatus;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** One of three coordinator processes on loopback. */
+final class ReplicaProcess {
+    static final int COUNT = 3;
+    private static final String HOST = "127.0.0.1";
+
+    private final ProcessBuilder command;
+    private final InetSocketAddress siteAddress;
+    private final URI url;
+    private Process process;
+
+    ReplicaProcess(Path launcher, Path directory, int index, int basePort) throws IOException {
+        String id = getId(index);
+        url = URI.create("http://" + HOST + ":" + (basePort + index));
+        siteAddress = InetSocketAddress.createUnresolved(HOST, basePort + COUNT + index);
+        String peers = IntStream.range(0, COUNT)
+                .mapToObj(peer -> getId(peer) + "=" + HOST + ":" + (basePort + 2 * COUNT + peer))
+                .collect(Collectors.joining(","));
+        command = new ProcessBuilder(
+                        launcher.toString(),
+                        "coordinator",
+                        "--id=" + id,
+                        "--data-dir=" + directory.resolve(id),
+                        "--tls-dir=" + directory.resolve("tls").resolve(id),
+                        "--listen=" + url.getAuthority(),
+                        "--site-listen=" + HOST + ":" + siteAddress.getPort(),
+                        "--peers=" + peers)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve(id + ".log").toFile()));
+        process = command.start();
+    }
+
+    static String getId(int index) {
+        return "c" + (index + 1);
+    }
+
+    URI getUrl() {
+        return url;
+    }
+
+    InetSocketAddress getSiteAddress() {
+        return siteAddress;
+    }
+
+    long getPid() {
+        return process.pid();
+    }
+
+    /** Returns a client that waits for the process to start. */
+    AdminClient createClient() {
+        return new AdminClient(
+                List.of(url),
+                ClientOptions.builder().retryTimeout(Duration.ofMinutes(5)).build());
+    }
+
+    CoordinatorStatus getStatus() throws IOException {
+        return createClient().get("/v1/status", CoordinatorStatus.class);
+    }
+
+    void sendSignal(String name) throws IOException, InterruptedException {
+        int exitCode = new ProcessBuilder("kill", "-" + name, Long.toString(getPid()))
+                .start()
+                .waitFor();
+        if (exitCode != 0) {
+            throw new IOException("kill -" + name + " " + getPid() + " exited with code=" + exitCode);
+        }
+    }
+
+    void killProcess() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    void restartProcess() throws IOException {
+        process = command.start();
+    }
+}
