@@ -19,12 +19,15 @@ public final class KeyValidator {
             return Rejection.EMPTY_KEY;
         } else if (end - start > MAX_KEY_LENGTH) {
             return Rejection.KEY_TOO_LONG;
-        } else if (ByteArrays.find(bytes, start, end, '\n') < end) {
+        }
+        int checkStart = ByteArrays.findLineFeedOrNonAscii(bytes, start, end);
+        if (checkStart == end) {
+            return null;
+        } else if (ByteArrays.find(bytes, checkStart, end, '\n') < end) {
             return Rejection.KEY_HAS_LINE_FEED;
         }
-        return ByteArrays.isAscii(bytes, start, end) || isUtf8(bytes, start, end - start)
-                ? null
-                : Rejection.KEY_NOT_UTF8;
+        int checkEnd = ByteArrays.findNonAsciiEnd(bytes, checkStart, end);
+        return isUtf8(bytes, checkStart, checkEnd - checkStart) ? null : Rejection.KEY_NOT_UTF8;
     }
 
     private boolean isUtf8(byte[] bytes, int offset, int length) {
