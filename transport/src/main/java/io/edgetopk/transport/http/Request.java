@@ -56,7 +56,7 @@ public final class Request {
         return value;
     }
 
-    /** Returns the body, after gzip decoding, in an array-backed buffer that is valid until the response completes. */
+    /** Returns the decoded body. The handler may modify its array range, and use it until the response completes. */
     public ByteBuffer getBody() {
         return body.toByteBuffer();
     }

@@ -1,33 +1,34 @@
 package io.edgetopk.transport.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 
 /**
  * Accumulates and decodes one request's body. Its memory is charged, as it grows, to a budget that all connections
- * share, so a client that declares a large body and then stalls holds little of it.
+ * share, so a client that declares a large body and then stalls holds little of it. The buffers are pooled: a body
+ * lives until its sync ends, long enough to be copied and promoted by the collector.
  */
 final class RequestBody {
-    private static final byte[] EMPTY = {};
     /** How far the buffer of a body with a declared length may exceed the bytes received. */
     private static final int MAX_GROWTH_FACTOR = 8;
 
-    private static final int GZIP_BUFFER_BYTES = 64 << 10;
+    private static final int GZIP_BUFFER_BYTES = 16 << 10;
+    private static final int EXPECTED_GZIP_RATIO = 4;
 
     private final HttpLimits limits;
     private final MemoryBudget budget;
     private final long declaredLength;
     private final boolean isGzip;
-    private byte[] bytes = EMPTY;
-    private int length;
+    private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private long reservedBytes;
 
     /** Throws 413 or 415 if the headers already show that the body is unacceptable. */
@@ -47,49 +48,41 @@ final class RequestBody {
     }
 
     void append(ByteBuf chunk) {
-        int chunkLength = chunk.readableBytes();
-        long required = (long) length + chunkLength;
-        if (required > bytes.length) {
+        long required = (long) bytes.writerIndex() + chunk.readableBytes();
+        if (required > bytes.capacity()) {
             checkLength(required);
-            resize((int)
-                    (declaredLength >= required
-                            ? Math.min(MAX_GROWTH_FACTOR * required, declaredLength)
-                            : Math.min(2 * required, limits.maxBodyBytes())));
+            resize(declaredLength >= required ? Math.min(MAX_GROWTH_FACTOR * required, declaredLength) : 2 * required);
         }
-        chunk.readBytes(bytes, length, chunkLength);
-        length += chunkLength;
+        bytes.writeBytes(chunk);
     }
 
     /** Replaces a compressed body with its content. Call it once, after the last chunk. */
     void decode() {
-        if (!isGzip || length == 0) {
+        if (!isGzip || !bytes.isReadable()) {
             return;
         }
-        int bufferBytes = Math.min(length, GZIP_BUFFER_BYTES);
-        var compressed = new ByteArrayInputStream(bytes, 0, length);
-        int initialCapacity = (int) Math.min(4L * length, limits.maxBodyBytes());
-        bytes = EMPTY;
-        length = 0;
-        resize(initialCapacity);
-        try (var input = new GZIPInputStream(compressed, bufferBytes)) {
-            while (true) {
-                length += input.readNBytes(bytes, length, bytes.length - length);
-                int next = input.read();
-                if (next < 0) {
-                    break;
+        ByteBuf compressed = bytes;
+        int length = compressed.readableBytes();
+        bytes = Unpooled.EMPTY_BUFFER;
+        try (var input = new GZIPInputStream(new ByteBufInputStream(compressed), Math.min(length, GZIP_BUFFER_BYTES))) {
+            for (int next = input.read(); next >= 0; next = input.read()) {
+                if (!bytes.isWritable()) {
+                    checkLength(bytes.writerIndex() + 1L);
+                    resize(Math.max(2L * bytes.capacity(), (long) EXPECTED_GZIP_RATIO * length));
                 }
-                checkLength(length + 1L);
-                resize((int) Math.min(2L * length, limits.maxBodyBytes()));
-                bytes[length++] = (byte) next;
+                bytes.writeByte(next);
+                bytes.writeBytes(input, bytes.writableBytes());
             }
         } catch (IOException e) {
             String cause = e.getMessage() != null ? e.getMessage() : "unexpected end of input";
             throw new HttpException(400, "invalid_gzip", "the body is not valid gzip: " + cause);
+        } finally {
+            compressed.release();
         }
     }
 
     ByteBuffer toByteBuffer() {
-        return ByteBuffer.wrap(bytes, 0, length);
+        return ByteBuffer.wrap(bytes.array(), bytes.arrayOffset(), bytes.writerIndex());
     }
 
     void reserveMemory(long byteCount) {
@@ -100,13 +93,16 @@ final class RequestBody {
     void release() {
         budget.releaseBytes(this, reservedBytes);
         reservedBytes = 0;
-        bytes = EMPTY;
-        length = 0;
+        bytes.release();
+        bytes = Unpooled.EMPTY_BUFFER;
     }
 
-    private void resize(int capacity) {
-        reserveMemory(capacity - bytes.length);
-        bytes = Arrays.copyOf(bytes, capacity);
+    private void resize(long preferredCapacity) {
+        int capacity = (int) Math.min(preferredCapacity, limits.maxBodyBytes());
+        reserveMemory(capacity - bytes.capacity());
+        ByteBuf previous = bytes;
+        bytes = ByteBufAllocator.DEFAULT.heapBuffer(capacity, capacity).writeBytes(previous);
+        previous.release();
     }
 
     private void checkLength(long byteCount) {
