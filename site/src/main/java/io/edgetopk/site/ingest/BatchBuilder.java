@@ -6,7 +6,6 @@ import io.edgetopk.client.format.KeyValidator;
 import io.edgetopk.client.format.Rejection;
 import io.edgetopk.site.storage.EventBatch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,20 +27,23 @@ final class BatchBuilder {
     private final LongConsumer memoryReserver;
     private final int bytesPerEvent;
     private final boolean copiesKeys;
-    private int copiedLength;
+    private final int bodyEnd;
+    private int nextCopyOffset;
     private int rejectedCount;
 
     /**
-     * Creates an empty batch. Plain keys stay in {@code body}; extracted ones are copied to an array of the batch.
+     * Creates an empty batch. Its keys are slices of {@code body[start..end)}, which extracted keys overwrite.
      *
      * @param memoryReserver is told of the memory that the batch takes as it grows, and may throw to refuse it
      */
-    BatchBuilder(IngestOptions options, byte[] body, LongConsumer memoryReserver) {
+    BatchBuilder(IngestOptions options, byte[] body, int start, int end, LongConsumer memoryReserver) {
         this.memoryReserver = memoryReserver;
         accessLogParser = options.accessLogKeyPart() == null ? null : new AccessLogParser(options.accessLogKeyPart());
         bytesPerEvent = BYTES_PER_EVENT + (options.sourceFields() == null ? 0 : BYTES_PER_SOURCE_RANGE);
         copiesKeys = options.syntax() != IngestOptions.Syntax.LINES || accessLogParser != null;
-        batch.reset(copiesKeys ? new byte[0] : body);
+        nextCopyOffset = start;
+        bodyEnd = end;
+        batch.reset(body);
     }
 
     /** Adds the event in {@code bytes[start..end)}, a key or an access-log line. Returns false if it is invalid. */
@@ -96,17 +98,13 @@ final class BatchBuilder {
         return rejection;
     }
 
-    /** Returns the offset of the copy. */
+    /** Copies a key over the part of the body that is already parsed: no key is longer than its record. */
     private int copyKey(byte[] bytes, int start, int length) {
-        byte[] keys = batch.getBytes();
-        if (copiedLength + length > keys.length) {
-            int capacity = 2 * (copiedLength + length);
-            reserveMemory(capacity - keys.length);
-            keys = Arrays.copyOf(keys, capacity);
-            batch.setBytes(keys);
+        if (nextCopyOffset + length > bodyEnd) {
+            throw new IllegalStateException("key length=" + length + " exceeds the rest of the body");
         }
-        System.arraycopy(bytes, start, keys, copiedLength, length);
-        copiedLength += length;
-        return copiedLength - length;
+        System.arraycopy(bytes, start, batch.getBytes(), nextCopyOffset, length);
+        nextCopyOffset += length;
+        return nextCopyOffset - length;
     }
 }

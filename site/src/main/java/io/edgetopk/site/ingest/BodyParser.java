@@ -22,7 +22,7 @@ final class BodyParser {
 
     private BodyParser() {}
 
-    /** Parses {@code body}, which must stay unchanged while the result is in use. Throws 400 if it is unreadable. */
+    /** Parses {@code body} in place: the result's keys are in its array. Throws 400 if it is unreadable. */
     static BatchBuilder parseBody(IngestOptions options, ByteBuffer body, LongConsumer memoryReserver) {
         byte[] bytes = body.array();
         int start = body.arrayOffset() + body.position();
@@ -31,7 +31,7 @@ final class BodyParser {
         if (ByteArrays.startsWith(bytes, start, end, BYTE_ORDER_MARK)) {
             start += BYTE_ORDER_MARK.length;
         }
-        var builder = new BatchBuilder(options, bytes, memoryReserver);
+        var builder = new BatchBuilder(options, bytes, start, end, memoryReserver);
         switch (options.syntax()) {
             case LINES -> splitLines(bytes, start, end, builder, builder::addRecord);
             case JSON_LINES -> splitLines(bytes, start, end, builder, new JsonRecordReader(options, builder)::readLine);

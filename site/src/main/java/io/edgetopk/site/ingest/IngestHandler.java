@@ -1,18 +1,14 @@
 package io.edgetopk.site.ingest;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.transport.Metrics;
-import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,10 +18,6 @@ import java.util.concurrent.atomic.LongAdder;
 /** {@code POST /v1/events}: parses a body on the I/O thread, and answers when its batch is durable. */
 public final class IngestHandler implements Router.Handler {
     public static final int MAX_BODY_BYTES = 32 << 20;
-
-    private static final int MAX_PRODUCER_ID_LENGTH = 256;
-    /** Fingerprints are stored in the log, so this function must never change. */
-    private static final Hasher64 BODY_HASHER = Hashing.komihash5_0();
 
     private final String siteId;
     private final BatchSink sink;
@@ -54,10 +46,11 @@ public final class IngestHandler implements Router.Handler {
     @Override
     public CompletionStage<Response> handleRequest(Request request) {
         long startNanos = System.nanoTime();
-        BatchBuilder parsed =
-                BodyParser.parseBody(IngestOptions.fromRequest(request), request.getBody(), request::reserveMemory);
+        IngestOptions options = IngestOptions.fromRequest(request);
+        Optional<ProducerStamp> producer = ProducerStamp.fromRequest(request); // Before parsing overwrites the body.
+        BatchBuilder parsed = BodyParser.parseBody(options, request.getBody(), request::reserveMemory);
         EventBatch batch = parsed.getBatch();
-        setProducer(batch, request);
+        producer.ifPresent(stamp -> batch.setProducer(stamp.id(), stamp.sequence(), stamp.bodyFingerprint()));
         if (batch.getEventCount() == 0 && parsed.getRejectedCount() > 0) {
             return CompletableFuture.completedFuture(refuseInvalidRecords(parsed));
         }
@@ -71,42 +64,6 @@ public final class IngestHandler implements Router.Handler {
                             return refuseBatch((AppendResult.Refused) result);
                         },
                         request.getExecutor());
-    }
-
-    private static void setProducer(EventBatch batch, Request request) {
-        Optional<String> id = request.getHeader("Producer-Id");
-        Optional<String> sequence = request.getHeader("Producer-Sequence");
-        if (id.isPresent() != sequence.isPresent()) {
-            throw createProducerError("Producer-Id and Producer-Sequence must be sent together");
-        }
-        if (id.isEmpty()) {
-            return;
-        }
-        if (id.get().isEmpty() || id.get().length() > MAX_PRODUCER_ID_LENGTH) {
-            throw createProducerError(
-                    "Producer-Id length=" + id.get().length() + " must be in 1.." + MAX_PRODUCER_ID_LENGTH);
-        }
-        ByteBuffer body = request.getBody();
-        long fingerprint =
-                BODY_HASHER.hashBytesToLong(body.array(), body.arrayOffset() + body.position(), body.remaining());
-        batch.setProducer(id.get(), parseSequence(sequence.get()), fingerprint);
-    }
-
-    private static long parseSequence(String text) {
-        long sequence;
-        try {
-            sequence = Long.parseLong(text);
-        } catch (NumberFormatException e) {
-            sequence = 0;
-        }
-        if (sequence < 1) {
-            throw createProducerError("Producer-Sequence='" + text + "' must be an integer of at least 1");
-        }
-        return sequence;
-    }
-
-    private static HttpException createProducerError(String message) {
-        return new HttpException(400, "invalid_producer", message);
     }
 
     private Response acknowledgeBatch(AppendResult.Saved saved, BatchBuilder parsed) {
