@@ -31,6 +31,9 @@ final class BodyParser {
         if (ByteArrays.startsWith(bytes, start, end, BYTE_ORDER_MARK)) {
             start += BYTE_ORDER_MARK.length;
         }
+        if (options.syntax() == IngestOptions.Syntax.LINES && options.accessLogKeyPart() != null) {
+            checkLineEnds(bytes, start, end);
+        }
         var builder = new BatchBuilder(options, bytes, start, end, memoryReserver);
         switch (options.syntax()) {
             case LINES -> splitLines(bytes, start, end, builder, builder::addRecord);
@@ -50,6 +53,13 @@ final class BodyParser {
                         && end - start > 3
                         && bytes[start + 3] == 0)) {
             throw new HttpException(400, "invalid_body", "the body is UTF-16; convert it to UTF-8");
+        }
+    }
+
+    /** The access-log parser ignores the end of a line, so it would count such a body as one request. */
+    private static void checkLineEnds(byte[] bytes, int start, int end) {
+        if (ByteArrays.find(bytes, start, end, '\n') == end && ByteArrays.find(bytes, start, end, '\r') < end - 1) {
+            throw new HttpException(400, "invalid_body", "the lines end in CR; convert them to LF or CRLF");
         }
     }
 

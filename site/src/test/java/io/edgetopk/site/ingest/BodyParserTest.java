@@ -68,6 +68,13 @@ class BodyParserTest {
     }
 
     @Test
+    void refusesAccessLogWithCrLineEnds() {
+        var options = new IngestOptions(Syntax.LINES, "key", KeyPart.TARGET, null);
+        assertThatThrownBy(() -> parseBytes(options, (LOG_LINE + "\r" + LOG_LINE).getBytes(UTF_8)))
+                .hasMessageContaining("end in CR");
+    }
+
+    @Test
     void brokenJsonLineRejectsOnlyItself() {
         String deep = "{\"key\":\"deep\",\"x\":" + "[".repeat(64) + "]".repeat(64) + "}";
         BatchBuilder parsed = parseText(
@@ -76,7 +83,7 @@ class BodyParserTest {
                         "\n",
                         "{\"x\":{\"key\":\"nested\"},\"key\":\"\\u00e9\\ud83d\\ude00\"}",
                         "{\"key\":\"truncated\",\"x\":",
-                        "{\"key\":12.50}",
+                        "{\"key\":12.50,\"x\":NaN}",
                         "  ",
                         "{\"key\":null}",
                         "{\"key\":\"a\"}{\"key\":\"b\"}",
