@@ -11,7 +11,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * P4, the part that holds without faults: the delay from an acknowledgement to the first answer that counts it.
- * Batches that no answer counts have no delay; {@link AcknowledgedEventsDurable} reports them.
+ * For a batch that no answer counts yet, the time until the last read stands in as a lower bound.
  */
 final class AnswerDelay {
     private final BatchHistory batches;
@@ -19,24 +19,23 @@ final class AnswerDelay {
     /** For each log, the time at which each watermark that exceeded all earlier ones was received. */
     private final Map<LogId, NavigableMap<Long, Long>> arrivalTimesMs = new HashMap<>();
 
-    /** The times of the answers that advanced a watermark. */
+    /** The times of the first answer, and of those that advanced a watermark. */
     private final List<Long> freshAnswerTimesMs = new ArrayList<>();
 
-    private final Map<LogId, Long> highestWatermarks = new HashMap<>();
+    private long lastReadMs = Long.MIN_VALUE;
 
     AnswerDelay(BatchHistory batches) {
         this.batches = batches;
     }
 
-    void addFirstRead(Read read) {
-        boolean isFresh = false;
+    void addRead(Read read) {
+        lastReadMs = Math.max(lastReadMs, read.completedAtMs());
+        boolean isFresh = freshAnswerTimesMs.isEmpty();
         for (TopK.Site site : read.answer().sites()) {
-            LogId log = LogId.of(site);
-            Long highest = highestWatermarks.get(log);
-            if (highest == null || site.watermark() > highest) {
-                highestWatermarks.put(log, site.watermark());
-                isFresh |= highest != null;
-                arrivalTimesMs.computeIfAbsent(log, id -> new TreeMap<>()).put(site.watermark(), read.completedAtMs());
+            NavigableMap<Long, Long> arrivals = arrivalTimesMs.computeIfAbsent(LogId.of(site), id -> new TreeMap<>());
+            if (arrivals.ceilingKey(site.watermark()) == null) {
+                arrivals.put(site.watermark(), read.completedAtMs());
+                isFresh = true;
             }
         }
         if (isFresh) {
@@ -67,17 +66,20 @@ final class AnswerDelay {
         Histogram delaysMs = new Histogram(3);
         long maxDelayMs = 0;
         long lateEventCount = 0;
+        long uncountedEventCount = 0;
         for (int index = 0; index < log.getBatchCount(); index++) {
             SavedBatch batch = log.getBatch(index);
-            boolean isInInterval = batch.acknowledgedAtMs() >= fromMs && batch.acknowledgedAtMs() < toMs;
-            Map.Entry<Long, Long> arrival = isInInterval ? arrivals.ceilingEntry(batch.watermark()) : null;
-            if (arrival != null) {
-                long delayMs = Math.max(0, arrival.getValue() - batch.acknowledgedAtMs());
-                long eventCount = batch.watermark() - batch.first() + 1;
-                delaysMs.recordValueWithCount(delayMs, eventCount);
-                maxDelayMs = Math.max(maxDelayMs, delayMs);
-                lateEventCount += delayMs > HistoryChecker.FRESHNESS_BOUND_MS ? eventCount : 0;
+            if (batch.acknowledgedAtMs() < fromMs || batch.acknowledgedAtMs() >= toMs) {
+                continue;
             }
+            Map.Entry<Long, Long> arrival = arrivals.ceilingEntry(batch.watermark());
+            long countedAtMs = Math.max(arrival == null ? lastReadMs : arrival.getValue(), batch.acknowledgedAtMs());
+            long delayMs = countedAtMs - batch.acknowledgedAtMs();
+            long eventCount = batch.watermark() - batch.first() + 1;
+            delaysMs.recordValueWithCount(delayMs, eventCount);
+            maxDelayMs = Math.max(maxDelayMs, delayMs);
+            lateEventCount += delayMs > HistoryChecker.FRESHNESS_BOUND_MS ? eventCount : 0;
+            uncountedEventCount += arrival == null ? eventCount : 0;
         }
         return new DelayStatistics(
                 maxDelayMs,
@@ -85,7 +87,12 @@ final class AnswerDelay {
                 Math.min(maxDelayMs, delaysMs.getValueAtPercentile(50)),
                 Math.min(maxDelayMs, delaysMs.getValueAtPercentile(99)),
                 lateEventCount,
-                longestGapMs);
+                uncountedEventCount,
+                uncountedEventCount > 0 ? Math.max(longestGapMs, getOpenGapMs()) : longestGapMs);
+    }
+
+    private long getOpenGapMs() {
+        return freshAnswerTimesMs.isEmpty() ? 0 : lastReadMs - freshAnswerTimesMs.get(freshAnswerTimesMs.size() - 1);
     }
 
     void check(long fromMs, long toMs, long maxDelayMs, Violations violations) {
@@ -93,8 +100,8 @@ final class AnswerDelay {
         if (statistics.maxMs() > maxDelayMs) {
             violations.add(
                     Promise.P4,
-                    "an event was first counted " + statistics.maxMs() + " ms after its acknowledgement; the limit is "
-                            + maxDelayMs + " ms");
+                    "no answer counted an event for " + statistics.maxMs()
+                            + " ms after its acknowledgement; the limit is " + maxDelayMs + " ms");
         }
     }
 }

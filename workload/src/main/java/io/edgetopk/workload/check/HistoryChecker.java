@@ -74,11 +74,11 @@ public final class HistoryChecker {
     /** Records an answer of {@code /v1/topk} or its stream, and returns whether its version is new to the checker. */
     public synchronized boolean recordRead(Read read) {
         staleSiteReported.checkRead(read);
+        answerDelay.addRead(read);
         if (!monotonicVersion.checkRead(read)) {
             return false;
         }
         staleSiteReported.checkStatus(read.answer());
-        answerDelay.addFirstRead(read);
         uncheckedReads.add(read);
         if (latestAnswer == null || read.answer().version() > latestAnswer.version()) {
             latestAnswer = read.answer();
@@ -132,11 +132,16 @@ public final class HistoryChecker {
      * most 10 for each promise.
      */
     public List<Violation> finish() {
+        return finish(/* mayEndBlocked= */ false);
+    }
+
+    /** As {@link #finish()}. With {@code mayEndBlocked}, the newest version may instead say that it is blocked. */
+    public List<Violation> finish(boolean mayEndBlocked) {
         checkPendingAnswers(Long.MAX_VALUE, /* isFinal= */ true);
         synchronized (this) {
             if (latestAnswer == null) {
                 violations.add(Promise.P1, "no reader received an answer");
-            } else {
+            } else if (!mayEndBlocked || latestAnswer.status() != TopK.Status.BLOCKED) {
                 durability.checkFinalAnswer(latestAnswer);
             }
         }

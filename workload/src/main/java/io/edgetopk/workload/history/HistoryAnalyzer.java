@@ -10,6 +10,7 @@ import io.edgetopk.workload.check.Read;
 import io.edgetopk.workload.check.ReplayedEvents;
 import io.edgetopk.workload.check.SavedBatch;
 import io.edgetopk.workload.check.Violation;
+import io.edgetopk.workload.stream.WorkloadKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,7 +165,9 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
                         >= MIN_RATE_FOR_MESSAGE_BOUND * run.logs().size()) {
             checker.checkMessageCount(figures.wanMessageCount(), figures.eventCount());
         }
-        List<Violation> violations = checker.finish();
+        // An exact ranking of flat traffic needs nearly every count, which can exceed the links and the state limit.
+        List<Violation> violations =
+                checker.finish(/* mayEndBlocked= */ run.workload().kind() == WorkloadKind.FLAT);
         return new LoadReport(
                 run.workload(),
                 run.logs().size(),

@@ -80,6 +80,11 @@ public final class ReportText {
                     (double) figures.eventBytes() / figures.wanByteCount(),
                     100.0 * figures.wanMessageCount() / figures.eventCount()));
         }
+        if (delay.uncountedEventCount() > 0) {
+            lines.add(format(
+                    "Not counted  %,d events are in no answer, so the delays are lower bounds",
+                    delay.uncountedEventCount()));
+        }
         report.violations().forEach(violation -> lines.add("Violation    " + violation));
         report.errors().forEach(error -> lines.add("Error        " + error));
         lines.add(format(

@@ -248,11 +248,30 @@ class HistoryCheckerTest {
         recordRead("r1", 0, 2250, createFinalAnswer(3, RANKING));
         recordRead("r2", 0, 2900, createFinalAnswer(3, RANKING));
 
-        assertThat(checker.getDelayStatistics(0, 3000)).isEqualTo(new DelayStatistics(2050, "s1", 500, 2050, 3, 1650));
+        assertThat(checker.getDelayStatistics(0, 3000))
+                .isEqualTo(new DelayStatistics(2050, "s1", 500, 2050, 3, 0, 1650));
         checker.checkDelay(201, 3000, 2000);
         assertThat(checker.checkRankings()).isEmpty();
         checker.checkDelay(0, 3000, 2000);
         assertOnlyViolated(Promise.P4);
+    }
+
+    @Test
+    void boundsDelayOfUncountedBatchesByTheLastRead() {
+        TopK empty = createAnswer(1, "", createSite(S1, 0), createSite(S2, 0));
+        recordRead("r1", 0, 50, empty);
+        recordRead("r2", 0, 2150, empty);
+
+        assertThat(checker.getDelayStatistics(0, 3000))
+                .isEqualTo(new DelayStatistics(2050, "s1", 1950, 2050, 3, 11, 2100));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BLOCKED, true, 0", "BLOCKED, false, 2", "DEGRADED, true, 2"})
+    void excusesUncountedBatchesOnlyInAPermittedBlock(TopK.Status status, boolean mayEndBlocked, int violationCount) {
+        recordRead("r1", 0, 50, createAnswer(1, status, "", List.of(createSite(S1, 0), createSite(S2, 0)), List.of()));
+
+        assertThat(checker.finish(mayEndBlocked)).hasSize(violationCount);
     }
 
     @Test
