@@ -1,0 +1,56 @@
+# The baseline
+
+Tag `baseline`, commit `63b63e3`: constant offsets that sum to zero, the ordered local rule, and a resolution round on a
+violation. Later work is measured against it.
+
+## Method
+
+`cluster --sites 50` (3 coordinators, k = 100, TLS, fsync, sites paced to 256 kbit/s, no added delay), new for each run,
+and then
+
+```sh
+bin/edgetopk load --cluster D --workload KIND --rate 20000 --duration 60s --warmup 30s --flash-start 20s
+```
+
+That is 1 million events/s in all over 5 million keys of about 64 bytes, seed 1, one run each. The machine is a 32-core
+AMD EPYC VM with OpenJDK 17, and it was **running other builds**: its load average was 40 to 100. Counts of messages and
+bytes are little affected, but latencies are upper bounds. WAN figures are per site per second, in both directions, at
+the socket: with TLS, without TCP and IP headers.
+
+## Seconds 30 to 60
+
+| Workload | Versions right, whole run | Events/s | Messages | Share of events | Bytes | Delay max, ms | Delay p99 at the worst site, ms | Ack p99, ms | Load average |
+|---|---|---|---|---|---|---|---|---|---|
+| zipf | 50 of 50 | 998,754 | 0.67 | 0.0034% | 161 | 1,695 | 1,634 | 36 | 41 |
+| regional | 69 of 69 | 998,501 | 0.81 | 0.0041% | 240 | 1,436 | 1,425 | 22 | 41 |
+| drifting | 88 of 88 | 1,001,225 | 1.07 | 0.0055% | 307 | **2,124** | 1,894 | 142 | 94 |
+| flash-crowd | 64 of 64 | 1,598,047 | 1.11 | 0.0035% | 1,274 | 1,408 | 1,298 | 15 | 46 |
+| ties | 84 of 84 | 994,742 | 1.03 | 0.0053% | 2,187 | 1,836 | 1,709 | 104 | 85 |
+| flat | 7 of 7, all at watermark 0 | 1,002,969 | 2.07 | 0.0106% | 4,470 | blocked throughout | | 151 | 73 |
+
+The ingest rate is the offered one, not the limit. A site used about 11 CPU-seconds in a run, start-up included.
+
+## The first 30 seconds
+
+The 2 s bound did not hold from an empty cluster. No late answer lacked its stale flag.
+
+| Workload | Delay max in seconds 0-10, 10-20, 20-30, ms | Bytes in the same intervals |
+|---|---|---|
+| zipf | 2,706; 1,601; 1,619 | 3,657; 261; 188 |
+| regional | 4,160; 1,588; 1,463 | 5,275; 319; 256 |
+| regional, an earlier run | 7,873; 4,539; 1,913 | 31,851; 19,880; 8,024 |
+| drifting | 5,002; 2,153; 1,749 | 6,195; 382; 350 |
+| flash-crowd | 5,823; 1,458; 1,303 | 9,047; 506; 361 |
+| ties | 4,960; 2,146; 2,429 | 32,243; 9,893; 3,767 |
+
+Two causes overlap. Fifty-four cold JVMs compile at once, which shows as an ack p99 of 0.3 to 1.4 s in the first 10 s.
+And on young counts many keys pass the border, each costing its 64 bytes, until the links are full. The two regional
+runs had the same events and differ sixfold, so the cost depends on where the first cuts fall. The earlier one still
+sent 4,282 bytes in seconds 30 to 40.
+
+## Flat traffic
+
+With 5 million equally likely keys no version after the first event was proved, in 60 s of load and 30 s after it. The
+sites filled their links for 30 s, the coordinators grew to 1.6 GB and used a core each, and the answer said `blocked`.
+`load` first showed a delay of 0 for this run, because it left out events that no answer counted; it now gives them a
+lower bound.
