@@ -4,8 +4,7 @@ import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.stream.Workload;
-import io.edgetopk.workload.stream.WorkloadKind;
-import io.edgetopk.workload.stream.WorkloadSettings;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,8 +25,8 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         description = "Measure the CPU cost and latency of durable ingest on Zipf 0.9 keys of about 64 bytes.")
 public final class IngestBenchmark implements Callable<Integer> {
-    private static final int K = 100;
     private static final int ANSWER_TIMEOUT_SECONDS = 60;
+    private static final double SPILL_POLL_SECONDS = 0.2;
     private static final String HTTP_THREAD = "http-";
     /** The serial collector runs on this thread. */
     private static final String GC_THREAD = "VM Thread";
@@ -60,6 +60,19 @@ public final class IngestBenchmark implements Callable<Integer> {
     @Option(names = "--seed", defaultValue = "1", description = "Seed of the keys and the stream.")
     private long seed;
 
+    @Option(names = "--single-use", defaultValue = "0", description = "Percent of events whose key occurs only once.")
+    private int singleUsePercent;
+
+    @Option(
+            names = "--until-keys",
+            defaultValue = "0",
+            description =
+                    "With --single-use: repeat the last scenario up to this many distinct keys, kill the site while it moves cold keys to disk, and lift a cold key into the top k.")
+    private long targetKeyCount;
+
+    @Option(names = "--valkey", description = "A valkey-server or redis-server executable to measure as the peer.")
+    private @Nullable Path valkeyExecutable;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new IngestBenchmark())
                 .registerConverter(Scenario.class, Scenario::parse)
@@ -68,9 +81,13 @@ public final class IngestBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        var workload = new Workload(WorkloadSettings.of(WorkloadKind.ZIPF, seed, 10_000_000, keyCount), 1, K);
-        try (var site = new SiteProcess(launcher, parentDirectory, basePort, K)) {
-            var load = new IngestLoad(site.getSiteUrl(), workload);
+        if (singleUsePercent < (targetKeyCount > 0 ? 1 : 0) || singleUsePercent > 99) {
+            throw new IllegalArgumentException(
+                    "--single-use=" + singleUsePercent + " must be in 0..99, and positive with --until-keys");
+        }
+        Workload workload = IngestLoad.createWorkload(seed, keyCount);
+        try (var site = new SiteProcess(launcher, parentDirectory, basePort, workload.getK())) {
+            var load = new IngestLoad(site.getSiteUrl(), workload, singleUsePercent);
             load.sendEveryKey();
             System.out.println("site pid " + site.getPid() + "\n");
             System.out.println(
@@ -80,10 +97,48 @@ public final class IngestBenchmark implements Callable<Integer> {
                 load.runPhase(scenario, warmupSeconds);
                 measureScenario(site, load, scenario);
             }
+            if (targetKeyCount > 0) {
+                runUntilColdKeys(site, load, scenarios.get(scenarios.size() - 1));
+            }
+            measureRestart(site, load);
+            if (targetKeyCount > 0) {
+                load.sendColdKey();
+            }
             load.checkRanking(waitForAnswer(site, load.getSentEventCount()));
-            System.out.println("\nThe top " + K + " of " + load.getSentEventCount() + " events is exact.");
+            System.out.println(
+                    "\nThe top " + workload.getK() + " of " + load.getSentEventCount() + " events is exact.");
+        }
+        Roofline.runInNewJvm(seed, keyCount);
+        if (valkeyExecutable != null) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "%s: %,.0f events/CPU-s%n",
+                    valkeyExecutable.getFileName(),
+                    ValkeyPeer.measureRate(valkeyExecutable, parentDirectory, workload, seconds));
         }
         return 0;
+    }
+
+    private void runUntilColdKeys(SiteProcess site, IngestLoad load, Scenario scenario)
+            throws IOException, InterruptedException, ExecutionException {
+        while (load.getDistinctKeyCount() < targetKeyCount) {
+            measureScenario(site, load, scenario);
+        }
+        while (site.listDataFiles().stream().noneMatch(file -> file.getName().matches("counts-.*\\.tmp"))) {
+            load.runPhase(scenario, SPILL_POLL_SECONDS);
+        }
+    }
+
+    private static void measureRestart(SiteProcess site, IngestLoad load) throws IOException, InterruptedException {
+        long fileBytes = site.listDataFiles().stream().mapToLong(File::length).sum();
+        long killNanos = site.killAndRestart();
+        load.sendOneBatch();
+        System.out.printf(
+                Locale.ROOT,
+                "%nSIGKILL to first ack: %.1f s, with %,d distinct keys and %,d MB of files.",
+                (System.nanoTime() - killNanos) * 1e-9,
+                load.getDistinctKeyCount(),
+                fileBytes / 1_000_000);
     }
 
     private void measureScenario(SiteProcess site, IngestLoad load, Scenario scenario)

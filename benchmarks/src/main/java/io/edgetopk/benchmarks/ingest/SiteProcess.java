@@ -1,8 +1,13 @@
 package io.edgetopk.benchmarks.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
+import java.io.File;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,9 +17,12 @@ import java.util.stream.Stream;
 
 /** One site and one coordinator in a temporary directory, and the site's use of resources. Linux only. */
 final class SiteProcess implements AutoCloseable {
+    private static final int POLL_INTERVAL_MS = 20;
+
     private final Path directory;
     private final Process cluster;
     private final JsonNode manifest;
+    private ProcessHandle site;
 
     SiteProcess(Path launcher, Path parentDirectory, int basePort, int k) throws IOException, InterruptedException {
         directory = Files.createTempDirectory(parentDirectory, "edgetopk-ingest");
@@ -38,6 +46,8 @@ final class SiteProcess implements AutoCloseable {
             Thread.sleep(100);
         }
         manifest = Json.MAPPER.readTree(manifestFile.toFile());
+        site = ProcessHandle.of(manifest.at("/sites/0/pid").asLong()).orElseThrow();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> site.destroyForcibly()));
     }
 
     URI getSiteUrl() {
@@ -49,18 +59,42 @@ final class SiteProcess implements AutoCloseable {
     }
 
     long getPid() {
-        return manifest.at("/sites/0/pid").asLong();
+        return site.pid();
+    }
+
+    /** Kills the site and starts it again. Returns when it is ready, with the {@link System#nanoTime()} of the kill. */
+    long killAndRestart() throws IOException, InterruptedException {
+        long killNanos = System.nanoTime();
+        site.destroyForcibly();
+        while (site.isAlive()) { // onExit polls a process that is not a child only every few hundred milliseconds.
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+        site = new ProcessBuilder(Json.MAPPER.treeToValue(manifest.at("/sites/0/command"), String[].class))
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("restart.log").toFile())
+                .start()
+                .toHandle();
+        while (!isReady()) {
+            if (!site.isAlive()) {
+                throw new IOException("the site exited: " + Files.readString(directory.resolve("restart.log")));
+            }
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+        return killNanos;
+    }
+
+    /** Returns the files in the site's data directory. */
+    List<File> listDataFiles() {
+        return List.of(requireNonNull(new File(manifest.at("/sites/0/data_dir").asText()).listFiles()));
     }
 
     /** Returns the user and system time of all of the site's threads. */
     double getCpuSeconds() {
-        return ProcessHandle.of(getPid())
-                        .orElseThrow()
-                        .info()
-                        .totalCpuDuration()
-                        .orElseThrow()
-                        .toNanos()
-                * 1e-9;
+        return getCpuSeconds(site);
+    }
+
+    static double getCpuSeconds(ProcessHandle process) {
+        return process.info().totalCpuDuration().orElseThrow().toNanos() * 1e-9;
     }
 
     /** Returns the CPU time of the site's live threads whose names start with {@code namePrefix}. */
@@ -87,12 +121,30 @@ final class SiteProcess implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        site.destroyForcibly();
         cluster.destroy();
         cluster.onExit().join();
+        site.onExit().join();
+        deleteRecursively(directory);
+    }
+
+    static void deleteRecursively(Path directory) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
                 Files.delete(path);
             }
+        }
+    }
+
+    private boolean isReady() throws IOException {
+        var connection =
+                (HttpURLConnection) getSiteUrl().resolve("/readyz").toURL().openConnection();
+        try {
+            return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+        } catch (SocketException e) {
+            return false;
+        } finally {
+            connection.disconnect();
         }
     }
 
