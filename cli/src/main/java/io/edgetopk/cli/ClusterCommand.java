@@ -1,5 +1,6 @@
 package io.edgetopk.cli;
 
+import io.edgetopk.cli.cluster.ClassArchives;
 import io.edgetopk.cli.cluster.ClusterManifest;
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.cluster.LocalCluster;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +29,9 @@ import picocli.CommandLine.Spec;
                     + " reopened, and omitted options then keep their previous values."
         })
 final class ClusterCommand implements Callable<Integer> {
+    /** From here on, the archives save gigabytes of memory, and about as much time as their creation takes. */
+    private static final int MIN_SITES_FOR_CLASS_ARCHIVES = 100;
+
     @Spec
     private CommandSpec spec;
 
@@ -78,6 +83,10 @@ final class ClusterCommand implements Callable<Integer> {
                 .siteArguments(siteArguments)
                 .coordinatorArguments(allCoordinatorArguments)
                 .build();
+        if (siteCount != null && siteCount >= MIN_SITES_FOR_CLASS_ARCHIVES && ClassArchives.needsCreation()) {
+            LoggerFactory.getLogger(ClusterCommand.class).info("Creating class-data sharing archives, once");
+            ClassArchives.createArchives();
+        }
         try (LocalCluster cluster = LocalCluster.start(settings)) {
             printSummary(cluster.getManifest(), settings.dataDirectory());
             cluster.logNodeExits();

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -32,9 +33,10 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.VersionProvider.class,
         sortOptions = false,
         usageHelpAutoWidth = true,
-        usageHelpWidth = 110,
-        subcommands = {
-            // One command a line, in the order of the help text.
+        usageHelpWidth = 110)
+public final class Main {
+    /** In the order of the help text. */
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             CoordinatorCommand.class,
@@ -46,9 +48,9 @@ import picocli.CommandLine.ScopeType;
             ShipCommand.class,
             TopCommand.class,
             LoadCommand.class,
-            CompletionCommand.class,
-        })
-public final class Main {
+            CdsCommand.class,
+            CompletionCommand.class);
+
     @Option(
             names = OptionDefaults.CONFIG_OPTION,
             paramLabel = "FILE",
@@ -67,15 +69,16 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(createCommandLine(System.getenv()).execute(args));
+        System.exit(createCommandLine(System.getenv(), args).execute(args));
     }
 
-    /** Creates the parser of all commands, with option defaults taken from {@code environment}. */
-    static CommandLine createCommandLine(Map<String, String> environment) {
+    /** Creates a parser that is fit for {@code args}, with option defaults taken from {@code environment}. */
+    static CommandLine createCommandLine(Map<String, String> environment, String... args) {
         var main = new Main();
         var defaults = new OptionDefaults(environment, () -> main.configFile);
         var errorReporter = new ErrorReporter();
         var commandLine = new CommandLine(main);
+        selectCommands(args).forEach(commandLine::addSubcommand);
         var helpSections = new LinkedHashMap<>(commandLine.getHelpSectionMap());
         helpSections.put(UsageMessageSpec.SECTION_KEY_SYNOPSIS, new Synopsis());
         return commandLine
@@ -93,6 +96,16 @@ public final class Main {
                     Logging.setThreshold(main.logLevel);
                     return new RunLast().execute(parseResult);
                 });
+    }
+
+    /** Modelling a command loads its classes, so only the named one is modelled, unless the output describes all. */
+    private static List<Class<?>> selectCommands(String[] args) {
+        return COMMANDS.stream()
+                .filter(type -> args.length > 0 && type != CompletionCommand.class)
+                .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
+                .findFirst()
+                .<List<Class<?>>>map(List::of)
+                .orElse(COMMANDS);
     }
 
     /** Reads the version from the manifest of the runnable jar. */

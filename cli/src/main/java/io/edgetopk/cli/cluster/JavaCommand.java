@@ -15,19 +15,28 @@ import java.util.List;
 
 /** Builds the command that runs a node in a new JVM, with the options that {@code bin/edgetopk} would give it. */
 final class JavaCommand {
-    private static final String MAIN_CLASS = "io.edgetopk.cli.Main";
+    static final String MAIN_CLASS = "io.edgetopk.cli.Main";
 
     private JavaCommand() {}
 
     /** Returns the command up to and including {@code subcommand}. */
     static List<String> createPrefix(String subcommand) {
         var command = new ArrayList<String>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(getJavaExecutable());
         command.addAll(readJvmOptions(subcommand));
+        ClassArchives.findArchive(subcommand).ifPresent(archive -> {
+            command.add("-XX:SharedArchiveFile=" + archive);
+            // At a random address, each JVM would patch, and so copy, most pages of the archive.
+            command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+        });
         String userOptions = System.getenv().getOrDefault("EDGETOPK_JAVA_OPTS", "");
         Arrays.stream(userOptions.split("\\s+")).filter(word -> !word.isEmpty()).forEach(command::add);
-        command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, subcommand));
+        command.addAll(List.of("-cp", getClassPath(), MAIN_CLASS, subcommand));
         return command;
+    }
+
+    static String getJavaExecutable() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
     /** The build copies conf/jvm into the jar. */
@@ -43,8 +52,8 @@ final class JavaCommand {
         }
     }
 
-    /** Tests set {@code edgetopk.jar}, so that their nodes run the packaged program. */
-    private static String getAbsoluteClassPath() {
+    /** Returns absolute entries. Tests set {@code edgetopk.jar}, so that their nodes run the packaged program. */
+    static String getClassPath() {
         String classPath = System.getProperty("edgetopk.jar", System.getProperty("java.class.path"));
         return Arrays.stream(classPath.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())

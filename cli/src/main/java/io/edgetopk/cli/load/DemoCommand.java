@@ -3,6 +3,7 @@ package io.edgetopk.cli.load;
 import io.edgetopk.cli.cluster.ClusterManifest;
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.cluster.LocalCluster;
+import io.edgetopk.cli.cluster.TemporaryDirectory;
 import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.history.AnalysisSettings;

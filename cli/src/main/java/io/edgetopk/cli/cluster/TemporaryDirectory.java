@@ -1,4 +1,4 @@
-package io.edgetopk.cli.load;
+package io.edgetopk.cli.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,18 +11,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A directory for the data of child processes, which is deleted on {@link #close()} or when a signal ends the JVM. */
-final class TemporaryDirectory implements AutoCloseable {
+public final class TemporaryDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TemporaryDirectory.class);
     private static final long CHILD_EXIT_TIMEOUT_SECONDS = 20;
 
     private final Path path;
 
-    TemporaryDirectory(String prefix) throws IOException {
+    public TemporaryDirectory(String prefix) throws IOException {
         path = Files.createTempDirectory(prefix);
         Runtime.getRuntime().addShutdownHook(new Thread(this::deleteAfterChildrenExit, "temporary-directory"));
     }
 
-    Path getPath() {
+    public Path getPath() {
         return path;
     }
 
