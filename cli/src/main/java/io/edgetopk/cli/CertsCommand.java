@@ -1,5 +1,6 @@
 package io.edgetopk.cli;
 
+import io.edgetopk.site.mirror.MirrorId;
 import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
@@ -44,7 +45,7 @@ final class CertsCommand implements Callable<Integer> {
     @Option(names = "--site", split = ",", paramLabel = "NODE", description = "Sites.")
     private List<String> sites = new ArrayList<>();
 
-    @Option(names = "--mirror", split = ",", paramLabel = "NODE", description = "Site mirrors.")
+    @Option(names = "--mirror", split = ",", paramLabel = "NODE", description = "Mirrors, each with the id SITE.NAME.")
     private List<String> mirrors = new ArrayList<>();
 
     @Option(names = "--days", paramLabel = "N", description = "Validity of a certificate. Default: ${DEFAULT-VALUE}.")
@@ -92,6 +93,9 @@ final class CertsCommand implements Callable<Integer> {
         String[] parts = text.strip().split("=", 2);
         List<String> hosts = parts.length == 1 ? List.of() : Arrays.asList(parts[1].split("\\+", -1));
         try {
+            if (role == NodeRole.MIRROR) {
+                MirrorId.parseSiteId(parts[0]);
+            }
             hosts.forEach(CertificateAuthority::checkHost);
             if (nodes.put(parts[0], new Node(new NodeIdentity(role, parts[0]), hosts)) != null) {
                 throw createUsageError("id='" + parts[0] + "' is given more than once");

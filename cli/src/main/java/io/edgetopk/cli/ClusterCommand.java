@@ -48,6 +48,9 @@ final class ClusterCommand implements Callable<Integer> {
     @Option(names = "--coordinators", paramLabel = "N", description = "Number of coordinator replicas. Default: 3.")
     private @Nullable Integer coordinatorCount;
 
+    @Option(names = "--mirrors", paramLabel = "N", description = "Mirrors of each site, 0 to 2. Default: 0.")
+    private @Nullable Integer mirrorCount;
+
     @Option(names = "--k", paramLabel = "K", description = "Length of the ranking. Default: 100.")
     private @Nullable Integer k;
 
@@ -78,6 +81,7 @@ final class ClusterCommand implements Callable<Integer> {
         ClusterSettings settings = ClusterSettings.builder(dataDirectory)
                 .siteCount(siteCount)
                 .coordinatorCount(coordinatorCount)
+                .mirrorCount(mirrorCount)
                 .k(k)
                 .basePort(basePort)
                 .siteArguments(siteArguments)

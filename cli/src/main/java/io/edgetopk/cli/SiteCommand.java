@@ -7,6 +7,7 @@ import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,6 +31,13 @@ final class SiteCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             description = "The --site-listen address of every coordinator replica.")
     private List<String> coordinators;
+
+    @Option(
+            names = "--mirror",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The --site-listen address of one or two mirrors. Without any, losing the disk loses events.")
+    private List<String> mirrors = new ArrayList<>();
 
     @Option(
             names = "--tls-dir",
@@ -80,6 +88,7 @@ final class SiteCommand implements Callable<Integer> {
                 StoreSettings.forMemoryLimit(memoryLimitBytes),
                 tlsDirectory,
                 coordinators.stream().map(Addresses::parse).toList(),
+                mirrors.stream().map(Addresses::parse).toList(),
                 httpOptions.createSettings(listenAddress, tlsDirectory),
                 httpThreadCount);
         new SiteServer(settings).run(address -> {});

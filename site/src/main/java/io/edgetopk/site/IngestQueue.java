@@ -5,11 +5,14 @@ import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.transport.http.HttpException;
+import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The batches that wait for the writer thread. The HTTP server bounds it: a connection has one request in progress,
@@ -18,12 +21,15 @@ import java.util.concurrent.TimeUnit;
 final class IngestQueue implements BatchSink {
     static final String RECOVERING = "the site is starting: it is recovering its log";
 
+    private static final Logger LOG = LoggerFactory.getLogger(IngestQueue.class);
+
     /** Bounds the time of one commit, during which the writer cannot report to the coordinator. */
     private static final int MAX_GROUP_EVENTS = 100_000;
     /** How long a batch waits for the store's capacity before it is refused with 429. */
     private static final long CAPACITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+    private final Queue<Entry> appendedEntries = new ArrayDeque<>();
     private final WakeupSignal wakeup;
     private volatile Optional<String> refusal = Optional.of(RECOVERING);
     private volatile long watermark;
@@ -51,7 +57,11 @@ final class IngestQueue implements BatchSink {
 
     /** Sets the refusal, which also applies to the batches that are already queued. */
     void setRefusal(Optional<String> newRefusal) {
-        refusal = newRefusal;
+        if (!newRefusal.equals(refusal)) {
+            refusal = newRefusal;
+            newRefusal.ifPresentOrElse(
+                    reason -> LOG.info("Refusing events: {}", reason), () -> LOG.info("Accepting events"));
+        }
     }
 
     /** Returns a watermark that covers every acknowledged event. */
@@ -79,13 +89,27 @@ final class IngestQueue implements BatchSink {
             entries.remove();
             if (!refuseIfUnavailable(entry)) {
                 eventCount += Math.max(1, entry.batch().getEventCount());
+                appendedEntries.add(entry);
                 store.append(entry.batch(), result -> completeEntry(entry, result));
             }
         }
         return eventCount > 0;
     }
 
+    /** Refuses every waiting batch, on the writer thread. An appended one is still counted if its commit completes. */
+    void refuseWaiting(String reason) {
+        for (Entry entry : appendedEntries) {
+            entry.result()
+                    .completeExceptionally(new HttpException(
+                            503, "outcome_unknown", "the batch is written and may be counted later, but " + reason));
+        }
+        for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
+            refuseEntry(entry, reason);
+        }
+    }
+
     private void completeEntry(Entry entry, AppendResult result) {
+        appendedEntries.remove();
         if (result instanceof AppendResult.Saved saved) {
             raiseWatermark(saved.watermark());
         }
@@ -94,7 +118,11 @@ final class IngestQueue implements BatchSink {
 
     private boolean refuseIfUnavailable(Entry entry) {
         Optional<String> reason = refusal;
-        reason.ifPresent(text -> entry.result().completeExceptionally(new HttpException(503, "not_ready", text)));
+        reason.ifPresent(text -> refuseEntry(entry, text));
         return reason.isPresent();
+    }
+
+    private static void refuseEntry(Entry entry, String reason) {
+        entry.result().completeExceptionally(new HttpException(503, "not_ready", reason));
     }
 }

@@ -2,6 +2,8 @@ package io.edgetopk.site;
 
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.site.ingest.IngestHandler;
+import io.edgetopk.site.mirror.PrimaryProtocol;
+import io.edgetopk.site.mirror.Replica;
 import io.edgetopk.site.storage.Disk;
 import io.edgetopk.site.storage.FileDisk;
 import io.edgetopk.site.storage.SiteStore;
@@ -21,7 +23,11 @@ import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -41,6 +47,7 @@ public final class SiteServer {
 
     private final SiteServerSettings settings;
     private final String siteId;
+    private final MirrorApi mirrorApi;
     private final Metrics metrics = new Metrics();
     private final LinkCounters wan = new LinkCounters();
     private final WakeupSignal wakeup = new WakeupSignal();
@@ -52,6 +59,7 @@ public final class SiteServer {
     public SiteServer(SiteServerSettings settings) {
         this.settings = settings;
         this.siteId = settings.protocol().siteId();
+        mirrorApi = new MirrorApi(formatMirrorAddresses(), wakeup);
     }
 
     /**
@@ -71,9 +79,11 @@ public final class SiteServer {
                 var linkLoop = new EventLoops("link", 1)) {
             addressConsumer.accept(startHttpServer(httpLoops));
             var client = new LinkClient(linkLoop, credentials, NodeRole.COORDINATOR, wan);
-            settings.coordinators().forEach(address -> client.connectPersistently(address, inbox));
-            try (SiteStore store = SiteStore.open(disk, settings.store(), storeThreads, new SecureRandom())) {
-                runWriter(store, new RelayConnector(address -> client.connectThroughRelay(address, inbox)));
+            if (settings.mirrors().isEmpty()) {
+                runWithoutMirrors(disk, storeThreads, client);
+            } else {
+                var mirrorClient = new LinkClient(linkLoop, credentials, NodeRole.MIRROR, new LinkCounters());
+                runWithMirrors(disk, storeThreads, client, mirrorClient);
             }
         } finally {
             storeThreads.shutdown();
@@ -95,6 +105,7 @@ public final class SiteServer {
                 .addAsyncRoute("POST", "/v1/events", Scope.INGEST, new IngestHandler(siteId, queue, metrics))
                 .addRoute("GET", "/v1/status", Scope.ANY, request -> getStatus())
                 .addMonitoringRoutes(metrics, queue::getRefusal);
+        mirrorApi.register(router, metrics);
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestHandler.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)
                 .getAddress();
@@ -104,14 +115,54 @@ public final class SiteServer {
 
     private Response getStatus() {
         SiteMonitor current = monitor;
-        return current != null ? current.getStatus() : Response.error(503, "not_ready", IngestQueue.RECOVERING);
+        return current != null
+                ? current.getStatus()
+                : Response.error(503, "not_ready", queue.getRefusal().orElse(IngestQueue.RECOVERING));
     }
 
-    private void runWriter(SiteStore store, RelayConnector relay) throws InterruptedException {
+    private void runWithoutMirrors(Disk disk, Executor storeThreads, LinkClient client)
+            throws IOException, InterruptedException {
+        connectToCoordinators(client);
+        try (SiteStore store = SiteStore.open(disk, settings.store(), storeThreads, new SecureRandom())) {
+            runWriter(store, Committer.forLocalDisk(store), client);
+        }
+    }
+
+    /** The coordinator hears of the site only when its log is complete, which can take any time. */
+    private void runWithMirrors(Disk disk, Executor storeThreads, LinkClient client, LinkClient mirrorClient)
+            throws IOException, InterruptedException {
+        List<LinkInbox> inboxes = new ArrayList<>();
+        for (InetSocketAddress address : settings.mirrors()) {
+            var mirrorInbox = new LinkInbox(wakeup);
+            inboxes.add(mirrorInbox);
+            mirrorClient.connectPersistently(address, mirrorInbox);
+        }
+        Replica replica = Replica.open(disk, settings.store(), storeThreads, System::gc);
+        try (var primary = new PrimaryProtocol(
+                siteId, formatMirrorAddresses(), replica, System.currentTimeMillis(), new SecureRandom())) {
+            var driver = new PrimaryDriver(primary, inboxes, mirrorApi);
+            Optional<SiteStore> store = driver.recoverStore(queue, wakeup, stopRequested::isDone);
+            if (store.isPresent()) {
+                connectToCoordinators(client);
+                runWriter(store.get(), driver, client);
+            }
+        }
+    }
+
+    private List<String> formatMirrorAddresses() {
+        return settings.mirrors().stream().map(Addresses::format).toList();
+    }
+
+    private void connectToCoordinators(LinkClient client) {
+        settings.coordinators().forEach(address -> client.connectPersistently(address, inbox));
+    }
+
+    private void runWriter(SiteStore store, Committer committer, LinkClient client) throws InterruptedException {
+        var relay = new RelayConnector(address -> client.connectThroughRelay(address, inbox));
         LOG.info("Opened {} at watermark={}", settings.dataDirectory(), store.getWatermark());
         var protocol = new SiteProtocol(settings.protocol(), store, SiteWriter.getNowMs());
         var driver = new ProtocolDriver(protocol, inbox, relay);
-        var writer = new SiteWriter(store, queue, driver, wakeup);
+        var writer = new SiteWriter(store, committer, queue, driver, wakeup);
         var started = new SiteMonitor(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);
         monitor = started;

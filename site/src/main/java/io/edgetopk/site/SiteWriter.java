@@ -2,7 +2,6 @@ package io.edgetopk.site;
 
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreStatistics;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +17,7 @@ final class SiteWriter {
     private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
 
     private final SiteStore store;
+    private final Committer committer;
     private final IngestQueue queue;
     private final ProtocolDriver driver;
     private final WakeupSignal wakeup;
@@ -25,8 +25,9 @@ final class SiteWriter {
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
 
-    SiteWriter(SiteStore store, IngestQueue queue, ProtocolDriver driver, WakeupSignal wakeup) {
+    SiteWriter(SiteStore store, Committer committer, IngestQueue queue, ProtocolDriver driver, WakeupSignal wakeup) {
         this.store = store;
+        this.committer = committer;
         this.queue = queue;
         this.driver = driver;
         this.wakeup = wakeup;
@@ -42,9 +43,11 @@ final class SiteWriter {
     void runUntilStopped() throws InterruptedException {
         while (!isStopping) {
             driver.handlePendingEvents(getNowMs());
-            updateRefusal(driver.getIngestRefusal());
-            if (queue.appendGroup(store)) {
-                store.commit();
+            committer.handlePendingEvents();
+            queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
+            committer.getRefusal().ifPresent(queue::refuseWaiting);
+            if (committer.canAppend() && queue.appendGroup(store)) {
+                committer.commitGroup();
             }
             boolean hasCapacity = store.hasCapacity();
             if (getNowMs() >= nextMaintenanceMs || !hasCapacity) {
@@ -52,9 +55,10 @@ final class SiteWriter {
             }
             if (!hasCapacity) {
                 wakeup.awaitSignal(CAPACITY_POLL_INTERVAL_MS);
-            } else if (queue.isEmpty()) {
+            } else if (queue.isEmpty() || !committer.canAppend()) {
                 long nowMs = getNowMs();
-                wakeup.awaitSignal(Math.min(nextMaintenanceMs, driver.getNextDeadlineMs(nowMs)) - nowMs);
+                long deadlineMs = Math.min(driver.getNextDeadlineMs(nowMs), committer.getNextDeadlineMs());
+                wakeup.awaitSignal(Math.min(nextMaintenanceMs, deadlineMs) - nowMs);
             }
         }
     }
@@ -80,13 +84,5 @@ final class SiteWriter {
         }
         statistics = current;
         nextMaintenanceMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
-    }
-
-    private void updateRefusal(Optional<String> refusal) {
-        if (!refusal.equals(queue.getRefusal())) {
-            queue.setRefusal(refusal);
-            refusal.ifPresentOrElse(
-                    reason -> LOG.info("Refusing events: {}", reason), () -> LOG.info("Accepting events"));
-        }
     }
 }

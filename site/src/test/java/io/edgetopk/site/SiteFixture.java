@@ -84,6 +84,7 @@ abstract class SiteFixture {
                 StoreSettings.forMemoryLimit(64 << 20),
                 directory.resolve("s1"),
                 List.of(coordinator),
+                List.of(),
                 HttpSettings.createPlain(Addresses.parse("127.0.0.1:0")),
                 2);
     }

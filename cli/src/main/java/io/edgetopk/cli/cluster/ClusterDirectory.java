@@ -53,6 +53,9 @@ public final class ClusterDirectory implements AutoCloseable {
                     NodeRole.COORDINATOR, listAll(layout.coordinatorCount(), ClusterDirectory::getCoordinatorId));
             directory.certificates.issueMissing(
                     NodeRole.SITE, listAll(layout.siteCount(), ClusterDirectory::getSiteId));
+            directory.certificates.issueMissing(
+                    NodeRole.MIRROR,
+                    directory.getMirrors().stream().map(NodeSpec::id).toList());
             layout.saveTo(root);
             return directory;
         } catch (IOException | RuntimeException e) {
@@ -75,12 +78,28 @@ public final class ClusterDirectory implements AutoCloseable {
 
     public List<NodeSpec> getSites() {
         List<String> prefix = JavaCommand.createPrefix("site");
-        var arguments = new ArrayList<>(
-                List.of("--coordinators", joinPerCoordinator(index -> toAddress(layout.getSiteLinkPort(index)))));
-        arguments.addAll(settings.siteArguments());
-        return listAll(
-                layout.siteCount(),
-                index -> createSpec(prefix, getSiteId(index), layout.getSitePort(index), arguments));
+        String coordinators = joinPerCoordinator(index -> toAddress(layout.getSiteLinkPort(index)));
+        return listAll(layout.siteCount(), index -> {
+            var arguments = new ArrayList<>(List.of("--coordinators", coordinators));
+            for (int mirrorIndex = 0; mirrorIndex < layout.mirrorCount(); mirrorIndex++) {
+                arguments.addAll(List.of("--mirror", toAddress(layout.getMirrorLinkPort(index, mirrorIndex))));
+            }
+            arguments.addAll(settings.siteArguments());
+            return createSpec(prefix, getSiteId(index), layout.getSitePort(index), arguments);
+        });
+    }
+
+    public List<NodeSpec> getMirrors() {
+        List<String> prefix = JavaCommand.createPrefix("mirror");
+        return listAll(layout.siteCount() * layout.mirrorCount(), index -> {
+            int siteIndex = index / layout.mirrorCount();
+            int mirrorIndex = index % layout.mirrorCount();
+            return createSpec(
+                    prefix,
+                    getSiteId(siteIndex) + ".m" + (mirrorIndex + 1),
+                    layout.getMirrorPort(siteIndex, mirrorIndex),
+                    List.of("--site-listen", toAddress(layout.getMirrorLinkPort(siteIndex, mirrorIndex))));
+        });
     }
 
     boolean isInitialized() {

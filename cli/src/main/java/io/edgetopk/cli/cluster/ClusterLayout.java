@@ -2,6 +2,7 @@ package io.edgetopk.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgetopk.site.SiteServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,21 +12,29 @@ import java.util.stream.IntStream;
 /**
  * The node counts and ports of a local cluster, kept in its data directory as {@code layout.json}. Node indexes start
  * at 0. Coordinator i serves HTTP on {@code basePort + i}, site links on {@code basePort + 10 + i} and Raft on
- * {@code basePort + 20 + i}; site i serves HTTP on {@code basePort + 100 + i}.
+ * {@code basePort + 20 + i}; site i serves HTTP on {@code basePort + 100 + i}. Two ports for each mirror follow the sites.
  *
  * @param initialized whether the coordinators have been told to form the cluster, which must happen only once
  */
-record ClusterLayout(int formatVersion, int siteCount, int coordinatorCount, int k, int basePort, boolean initialized) {
+record ClusterLayout(
+        int formatVersion,
+        int siteCount,
+        int coordinatorCount,
+        int mirrorCount,
+        int k,
+        int basePort,
+        boolean initialized) {
 
     private static final String FILE_NAME = "layout.json";
     private static final int FORMAT_VERSION = 1;
     private static final int SITE_LINK_OFFSET = 10;
     private static final int RAFT_OFFSET = 20;
     private static final int SITE_OFFSET = 100;
+    private static final int PORTS_PER_MIRROR = 2;
     private static final int MAX_SITE_COUNT = 5000;
     private static final int MAX_COORDINATOR_COUNT = 9;
     private static final int MAX_PORT = 65535;
-    private static final ClusterLayout DEFAULT = new ClusterLayout(FORMAT_VERSION, 5, 3, 100, 7000, false);
+    private static final ClusterLayout DEFAULT = new ClusterLayout(FORMAT_VERSION, 5, 3, 0, 100, 7000, false);
 
     /**
      * Combines {@code settings} with the layout stored in their data directory, if there is one.
@@ -41,21 +50,29 @@ record ClusterLayout(int formatVersion, int siteCount, int coordinatorCount, int
         }
         int siteCount = requireNonNullElse(settings.siteCount(), stored.siteCount);
         int coordinatorCount = requireNonNullElse(settings.coordinatorCount(), stored.coordinatorCount);
+        int mirrorCount = requireNonNullElse(settings.mirrorCount(), stored.mirrorCount);
         int k = requireNonNullElse(settings.k(), stored.k);
         int basePort = requireNonNullElse(settings.basePort(), stored.basePort);
         checkRange("--sites", siteCount, 1, MAX_SITE_COUNT);
         checkRange("--coordinators", coordinatorCount, 1, MAX_COORDINATOR_COUNT);
+        checkRange("--mirrors", mirrorCount, 0, SiteServerSettings.MAX_MIRROR_COUNT);
         checkRange("--k", k, 1, 10_000);
         if (exists && (siteCount < stored.siteCount || coordinatorCount != stored.coordinatorCount)) {
             throw new IllegalArgumentException(settings.dataDirectory() + " holds a cluster of --sites "
                     + stored.siteCount + " --coordinators " + stored.coordinatorCount
                     + ": it can be reopened with more sites, but not with fewer or with other coordinators");
         }
-        if (basePort == 0) {
-            basePort = Ports.findFreeRange(SITE_OFFSET + siteCount);
+        if (mirrorCount < stored.mirrorCount) {
+            throw new IllegalArgumentException(settings.dataDirectory() + " holds a cluster of --mirrors "
+                    + stored.mirrorCount + ": it can be reopened with more mirrors, but not with fewer");
         }
-        checkRange("--base-port", basePort, 1, MAX_PORT + 1 - SITE_OFFSET - siteCount);
-        return new ClusterLayout(FORMAT_VERSION, siteCount, coordinatorCount, k, basePort, stored.initialized);
+        int portCount = SITE_OFFSET + siteCount * (1 + PORTS_PER_MIRROR * mirrorCount);
+        if (basePort == 0) {
+            basePort = Ports.findFreeRange(portCount);
+        }
+        checkRange("--base-port", basePort, 1, MAX_PORT + 1 - portCount);
+        return new ClusterLayout(
+                FORMAT_VERSION, siteCount, coordinatorCount, mirrorCount, k, basePort, stored.initialized);
     }
 
     void saveTo(Path dataDirectory) throws IOException {
@@ -63,7 +80,7 @@ record ClusterLayout(int formatVersion, int siteCount, int coordinatorCount, int
     }
 
     ClusterLayout toInitialized() {
-        return new ClusterLayout(formatVersion, siteCount, coordinatorCount, k, basePort, true);
+        return new ClusterLayout(formatVersion, siteCount, coordinatorCount, mirrorCount, k, basePort, true);
     }
 
     int getCoordinatorPort(int index) {
@@ -82,10 +99,18 @@ record ClusterLayout(int formatVersion, int siteCount, int coordinatorCount, int
         return basePort + SITE_OFFSET + index;
     }
 
+    int getMirrorPort(int siteIndex, int mirrorIndex) {
+        return getSitePort(siteCount) + PORTS_PER_MIRROR * (siteIndex * mirrorCount + mirrorIndex);
+    }
+
+    int getMirrorLinkPort(int siteIndex, int mirrorIndex) {
+        return getMirrorPort(siteIndex, mirrorIndex) + 1;
+    }
+
     List<Integer> getAllPorts() {
         IntStream coordinatorPorts = IntStream.range(0, coordinatorCount)
                 .flatMap(index -> IntStream.of(getCoordinatorPort(index), getSiteLinkPort(index), getRaftPort(index)));
-        return IntStream.concat(coordinatorPorts, IntStream.range(0, siteCount).map(this::getSitePort))
+        return IntStream.concat(coordinatorPorts, IntStream.range(getSitePort(0), getMirrorPort(siteCount, 0)))
                 .boxed()
                 .toList();
     }

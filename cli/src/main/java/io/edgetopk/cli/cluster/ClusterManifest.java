@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The content of {@code cluster.json}, which exists while a local cluster is ready. */
-public record ClusterManifest(List<Node> coordinators, List<Node> sites) {
+public record ClusterManifest(List<Node> coordinators, List<Node> sites, List<Node> mirrors) {
     public static final String FILE_NAME = "cluster.json";
 
     /**
@@ -20,6 +20,7 @@ public record ClusterManifest(List<Node> coordinators, List<Node> sites) {
     public ClusterManifest {
         coordinators = List.copyOf(coordinators);
         sites = List.copyOf(sites);
+        mirrors = mirrors == null ? List.of() : List.copyOf(mirrors); // A hand-written file may omit them.
     }
 
     /** Reads {@code path}, which is the file itself or the data directory of a cluster. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What a caller asks of a {@link LocalCluster}. A null value keeps that of the cluster in {@code dataDirectory}, or
  * is the default for a new cluster.
  *
+ * @param mirrorCount the mirrors of each site
  * @param basePort the lowest port, or 0 for any free range
  * @param siteArguments further arguments of every {@code site} command
  * @param coordinatorArguments further arguments of every {@code coordinator} command
@@ -16,6 +17,7 @@ public record ClusterSettings(
         Path dataDirectory,
         @Nullable Integer siteCount,
         @Nullable Integer coordinatorCount,
+        @Nullable Integer mirrorCount,
         @Nullable Integer k,
         @Nullable Integer basePort,
         List<String> siteArguments,
@@ -35,6 +37,7 @@ public record ClusterSettings(
         private final Path dataDirectory;
         private @Nullable Integer siteCount;
         private @Nullable Integer coordinatorCount;
+        private @Nullable Integer mirrorCount;
         private @Nullable Integer k;
         private @Nullable Integer basePort;
         private List<String> siteArguments = List.of();
@@ -51,6 +54,11 @@ public record ClusterSettings(
 
         public Builder coordinatorCount(@Nullable Integer coordinatorCount) {
             this.coordinatorCount = coordinatorCount;
+            return this;
+        }
+
+        public Builder mirrorCount(@Nullable Integer mirrorCount) {
+            this.mirrorCount = mirrorCount;
             return this;
         }
 
@@ -76,7 +84,14 @@ public record ClusterSettings(
 
         public ClusterSettings build() {
             return new ClusterSettings(
-                    dataDirectory, siteCount, coordinatorCount, k, basePort, siteArguments, coordinatorArguments);
+                    dataDirectory,
+                    siteCount,
+                    coordinatorCount,
+                    mirrorCount,
+                    k,
+                    basePort,
+                    siteArguments,
+                    coordinatorArguments);
         }
     }
 }

@@ -56,7 +56,8 @@ public final class LocalCluster implements AutoCloseable {
         try {
             cluster.startNodes(
                     directory.getCoordinators().stream().map(customizer).toList(),
-                    directory.getSites().stream().map(customizer).toList());
+                    directory.getSites().stream().map(customizer).toList(),
+                    directory.getMirrors().stream().map(customizer).toList());
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             cluster.close();
@@ -104,12 +105,13 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void startNodes(List<NodeSpec> coordinatorSpecs, List<NodeSpec> siteSpecs)
+    private void startNodes(List<NodeSpec> coordinatorSpecs, List<NodeSpec> siteSpecs, List<NodeSpec> mirrorSpecs)
             throws IOException, InterruptedException {
         List<NodeProcess> coordinators = new ArrayList<>();
         for (NodeSpec spec : coordinatorSpecs) {
             coordinators.add(startNode(spec));
         }
+        List<NodeProcess> mirrors = startInWindows(mirrorSpecs);
         List<NodeProcess> sites = startInWindows(siteSpecs);
         if (!directory.isInitialized()) {
             waitUntil(STEP_TIMEOUT, () -> probe.initializeCluster(coordinatorSpecs.get(0)));
@@ -119,7 +121,7 @@ public final class LocalCluster implements AutoCloseable {
             waitUntil(STEP_TIMEOUT, () -> probe.checkAnswer(coordinator, siteSpecs, site -> true));
         }
         waitUntilFresh(coordinatorSpecs.get(0), siteSpecs);
-        manifest = new ClusterManifest(toManifestNodes(coordinators), toManifestNodes(sites));
+        manifest = new ClusterManifest(toManifestNodes(coordinators), toManifestNodes(sites), toManifestNodes(mirrors));
         synchronized (this) {
             if (!stopped) {
                 directory.writeManifest(manifest);

@@ -55,7 +55,12 @@ final class DurableSiteStore implements SiteStore {
         if (LoggedState.isEmpty(directory)) {
             LoggedState.create(directory, generateId(random), random.nextLong());
         }
-        var store = new DurableSiteStore(LoggedState.recover(directory, settings), settings);
+        return LoggedState.recover(directory, settings).promote(random);
+    }
+
+    static SiteStore startIncarnation(LoggedState logged, StoreSettings settings, RandomGenerator random)
+            throws IOException {
+        var store = new DurableSiteStore(logged, settings);
         var incarnation = new History.Incarnation(generateId(random), store.getWatermark(), store.log.getEndPosition());
         if (!store.trySaveRecord(output -> LogRecords.writeIncarnation(output, incarnation))) {
             store.close();
@@ -176,6 +181,11 @@ final class DurableSiteStore implements SiteStore {
     @Override
     public Optional<byte[]> readFrames(long position, int maxBytes) throws IOException {
         return logged.readFrames(position, maxBytes);
+    }
+
+    @Override
+    public void retainFrames(long position) {
+        log.setRetainedPosition(position);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The state together with the files that make it durable: recovery, frame application and background work. */
@@ -13,6 +14,7 @@ final class LoggedState implements ReplicaStore {
             List.of(Snapshot.PREFIX, WriteAheadLog.PREFIX, StoreState.COUNT_RUN_PREFIX, StoreState.SENDER_RUN_PREFIX);
 
     private final StoreDirectory directory;
+    private final StoreSettings settings;
     private final StoreState state;
     private final WriteAheadLog log;
     private final LogRecords records;
@@ -21,6 +23,7 @@ final class LoggedState implements ReplicaStore {
     private LoggedState(StoreDirectory directory, StoreSettings settings, StoreState state, long position)
             throws IOException {
         this.directory = directory;
+        this.settings = settings;
         this.state = state;
         log = new WriteAheadLog(directory, state.getLogId(), position, settings.minSnapshotLogBytes());
         records = new LogRecords(state);
@@ -138,6 +141,11 @@ final class LoggedState implements ReplicaStore {
     }
 
     @Override
+    public SiteStore promote(RandomGenerator random) throws IOException {
+        return DurableSiteStore.startIncarnation(this, settings, random);
+    }
+
+    @Override
     public void maintain() throws IOException {
         collectTasks();
         retryTasks();
@@ -185,7 +193,7 @@ final class LoggedState implements ReplicaStore {
     }
 
     private List<String> getUsedFileNames() {
-        List<String> names = new ArrayList<>(log.getSegmentNames());
+        List<String> names = new ArrayList<>(log.getSegmentNames(snapshotter.getSavedPosition()));
         state.getRunSets().forEach(runs -> runs.getRuns().forEach(run -> names.add(run.getName())));
         names.add(Snapshot.getFileName(snapshotter.getSavedPosition()));
         return names;
@@ -202,8 +210,11 @@ final class LoggedState implements ReplicaStore {
         }
     }
 
+    static boolean isDataFile(String name) {
+        return name.matches("(" + String.join("|", FILE_PREFIXES) + ")[0-9a-f]{16}(-[0-9a-f]{16})?(\\.tmp)?");
+    }
+
     private static Stream<String> listStoreFiles(StoreDirectory directory) throws IOException {
-        String pattern = "(" + String.join("|", FILE_PREFIXES) + ")[0-9a-f]{16}(-[0-9a-f]{16})?(\\.tmp)?";
-        return directory.getDisk().listFiles().stream().filter(name -> name.matches(pattern));
+        return directory.getDisk().listFiles().stream().filter(LoggedState::isDataFile);
     }
 }

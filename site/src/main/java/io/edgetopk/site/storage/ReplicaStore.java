@@ -3,6 +3,7 @@ package io.edgetopk.site.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 
 /** A copy of a site's store that follows its frames. It takes its own snapshots, and needs as much memory. */
 public interface ReplicaStore extends ReplicatedLog, Closeable {
@@ -14,6 +15,19 @@ public interface ReplicaStore extends ReplicatedLog, Closeable {
     static ReplicaStore open(Disk disk, StoreSettings settings, Executor backgroundExecutor) throws IOException {
         return LoggedState.recover(new StoreDirectory(disk, backgroundExecutor), settings);
     }
+
+    /** Returns true if a store has been created on {@code disk}. */
+    static boolean exists(Disk disk) throws IOException {
+        return !LoggedState.isEmpty(new StoreDirectory(disk, Runnable::run));
+    }
+
+    /** Returns true if a store can have a file called {@code name}. */
+    static boolean isStoreFile(String name) {
+        return LoggedState.isDataFile(name) || name.equals(CommitMark.FILE_NAME);
+    }
+
+    /** Durably starts a new incarnation, like {@link SiteStore#open}. The result takes over this store's files. */
+    SiteStore promote(RandomGenerator random) throws IOException;
 
     /**
      * Saves and applies frames that {@link #readFrames} returned for the position of {@link #getEnd()}.

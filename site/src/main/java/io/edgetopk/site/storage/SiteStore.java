@@ -62,6 +62,9 @@ public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
      */
     void maintain();
 
+    /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
+    void retainFrames(long position);
+
     /** Returns the number of applied events. */
     long getWatermark();
 

@@ -38,6 +38,7 @@ final class WriteAheadLog implements Closeable {
     private DiskFile lastSegment;
     private long endPosition;
     private long syncedPosition;
+    private long retainedPosition = Long.MAX_VALUE;
 
     /** Opens the segments that hold {@code startPosition} and what follows. {@link #replay} must be called next. */
     WriteAheadLog(StoreDirectory directory, long logId, long startPosition, long segmentBytes) throws IOException {
@@ -145,14 +146,22 @@ final class WriteAheadLog implements Closeable {
         return Optional.of(Arrays.copyOf(frames.getBytes(), frames.getSize()));
     }
 
-    List<String> getSegmentNames() {
-        return segmentStarts.stream().map(WriteAheadLog::getSegmentName).toList();
+    /** Returns the file names of the segment that holds {@code position}, and of all later ones. */
+    List<String> getSegmentNames(long position) {
+        return segmentStarts.tailSet(findSegmentStart(position)).stream()
+                .map(WriteAheadLog::getSegmentName)
+                .toList();
     }
 
-    /** Forgets the segments that end at or before {@code position}, and returns their file names. */
+    void setRetainedPosition(long position) {
+        retainedPosition = position;
+    }
+
+    /** Forgets the segments that end at or before {@code position} and are not retained. Returns their file names. */
     List<String> removeSegmentsBefore(long position) {
         List<String> names = new ArrayList<>();
-        for (long start = findSegmentStart(position); segmentStarts.first() < start; ) {
+        long keptPosition = Math.max(segmentStarts.first(), Math.min(position, retainedPosition));
+        for (long start = findSegmentStart(keptPosition); segmentStarts.first() < start; ) {
             names.add(getSegmentName(segmentStarts.first()));
             segmentStarts.remove(segmentStarts.first());
         }

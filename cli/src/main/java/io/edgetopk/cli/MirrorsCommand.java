@@ -1,0 +1,62 @@
+package io.edgetopk.cli;
+
+import io.edgetopk.cli.terminal.TerminalText;
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.api.Admin;
+import io.edgetopk.client.api.MirrorList;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "mirrors", description = "List a site's mirrors, or let a site start without one of them.")
+final class MirrorsCommand {
+    @Spec
+    private CommandSpec spec;
+
+    static final class SiteOptions {
+        private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+        @Option(names = "--url", required = true, paramLabel = "SITE", description = "Base URL of the site.")
+        private URI url;
+
+        @Mixin
+        private ConnectionOptions connection;
+
+        AdminClient createClient() throws IOException {
+            return new AdminClient(
+                    List.of(url),
+                    connection.createBuilder().retryTimeout(RETRY_TIMEOUT).build());
+        }
+    }
+
+    @Command(name = "list", description = "List the mirrors, as their site sees them.")
+    void listMirrors(@Mixin SiteOptions site) throws IOException {
+        var table = new TextTable("MIRROR", "ADDRESS", "STATE", "LAG_BYTES", "PROBLEM");
+        for (MirrorList.Mirror mirror :
+                site.createClient().get("/v1/mirrors", MirrorList.class).mirrors()) {
+            String problem = mirror.problem() == null ? null : TerminalText.escape(mirror.problem());
+            table.addRow(mirror.id(), mirror.address(), mirror.state(), mirror.lagBytes(), problem);
+        }
+        table.printTo(spec.commandLine().getOut());
+    }
+
+    @Command(
+            name = "skip",
+            description = {
+                "Let a starting site go on without the mirror that it is waiting for.",
+                "This is safe if the site's data directory was neither lost nor restored. It applies to this start only."
+            })
+    void skipMirror(@Mixin SiteOptions site, @Mixin Confirmation confirmation) throws IOException {
+        confirmation.requireReply(
+                "If the site's disk was replaced or restored, events that only the skipped mirror has are lost.",
+                "skip");
+        Admin.Result result = site.createClient().post("/v1/admin/mirrors/skip", null, Admin.Result.class);
+        spec.commandLine().getOut().println(result.message());
+    }
+}

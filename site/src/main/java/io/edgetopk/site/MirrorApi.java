@@ -1,0 +1,84 @@
+package io.edgetopk.site;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.edgetopk.client.api.Admin;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.MirrorList;
+import io.edgetopk.site.mirror.PrimaryProtocol;
+import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.Router;
+import io.edgetopk.transport.http.Scope;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+
+/** The HTTP routes and metrics by which a site shows and administers its mirrors. Thread-safe. */
+final class MirrorApi {
+    private final WakeupSignal wakeup;
+
+    /** Bounded by the HTTP server's connection limit. */
+    private final Queue<CompletableFuture<Response>> skipRequests = new ConcurrentLinkedQueue<>();
+
+    private volatile MirrorList status;
+
+    MirrorApi(List<String> addresses, WakeupSignal wakeup) {
+        this.wakeup = wakeup;
+        status = new MirrorList(addresses.stream()
+                .map(address -> new MirrorList.Mirror(address, null, MirrorList.State.DISCONNECTED, 0, null))
+                .toList());
+    }
+
+    void register(Router router, Metrics metrics) {
+        router.addRoute("GET", "/v1/mirrors", Scope.READ, request -> Response.json(200, Json.toBytes(status)))
+                .addAsyncRoute("POST", "/v1/admin/mirrors/skip", Scope.ADMIN, request -> requestSkip());
+        metrics.addGauge(
+                "edgetopk_site_mirror_in_sync",
+                "1 if the mirror is connected and at most 2 s behind.",
+                "mirror",
+                () -> mapByAddress(mirror -> mirror.state() == MirrorList.State.IN_SYNC ? 1 : 0));
+        metrics.addGauge(
+                "edgetopk_site_mirror_lag_bytes",
+                "Log that the mirror has not confirmed.",
+                "mirror",
+                () -> mapByAddress(MirrorList.Mirror::lagBytes));
+    }
+
+    void setStatus(MirrorList current) {
+        status = current;
+    }
+
+    /** Answers the waiting requests, on the thread that owns {@code protocol}. */
+    void runSkipRequests(PrimaryProtocol protocol) {
+        for (CompletableFuture<Response> result = skipRequests.poll(); result != null; result = skipRequests.poll()) {
+            try {
+                var body = new Admin.Result("The site starts although " + protocol.skipBlockingMirrors());
+                result.complete(Response.json(200, Json.toBytes(body)));
+            } catch (IllegalStateException e) {
+                result.complete(refuseSkip(String.valueOf(e.getMessage())));
+            }
+        }
+    }
+
+    private CompletableFuture<Response> requestSkip() {
+        if (status.mirrors().isEmpty()) {
+            return CompletableFuture.completedFuture(refuseSkip("the site has no mirrors"));
+        }
+        var result = new CompletableFuture<Response>();
+        skipRequests.add(result);
+        wakeup.sendSignal();
+        return result;
+    }
+
+    private static Response refuseSkip(String reason) {
+        return Response.error(409, "cannot_skip", reason);
+    }
+
+    private Map<String, Number> mapByAddress(Function<MirrorList.Mirror, Number> value) {
+        return status.mirrors().stream().collect(toMap(MirrorList.Mirror::address, value));
+    }
+}

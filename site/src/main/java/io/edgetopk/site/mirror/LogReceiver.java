@@ -1,0 +1,113 @@
+package io.edgetopk.site.mirror;
+
+import io.edgetopk.site.mirror.Message.Ack;
+import io.edgetopk.site.mirror.Message.CopyEnd;
+import io.edgetopk.site.mirror.Message.CopyStart;
+import io.edgetopk.site.mirror.Message.Data;
+import io.edgetopk.site.mirror.Message.FileChunk;
+import io.edgetopk.site.mirror.Message.Frames;
+import io.edgetopk.site.storage.ReplicaStore;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Saves what the {@link LogSender} of one connection sends, and acknowledges it after the sync. */
+final class LogReceiver implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogReceiver.class);
+
+    /** Above the largest frame, which holds the requests that a site can buffer at one time. */
+    private static final int MAX_FRAME_BYTES = 256 << 20;
+
+    private final Replica replica;
+    private final StagingArea staging;
+    private final Connection connection;
+    private @Nullable ByteArrayOutputStream partialFrames;
+    private boolean isCopying;
+
+    LogReceiver(Replica replica, Connection connection) {
+        this.replica = replica;
+        this.staging = replica.getStagingArea();
+        this.connection = connection;
+    }
+
+    boolean isCopying() {
+        return isCopying;
+    }
+
+    void handleData(Data data) throws IOException, TransferException {
+        if (data instanceof Frames frames && !isCopying) {
+            handleFrames(frames);
+        } else if (data instanceof CopyStart start && !isCopying) {
+            startCopy(start.totalBytes());
+        } else if (data instanceof FileChunk chunk && isCopying) {
+            saveChunk(chunk);
+        } else if (data instanceof CopyEnd end && isCopying) {
+            replica.installCopy(end.end());
+            isCopying = false;
+            LOG.info("Installed the copy: watermark={}", replica.getWatermark());
+        } else {
+            throw TransferException.forUnexpected(data);
+        }
+        connection.send(MessageCodec.encode(new Ack(Ack.toPosition(replica.getEnd()))));
+    }
+
+    /** Deletes an unfinished copy. */
+    @Override
+    public void close() throws IOException {
+        if (isCopying) {
+            staging.discardCopy();
+        }
+    }
+
+    private void handleFrames(Frames frames) throws IOException, TransferException {
+        if (partialFrames == null && frames.isLast()) {
+            saveFrames(frames.bytes());
+            return;
+        }
+        ByteArrayOutputStream buffer = partialFrames == null ? new ByteArrayOutputStream() : partialFrames;
+        if (buffer.size() + frames.bytes().length > MAX_FRAME_BYTES) {
+            throw new TransferException("a log frame exceeds " + MAX_FRAME_BYTES + " bytes");
+        }
+        buffer.writeBytes(frames.bytes());
+        partialFrames = frames.isLast() ? null : buffer;
+        if (frames.isLast()) {
+            saveFrames(buffer.toByteArray());
+        }
+    }
+
+    private void saveFrames(byte[] frames) throws IOException, TransferException {
+        ReplicaStore store =
+                replica.getStore().orElseThrow(() -> new TransferException("received frames before a copy of the log"));
+        try {
+            if (!store.appendFramesAndSync(frames)) {
+                throw new TransferException("the receiver cannot write to its data directory, whose disk may be full");
+            }
+        } catch (IllegalArgumentException e) {
+            throw new TransferException("received an invalid frame", e);
+        }
+    }
+
+    private void startCopy(long totalBytes) throws IOException, TransferException {
+        long usableBytes = staging.getUsableBytes();
+        if (usableBytes < totalBytes) {
+            throw new TransferException(
+                    "the copy needs " + totalBytes + " bytes, and the receiver's disk has " + usableBytes + " free");
+        }
+        LOG.info("Receiving a copy of {} bytes", totalBytes);
+        isCopying = true;
+    }
+
+    private void saveChunk(FileChunk chunk) throws TransferException {
+        if (!ReplicaStore.isStoreFile(chunk.name())) {
+            throw new TransferException("the copy has a file whose name is not that of a store file");
+        }
+        try {
+            staging.appendChunk(chunk.name(), chunk.bytes());
+        } catch (IOException e) {
+            throw new TransferException("the receiver cannot write file " + chunk.name(), e);
+        }
+    }
+}

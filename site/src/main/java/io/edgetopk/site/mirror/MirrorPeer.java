@@ -1,0 +1,204 @@
+package io.edgetopk.site.mirror;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.edgetopk.client.api.MirrorList;
+import io.edgetopk.client.api.MirrorList.State;
+import io.edgetopk.site.mirror.Message.Ack;
+import io.edgetopk.site.storage.ReplicatedLog;
+import io.edgetopk.site.storage.ReplicatedLog.Point;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's view of one mirror.
+ *
+ * <pre>
+ * DISCONNECTED -> CONNECTED -> CONSULTED &lt;-> RESTORING_SITE -> CONFLICT
+ *                    |            |  \-> CONFLICT
+ *                SUPERSEDED       \-> CATCHING_UP &lt;-> COPYING, IN_SYNC
+ * </pre>
+ *
+ * <p>The end of the connection leads from every state to DISCONNECTED.
+ */
+final class MirrorPeer {
+    private static final Logger LOG = LoggerFactory.getLogger(MirrorPeer.class);
+
+    private final String address;
+    private State state = State.DISCONNECTED;
+    private @Nullable String id;
+    private @Nullable String problem;
+    private @Nullable Connection connection;
+    private @Nullable LogSender sender;
+    private @Nullable LogReceiver receiver;
+    private Optional<Point> reportedEnd = Optional.empty();
+    private long syncedPosition = Ack.NO_POSITION;
+    private long neededPosition = Ack.NO_POSITION;
+
+    MirrorPeer(String address) {
+        this.address = address;
+    }
+
+    static String describeAll(List<MirrorPeer> peers) {
+        return peers.stream().map(MirrorPeer::toString).collect(joining(", "));
+    }
+
+    State getState() {
+        return state;
+    }
+
+    /** Returns true if the mirror with {@code mirrorId} is connected as this peer. */
+    boolean isConnectedTo(String mirrorId) {
+        return connection != null && mirrorId.equals(id);
+    }
+
+    /** Returns where the mirror's log ended when this connection began. */
+    Optional<Point> getReportedEnd() {
+        return reportedEnd;
+    }
+
+    /** Returns the first position that the mirror needed when it was last heard of. */
+    long getNeededPosition() {
+        return neededPosition;
+    }
+
+    /** Returns true if the mirror is connected, and has synced the site's log up to {@code position}. */
+    boolean hasSynced(long position) {
+        return sender != null && syncedPosition >= position;
+    }
+
+    void handleConnected(Connection opened, String mirrorId) {
+        connection = opened;
+        id = mirrorId;
+        state = State.CONNECTED;
+    }
+
+    void handleConsulted(Optional<Point> end) {
+        reportedEnd = end;
+        syncedPosition = Ack.toPosition(end);
+        problem = null;
+        state = State.CONSULTED;
+    }
+
+    /** Handles the messages that follow the handshake. */
+    void handleMessage(Message message) throws IOException, TransferException {
+        if (message instanceof Ack ack && sender != null) {
+            sender.handleAck(ack);
+            syncedPosition = sender.getSyncedPosition();
+        } else if (message instanceof Message.Data data && receiver != null) {
+            receiver.handleData(data);
+        } else if (message instanceof Message.Diverged && receiver != null) {
+            finishRestore();
+            markConflict();
+        } else if (message instanceof Message.Failure failure) {
+            throw new TransferException(failure.reason());
+        } else {
+            throw TransferException.forUnexpected(message);
+        }
+    }
+
+    void send(Message message) {
+        if (connection != null) {
+            connection.send(MessageCodec.encode(message));
+        }
+    }
+
+    void startRestore(Replica replica) {
+        LOG.warn("Mirror {} has a log that this site lacks; restoring from watermark={}", id, replica.getWatermark());
+        receiver = new LogReceiver(replica, requireNonNull(connection));
+        state = State.RESTORING_SITE;
+        send(new Message.Fetch(replica.getEnd()));
+    }
+
+    void finishRestore() throws IOException {
+        requireNonNull(receiver).close();
+        receiver = null;
+        state = State.CONSULTED;
+    }
+
+    /** Sends what the mirror lacks of {@code log}, unless the mirror has something that {@code log} lacks. */
+    void sendLog(ReplicatedLog log) throws IOException {
+        if (state == State.CONSULTED) {
+            if (reportedEnd.isEmpty() || log.containsPoint(reportedEnd.get())) {
+                sender = new LogSender(log, requireNonNull(connection), reportedEnd);
+                state = State.CATCHING_UP;
+            } else {
+                markConflict();
+            }
+        }
+        if (sender != null) {
+            sender.sendPending();
+            neededPosition = sender.getNeededPosition();
+        }
+    }
+
+    /** Calls the mirror in sync if it has {@code recentPosition}, and logs a change. */
+    void updateProgress(long recentPosition) {
+        if (sender == null) {
+            return;
+        }
+        State current = hasSynced(recentPosition) ? State.IN_SYNC : State.CATCHING_UP;
+        current = sender.isCopying() ? State.COPYING : current;
+        if (current != state) {
+            state = current;
+            LOG.info("Mirror {}", this);
+        }
+    }
+
+    void markSuperseded() {
+        markUnusable(State.SUPERSEDED, "it follows a process of this site that started later");
+    }
+
+    void closeConnection(TransferException failure) throws IOException {
+        if (connection != null) {
+            failure.closeConnection(connection);
+        }
+        handleDisconnected(failure.getReason());
+    }
+
+    void handleDisconnected(String reason) throws IOException {
+        if (connection == null) {
+            return;
+        }
+        LOG.warn("Lost mirror {}: {}", id, reason);
+        state = State.DISCONNECTED;
+        problem = reason;
+        connection = null;
+        closeTransfers();
+    }
+
+    void closeTransfers() throws IOException {
+        try (LogSender unusedSender = sender;
+                LogReceiver unusedReceiver = receiver) {
+            sender = null;
+            receiver = null;
+        }
+    }
+
+    MirrorList.Mirror getStatus(long endPosition) {
+        return new MirrorList.Mirror(
+                address, id, state, Math.max(0, endPosition - Math.max(0, syncedPosition)), problem);
+    }
+
+    @Override
+    public String toString() {
+        return (id == null ? address : id) + " has state=" + state.name().toLowerCase(Locale.ROOT);
+    }
+
+    private void markConflict() {
+        markUnusable(State.CONFLICT, "its log and the site's log each have frames that the other lacks");
+    }
+
+    private void markUnusable(State newState, String reason) {
+        state = newState;
+        problem = reason;
+        neededPosition = Ack.NO_POSITION;
+        LOG.error("Mirror {} is not used and is left unchanged: {}", id, reason);
+    }
+}

@@ -1,0 +1,182 @@
+package io.edgetopk.site.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgetopk.client.api.MirrorList;
+import io.edgetopk.client.api.MirrorList.State;
+import io.edgetopk.site.mirror.Message.Ack;
+import io.edgetopk.site.storage.SiteStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The site's end of the protocol: {@link Recovery}, then {@link Replication}. It has no thread, clock or socket, and is
+ * not thread-safe. After an {@link IOException} the process must exit.
+ *
+ * <p>The driver keeps one connection to each mirror, which it names by its index. It calls {@link #advance} after any
+ * other call, after anything else has used the store, and at {@link #getNextDeadlineMs()}.
+ *
+ * <p>The epoch fences off earlier processes of the site. While it recovers, a process raises its epoch above that of
+ * any mirror; after that it never does.
+ */
+public final class PrimaryProtocol implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(PrimaryProtocol.class);
+    private static final long HEARTBEAT_INTERVAL_MS = 1000;
+
+    /** Makes it unlikely that two processes choose the same epoch. */
+    private static final long EPOCH_JITTER = 1 << 16;
+
+    private final String siteId;
+    private final Replica replica;
+    private final RandomGenerator random;
+    private final List<MirrorPeer> peers;
+    private final Recovery recovery;
+    private @Nullable Replication replication;
+    private long epoch;
+    private long nextHeartbeatMs;
+
+    /**
+     * Takes ownership of {@code replica}.
+     *
+     * @param wallClockMs gives the first epoch. A wrong clock costs one reconnection.
+     */
+    public PrimaryProtocol(
+            String siteId, List<String> addresses, Replica replica, long wallClockMs, RandomGenerator random) {
+        this.siteId = siteId;
+        this.replica = replica;
+        this.random = random;
+        peers = addresses.stream().map(MirrorPeer::new).toList();
+        recovery = new Recovery(replica, peers);
+        epoch = wallClockMs * EPOCH_JITTER + random.nextLong(EPOCH_JITTER);
+    }
+
+    /** {@code mirrorId} is the id in the peer's verified certificate. */
+    public void handleConnected(int mirrorIndex, Connection connection, String mirrorId) throws IOException {
+        boolean isDuplicate = peers.stream().anyMatch(other -> other.isConnectedTo(mirrorId));
+        MirrorPeer peer = peers.get(mirrorIndex);
+        peer.handleConnected(connection, mirrorId);
+        if (!MirrorId.belongsToSite(mirrorId, siteId)) {
+            peer.closeConnection(new TransferException(mirrorId + " is not a mirror of site " + siteId));
+        } else if (isDuplicate) {
+            peer.closeConnection(new TransferException("two addresses lead to a mirror with id=" + mirrorId));
+        } else {
+            peer.send(new Message.Hello(epoch));
+        }
+    }
+
+    public void handleMessage(int mirrorIndex, byte[] bytes) throws IOException {
+        MirrorPeer peer = peers.get(mirrorIndex);
+        if (peer.getState() == State.DISCONNECTED) {
+            return;
+        }
+        try {
+            Message message = MessageCodec.decode(bytes);
+            if (message instanceof Message.State state && peer.getState() == State.CONNECTED) {
+                handleState(peer, state);
+            } else {
+                peer.handleMessage(message);
+            }
+        } catch (TransferException e) {
+            peer.closeConnection(e);
+        }
+    }
+
+    public void handleDisconnected(int mirrorIndex, String reason) throws IOException {
+        peers.get(mirrorIndex).handleDisconnected(reason);
+    }
+
+    /** Does the work that is due: transfers, the end of the recovery, and applying a confirmed group. */
+    public void advance(long nowMs) throws IOException {
+        if (nowMs >= nextHeartbeatMs) {
+            nextHeartbeatMs = nowMs + HEARTBEAT_INTERVAL_MS;
+            peers.forEach(peer -> peer.send(new Message.Heartbeat()));
+            if (replication == null) {
+                replica.maintain();
+            } else {
+                replication.sampleEnd();
+            }
+        }
+        if (replication == null && recovery.advance()) {
+            replication = new Replication(replica.promote(random), peers);
+        }
+        if (replication != null) {
+            replication.advance(nowMs);
+        }
+    }
+
+    public long getNextDeadlineMs() {
+        return replication == null ? nextHeartbeatMs : Math.min(nextHeartbeatMs, replication.getNextDeadlineMs());
+    }
+
+    /** Returns the store once it is complete and mirrored. Its groups must be saved with {@link #commitGroup}. */
+    public Optional<SiteStore> getStore() {
+        return Optional.ofNullable(replication)
+                .filter(Replication::isRecoveredLogConfirmed)
+                .map(Replication::getStore);
+    }
+
+    /** Returns true if the caller may append a group to the store. */
+    public boolean canAppend() {
+        return replication != null && replication.canAppend();
+    }
+
+    /** Saves the appended group. Its callbacks are called when the local disk and one mirror have synced it. */
+    public void commitGroup(long nowMs) throws IOException {
+        requireNonNull(replication).commitGroup(nowMs);
+    }
+
+    /** Returns why batches must be refused instead of waiting for {@link #canAppend()}, if there is a reason. */
+    public Optional<String> getRefusal() {
+        return replication == null ? Optional.of(recovery.describeProgress()) : replication.getRefusal();
+    }
+
+    /**
+     * Lets the site start without the mirrors that it is waiting for, and returns their description.
+     *
+     * @throws IllegalStateException with a message for the operator, if that is not possible or not needed
+     */
+    public String skipBlockingMirrors() {
+        if (replication != null) {
+            throw new IllegalStateException("the site has started already");
+        }
+        String description = MirrorPeer.describeAll(recovery.skipBlockingPeers());
+        LOG.warn("An operator lets the site start although {}", description);
+        return description;
+    }
+
+    public MirrorList getStatus() {
+        long endPosition = replication == null
+                ? Ack.toPosition(replica.getEnd())
+                : replication.getStore().getEnd().position();
+        return new MirrorList(
+                peers.stream().map(peer -> peer.getStatus(endPosition)).toList());
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (Closeable unused = replication == null ? replica : replication.getStore()) {
+            for (MirrorPeer peer : peers) {
+                peer.closeTransfers();
+            }
+        }
+    }
+
+    private void handleState(MirrorPeer peer, Message.State state) throws IOException {
+        if (state.epoch() <= epoch) {
+            peer.handleConsulted(state.end());
+        } else if (replication != null) {
+            peer.markSuperseded();
+        } else {
+            epoch = state.epoch() + 1 + random.nextLong(EPOCH_JITTER);
+            for (MirrorPeer other : peers) {
+                other.closeConnection(new TransferException("the site reconnects with a higher epoch"));
+            }
+        }
+    }
+}
