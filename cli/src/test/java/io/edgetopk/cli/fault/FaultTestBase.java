@@ -79,13 +79,12 @@ abstract class FaultTestBase {
         testName = test.getDisplayName();
         hasFailed = true;
         if (cluster == null) {
-            ClusterSettings settings = ClusterSettings.builder(Files.createTempDirectory(directory, "cluster"))
+            ClusterSettings.Builder settings = ClusterSettings.builder(Files.createTempDirectory(directory, "cluster"))
                     .siteCount(SITE_COUNT)
                     .coordinatorCount(3)
                     .k(k)
-                    .basePort(0)
-                    .build();
-            cluster = new FaultCluster(settings, usesProxies);
+                    .basePort(0);
+            cluster = new FaultCluster(customizeCluster(settings).build(), usesProxies);
         }
         LOG.info("Running {} in {}", testName, cluster.getDirectory());
         load = new CheckedLoad(cluster, workload, cluster.getSiteIds());
@@ -124,6 +123,10 @@ abstract class FaultTestBase {
             cluster.close();
             cluster = null;
         }
+    }
+
+    ClusterSettings.Builder customizeCluster(ClusterSettings.Builder settings) {
+        return settings;
     }
 
     /** Checks the history so far, runs {@code step} on the idle cluster, and starts a load on {@code fedSiteIds}. */
