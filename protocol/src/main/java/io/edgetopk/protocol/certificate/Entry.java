@@ -17,7 +17,7 @@ public record Entry(int handle, Key key, long anchorWatermark, long anchorCount,
     private static final double MIN_GAIN = 0.15;
 
     /** The squared residual, in Poisson variances, at which the gain is halfway to 1. */
-    private static final double SURPRISE = 8;
+    private static final double SURPRISE = 3;
 
     static Entry createUnreported(int handle, Key key) {
         return new Entry(handle, key, UNREPORTED, 0, 0, Rule.LOCAL);

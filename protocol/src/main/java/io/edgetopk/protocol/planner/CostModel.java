@@ -13,8 +13,6 @@ final class CostModel {
 
     private static final double REPAIR_BYTES = 1.6;
 
-    private static final double MAX_STATIONARY_SQUARED_DRIFT = 0.003;
-
     private CostModel() {}
 
     /** Returns the expected report bytes a tick for a key with the given guard. */
@@ -28,11 +26,6 @@ final class CostModel {
         double noiseExits = 1.3 / ((multiple + 0.6) * (multiple + 0.6));
         double driftExits = Math.cbrt(getSquaredDrift(trend) / (multiple * multiple));
         return REPAIR_BYTES * Math.min(1, Math.max(noiseExits, driftExits)) * Math.min(1, deviation * deviation * 4);
-    }
-
-    /** Returns true if the key's residuals are mostly noise, which is independent between sites, and not drift. */
-    static boolean isStationary(Trend trend) {
-        return getSquaredDrift(trend) < MAX_STATIONARY_SQUARED_DRIFT;
     }
 
     /** Returns the squared change of a site's rate in one tick, in deviations. */

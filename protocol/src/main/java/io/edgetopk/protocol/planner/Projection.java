@@ -14,7 +14,7 @@ import java.util.Objects;
 /** The future of one ranking, over all sites or over the reachable ones: how close each key comes to another. */
 final class Projection {
     /** The half-width of a key's projected band, in standard deviations. */
-    private static final double HORIZON_DEVIATIONS = 1.2;
+    private static final double HORIZON_DEVIATIONS = 1.5;
 
     private static final double NEXT_TICK_DEVIATIONS = 0.7;
 

@@ -30,7 +30,7 @@ final class SlackAllocator {
      * A lost site's guards stay in the sum and block swaps that fall within them. So a guard is at most this many
      * deviations, or a small part of the gap if that is more, since a distant key will not swap soon.
      */
-    private static final double NEAR_GUARD_LIMIT = 11;
+    private static final double NEAR_GUARD_LIMIT = 6.5;
 
     private static final double DISTANT_GUARD_SHARE = 0.01;
 
@@ -157,12 +157,10 @@ final class SlackAllocator {
 
     /**
      * The order rule bounds the difference of two residuals, so it allows wider guards than they would by themselves.
-     * That pays against noise. Drift moves all sites alike, and an order holds for one set of sites only.
+     * It is not used for two rankings at once, because their orders differ.
      */
     private boolean isOrderable(Clearance clearance) {
-        return projections.size() == 1
-                && !clearance.predecessor().key.equals(clearance.trend().key)
-                && CostModel.isStationary(clearance.trend());
+        return projections.size() == 1 && !clearance.predecessor().key.equals(clearance.trend().key);
     }
 
     /** Keeps the current guard if it is still safe and a wider one would not repay its assignment. */

@@ -7,6 +7,9 @@ final class Trend {
     /** Slopes follow the true velocity with about this lag. */
     private static final double SLOPE_LAG_TICKS = 3;
 
+    /** The variance of a slope, relative to the Poisson variance of one tick. */
+    private static final double SLOPE_ERROR = 0.1;
+
     final Key key;
 
     /** The sum of the estimates at reachable sites. */
@@ -51,9 +54,10 @@ final class Trend {
                 + (includeLost ? lostUpper : 0);
     }
 
-    /** Returns the standard deviation of the projection: Poisson noise, and a random walk of the velocity. */
+    /** Returns the standard deviation of the projection: Poisson noise, slope error, and a random walk of the velocity. */
     private double getUncertainty(double ticks) {
         double walkTicks = ticks + SLOPE_LAG_TICKS;
-        return Math.sqrt(velocity * ticks + accelerationVariance * walkTicks * walkTicks * walkTicks / 3);
+        return Math.sqrt(velocity * ticks * (1 + SLOPE_ERROR * ticks)
+                + accelerationVariance * walkTicks * walkTicks * walkTicks / 3);
     }
 }
