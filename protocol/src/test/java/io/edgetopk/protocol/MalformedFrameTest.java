@@ -6,6 +6,7 @@ import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.certificate.Rule;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.certificate.Width;
@@ -49,10 +50,14 @@ class MalformedFrameTest {
     }
 
     @Test
-    void rejectsOrAppliesMutatedDiffs() {
+    void rejectsOrAppliesMutatedPlansAndDiffs() {
         Plan.Assignment watch = new Plan.Assignment(-1, new Rule(Width.EXACT, Rule.NO_PREDECESSOR, 0));
-        Certificate draft = Certificate.EMPTY.adopt(
-                List.of(new Plan(false, new Limits(0, 10, false), List.of(Key.of("a")), List.of(watch))));
+        Plan plan = new Plan(false, new Limits(0, 10, false), List.of(Key.of("a")), List.of(watch));
+        assertThat(countRejectedMutations(
+                        PlanCodec.encode(plan), bytes -> Certificate.EMPTY.adopt(List.of(PlanCodec.decode(bytes)))))
+                .isPositive();
+
+        Certificate draft = Certificate.EMPTY.adopt(List.of(plan));
         MapCut cut = new MapCut(Map.of(Key.of("a"), 900L, Key.of("b"), 70L, Key.of("bc"), 5L));
         byte[] diff = DiffCodec.encode(draft, SiteMonitor.computeDiff(draft, cut, 500, 1000));
         int rejectedCount = countRejectedMutations(

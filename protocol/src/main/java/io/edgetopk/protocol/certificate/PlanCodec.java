@@ -16,7 +16,8 @@ public final class PlanCodec {
 
     private PlanCodec() {}
 
-    public static void writePlan(BitWriter writer, Plan plan) {
+    public static byte[] encode(Plan plan) {
+        BitWriter writer = new BitWriter();
         writer.writeBoolean(plan.urgent());
         Limits limits = plan.limits();
         writer.writeBoolean(limits != null);
@@ -31,9 +32,11 @@ public final class PlanCodec {
             writeRule(writer, assignment.rule(), assignment.reference());
             previous = assignment.reference();
         }
+        return writer.toByteArray();
     }
 
-    public static Plan readPlan(BitReader reader) {
+    public static Plan decode(byte[] bytes) {
+        BitReader reader = new BitReader(bytes);
         boolean urgent = reader.readBoolean();
         Limits limits = reader.readBoolean() ? readLimits(reader) : null;
         List<Key> newKeys = KeyListCodec.readKeys(reader, List::of);
@@ -43,6 +46,7 @@ public final class PlanCodec {
             reference = checkReference(reference + 1L + reader.readUnsigned(GAP_ORDER), newKeys.size());
             assignments.add(new Plan.Assignment(reference, readRule(reader, reference, newKeys.size())));
         }
+        reader.checkEnd();
         return new Plan(urgent, limits, newKeys, assignments);
     }
 

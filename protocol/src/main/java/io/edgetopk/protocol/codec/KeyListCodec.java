@@ -30,7 +30,7 @@ public final class KeyListCodec {
             writer.writeSigned(key.getLength() - previousLength, 1);
             previousLength = key.getLength();
         }
-        Deflater deflater = new Deflater(Deflater.BEST_COMPRESSION, /* nowrap= */ true);
+        Deflater deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, /* nowrap= */ true);
         try {
             deflater.setDictionary(createDictionary(knownKeys.get()));
             deflater.setInput(concatenate(keys));

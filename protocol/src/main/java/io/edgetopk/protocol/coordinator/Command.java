@@ -1,6 +1,5 @@
 package io.edgetopk.protocol.coordinator;
 
-import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.message.Message.StreamId;
 import java.util.List;
 
@@ -34,6 +33,7 @@ sealed interface Command {
      *
      * @param sequence 1 replaces the stored certificate; any other must follow it
      * @param sealedAtMs a lower bound on when the cut was sealed
+     * @param adoptedPlans encoded as they were sent
      */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
     record Certify(
@@ -42,7 +42,7 @@ sealed interface Command {
             StreamId streamId,
             long sequence,
             long sealedAtMs,
-            List<Plan> adoptedPlans,
+            List<byte[]> adoptedPlans,
             byte[] diff)
             implements Update {}
 

@@ -1,6 +1,5 @@
 package io.edgetopk.protocol.coordinator;
 
-import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Command.Barrier;
@@ -102,7 +101,7 @@ final class CommandCodec {
             MessageCodec.writeStreamId(writer, certify.streamId());
             writer.writeUnsigned(certify.sequence());
             writer.writeLong(certify.sealedAtMs());
-            writer.writeList(certify.adoptedPlans(), plan -> PlanCodec.writePlan(writer, plan));
+            writer.writeList(certify.adoptedPlans(), writer::writeBytes);
             writer.writeBytes(certify.diff());
         } else if (update instanceof Open open) {
             writer.writeEnum(UpdateType.OPEN);
@@ -127,7 +126,7 @@ final class CommandCodec {
                         MessageCodec.readStreamId(reader),
                         reader.readUnsigned(),
                         reader.readLong(),
-                        reader.readList(() -> PlanCodec.readPlan(reader)),
+                        reader.readList(reader::readBytes),
                         reader.readBytes());
             case OPEN -> new Open(siteId, reader.readLong(), reader.readLong());
             case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));

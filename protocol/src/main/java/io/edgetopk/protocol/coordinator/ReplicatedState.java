@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Command.Batch;
@@ -187,7 +188,10 @@ final class ReplicatedState {
                     + " does not follow generation=" + site.generation + ", sequence=" + site.sequence);
         }
         Certificate draft = (extendsStored ? site.certificate : Certificate.EMPTY)
-                .adopt(certify.adoptedPlans().stream().map(keyPool::intern).toList());
+                .adopt(certify.adoptedPlans().stream()
+                        .map(PlanCodec::decode)
+                        .map(keyPool::intern)
+                        .toList());
         Certificate next = draft.apply(keyPool.intern(DiffCodec.decode(draft, certify.diff())));
         MalformedDataException.checkRange(
                 "watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);

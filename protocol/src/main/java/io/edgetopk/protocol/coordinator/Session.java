@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
@@ -32,10 +33,11 @@ final class Session {
     private final TickTimeCoder timeCoder;
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
 
-    /** The plans that the committed certificate does not include yet. The site has adopted the first few. */
+    /** The plans that the committed certificate does not include yet. */
     private final List<Plan> plans = new ArrayList<>();
 
-    private int adoptedCount;
+    /** The last of those, as they were sent: the ones that the site has not adopted either. */
+    private final List<byte[]> unadoptedPlans = new ArrayList<>();
 
     /** The committed certificate of this session's stream. */
     private Certificate committed;
@@ -118,7 +120,8 @@ final class Session {
     }
 
     boolean owesReply() {
-        return plans.subList(adoptedCount, plans.size()).stream().anyMatch(Plan::urgent);
+        return plans.subList(plans.size() - unadoptedPlans.size(), plans.size()).stream()
+                .anyMatch(Plan::urgent);
     }
 
     /**
@@ -127,8 +130,7 @@ final class Session {
      * @throws MalformedDataException if the report does not fit the session
      */
     Certify handleReport(Report report, long nowMs) {
-        MalformedDataException.checkRange(
-                "adoptedPlanCount", report.adoptedPlanCount(), 0, plans.size() - adoptedCount);
+        MalformedDataException.checkRange("adoptedPlanCount", report.adoptedPlanCount(), 0, unadoptedPlans.size());
         if (sealedAtMs == SiteRecord.UNKNOWN_TIME && report.kind() != Report.Kind.NEW_CUT) {
             throw new MalformedDataException("the first report of a session must seal a cut");
         }
@@ -140,8 +142,8 @@ final class Session {
         if (report.kind() == Report.Kind.NEW_CUT) {
             sealedAtMs = reportedAtMs;
         }
-        List<Plan> adopted = List.copyOf(plans.subList(adoptedCount, adoptedCount + report.adoptedPlanCount()));
-        adoptedCount += adopted.size();
+        List<byte[]> adopted = List.copyOf(unadoptedPlans.subList(0, report.adoptedPlanCount()));
+        unadoptedPlans.subList(0, adopted.size()).clear();
         return new Certify(
                 site.id, generation, link.hello().streamId(), ++sequence, sealedAtMs, adopted, report.diff());
     }
@@ -151,7 +153,7 @@ final class Session {
         if (site.streamId.equals(link.hello().streamId())) {
             int committedCount = (int) (site.certificate.planEpoch() - committed.planEpoch());
             plans.subList(0, committedCount).clear();
-            adoptedCount -= committedCount;
+
             committed = site.certificate;
         }
     }
@@ -173,13 +175,13 @@ final class Session {
         if (!compare && !planIncomplete) {
             return false;
         }
-        if (plans.size() - adoptedCount >= MAX_UNADOPTED_PLANS || (planIncomplete && plans.size() > adoptedCount)) {
+        if (unadoptedPlans.size() >= MAX_UNADOPTED_PLANS || (planIncomplete && !unadoptedPlans.isEmpty())) {
             planIncomplete = true;
             return false;
         }
         Plan plan = createPlan(targets, urgent);
         boolean lastPlanWaitsForTick =
-                plans.size() > adoptedCount && !plans.get(plans.size() - 1).urgent();
+                !unadoptedPlans.isEmpty() && !plans.get(plans.size() - 1).urgent();
         if (plan.isEmpty() && !(urgent && lastPlanWaitsForTick)) {
             return false;
         }
@@ -196,6 +198,8 @@ final class Session {
 
     private void sendPlan(Plan plan, Output output) {
         plans.add(plan);
-        link.send(new PlanUpdate(plan), output);
+        byte[] encoded = PlanCodec.encode(plan);
+        unadoptedPlans.add(encoded);
+        link.send(new PlanUpdate(encoded), output);
     }
 }

@@ -1,7 +1,5 @@
 package io.edgetopk.protocol.message;
 
-import io.edgetopk.protocol.certificate.Plan;
-
 /**
  * Everything that crosses a link between a site and a coordinator replica.
  *
@@ -57,8 +55,9 @@ public sealed interface Message {
      */
     record Schedule(long leaderTimeMs, long nextTickMs, int tickMs) implements Message {}
 
-    /** Leader to site: new rules. */
-    record PlanUpdate(Plan plan) implements Message {}
+    /** Leader to site: an encoded plan. The replicated log gets the same bytes, so keys are compressed once. */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    record PlanUpdate(byte[] plan) implements Message {}
 
     /**
      * Site to leader: the next certificate.

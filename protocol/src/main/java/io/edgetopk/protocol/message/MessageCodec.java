@@ -2,7 +2,6 @@ package io.edgetopk.protocol.message;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
-import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
@@ -48,7 +47,7 @@ public final class MessageCodec {
             writer.writeTrailingBytes(report.diff());
         } else if (message instanceof PlanUpdate update) {
             writer.writeEnum(Type.PLAN);
-            PlanCodec.writePlan(writer, update.plan());
+            writer.writeTrailingBytes(update.plan());
         } else if (message instanceof Hello hello) {
             writer.writeEnum(Type.HELLO);
             writer.writeUnsigned(WIRE_VERSION);
@@ -93,7 +92,7 @@ public final class MessageCodec {
                         reader.readInt("adoptedPlanCount"),
                         checkRange("timeCode", reader.readSigned(0), -MAX_TIME_CODE, MAX_TIME_CODE),
                         reader.readTrailingBytes());
-            case PLAN -> new PlanUpdate(PlanCodec.readPlan(reader));
+            case PLAN -> new PlanUpdate(reader.readTrailingBytes());
             case HELLO -> readHello(reader);
             case RESUME -> readResume(reader);
             case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class));

@@ -74,8 +74,8 @@ public final class Planner {
                 targets.watchList(),
                 k,
                 situation.getReachableCertificates().size());
-        Allocation allocation =
-                allocator.allocate(new Constraints(exactKeys, !(resolving && wasResolving), limits.capacity()));
+        Allocation allocation = allocator.allocate(
+                new Constraints(exactKeys, !(resolving && wasResolving), limits.capacity()), situation.getAgeTicks());
         double savedBytes = (allocator.estimateCurrentBytes(trends) - allocation.reportBytes())
                 * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
         if (!planNeeded && !roundNeeded && savedBytes < allocation.planBytes()) {

@@ -25,6 +25,19 @@ public record Situation(
         return sites.stream().filter(Site::reachable).map(Site::certificate).toList();
     }
 
+    /** Returns how many ticks of the present load the counts amount to, or 0 if every site is idle. */
+    double getAgeTicks() {
+        List<Certificate> certificates = getReachableCertificates();
+        long eventsPerTick =
+                certificates.stream().mapToLong(Certificate::eventsPerTick).sum();
+        return eventsPerTick == 0
+                ? 0
+                : (double) certificates.stream()
+                                .mapToLong(Certificate::watermark)
+                                .sum()
+                        / eventsPerTick;
+    }
+
     boolean isProved() {
         return verdict.isProved() && reachableVerdict.isProved();
     }

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Width;
 import io.edgetopk.protocol.planner.Projection.Clearance;
 import io.edgetopk.protocol.planner.Targets.Target;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ final class SlackAllocator {
     private static final double WATCH_REACH = 0.93;
 
     private static final double UNWATCH_REACH = 0.8;
+
+    /** A plan names about this many keys a site, and a quarter of k, before the proof needs them. More would delay it. */
+    private static final double MAX_SPECULATIVE_KEYS = 40;
 
     /**
      * A watch list with its expected cost.
@@ -76,10 +80,11 @@ final class SlackAllocator {
         this.siteCount = Math.max(1, siteCount);
     }
 
-    Allocation allocate(Constraints constraints) {
-        Allocation best = allocate(constraints, HORIZON_TICKS[0]);
-        for (int index = 1; index < HORIZON_TICKS.length; index++) {
-            Allocation candidate = allocate(constraints, HORIZON_TICKS[index]);
+    /** Returns the cheapest allocation. A projection reaches no further ahead than the counts are old. */
+    Allocation allocate(Constraints constraints, double ageTicks) {
+        Allocation best = allocateForHorizon(constraints, HORIZON_TICKS[0]);
+        for (int index = 1; index < HORIZON_TICKS.length && HORIZON_TICKS[index] <= ageTicks; index++) {
+            Allocation candidate = allocateForHorizon(constraints, HORIZON_TICKS[index]);
             if (candidate.truncated() || candidate.getBytesPerTick() > 1.2 * best.getBytesPerTick()) {
                 break;
             }
@@ -98,21 +103,22 @@ final class SlackAllocator {
         return bytes;
     }
 
-    private Allocation allocate(Constraints constraints, int horizonTicks) {
+    private Allocation allocateForHorizon(Constraints constraints, int horizonTicks) {
         Map<Trend, Integer> widestGuards = new LinkedHashMap<>();
+        Set<Key> requiredKeys = new HashSet<>(constraints.exactKeys());
         List<Clearance> clearances = List.of();
         for (Projection projection : projections) {
             clearances = projection.computeClearances(horizonTicks);
             for (int index = 0; index < clearances.size(); index++) {
                 Clearance clearance = clearances.get(index);
                 Key key = clearance.trend().key;
-                boolean exact = constraints.exactKeys().contains(key);
                 boolean watched = current.containsKey(key);
-                if (exact
-                        || index < k
-                        || clearance.reach() > (watched ? UNWATCH_REACH : WATCH_REACH)
-                        || (watched && !constraints.mayWiden())) {
-                    int guard = exact ? Width.EXACT : findWidestGuard(clearances, index);
+                if (index < k || (watched && !constraints.mayWiden())) {
+                    requiredKeys.add(key);
+                }
+                if (requiredKeys.contains(key) || clearance.reach() > (watched ? UNWATCH_REACH : WATCH_REACH)) {
+                    int guard =
+                            constraints.exactKeys().contains(key) ? Width.EXACT : findWidestGuard(clearances, index);
                     widestGuards.merge(clearance.trend(), guard, Math::min);
                 }
             }
@@ -123,16 +129,18 @@ final class SlackAllocator {
         double reportBytes = 0;
         double planBytes = CostModel.PLAN_BYTES;
         for (Map.Entry<Trend, Integer> entry : widestGuards.entrySet()) {
-            remainingCapacity -= Limits.getWeight(entry.getKey().key);
+            Trend trend = entry.getKey();
+            double newShare = current.containsKey(trend.key) ? 0 : 1 - (double) trend.trackingSiteCount / siteCount;
+            if (newShare > 0 && !requiredKeys.contains(trend.key) && newKeysPerSite > MAX_SPECULATIVE_KEYS + k / 4.0) {
+                continue;
+            }
+            remainingCapacity -= Limits.getWeight(trend.key);
             if (remainingCapacity >= 0) {
-                if (!current.containsKey(entry.getKey().key)) {
-                    double untrackedShare = 1 - (double) entry.getKey().trackingSiteCount / siteCount;
-                    newKeysPerSite += untrackedShare;
-                    planBytes += untrackedShare * entry.getKey().key.getLength() * CostModel.KEY_COMPRESSION_RATIO;
-                }
-                int guard = chooseGuard(entry.getKey(), entry.getValue(), horizonTicks, constraints.mayWiden());
-                watchList.put(entry.getKey().key, new Target(guard, null, 0));
-                reportBytes += estimateBytes(entry.getKey(), guard);
+                int guard = chooseGuard(trend, entry.getValue(), horizonTicks, constraints.mayWiden());
+                watchList.put(trend.key, new Target(guard, null, 0));
+                newKeysPerSite += newShare;
+                reportBytes += estimateBytes(trend, guard);
+                planBytes += newShare * trend.key.getLength() * CostModel.KEY_COMPRESSION_RATIO;
             }
         }
         addOrderRules(clearances, watchList);

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -84,26 +85,12 @@ public final class SiteProtocol {
         if (!linkIds.contains(linkId)) {
             return output;
         }
-        Message message;
         try {
-            message = MessageCodec.decode(frame);
+            dispatch(linkId, MessageCodec.decode(frame), nowMs, output);
         } catch (MalformedDataException exception) {
-            closeLink(linkId, "malformed frame from the coordinator: " + exception.getMessage(), nowMs, output);
-            return output;
-        }
-        Reporter reporter = leader != null && leader.linkId() == linkId ? leader.reporter() : null;
-        if (message instanceof Resume resume) {
-            handleResume(linkId, resume, nowMs, output);
-        } else if (message instanceof Refusal received) {
-            handleRefusal(linkId, received.reason(), nowMs);
-        } else if (message instanceof FollowerNotice notice) {
-            handleFollowerNotice(linkId, notice.term(), nowMs);
-        } else if (!(message instanceof PlanUpdate || message instanceof Schedule)) {
-            closeLink(linkId, "the coordinator sent a " + message.getClass().getSimpleName(), nowMs, output);
-        } else if (reporter != null && message instanceof PlanUpdate update) {
-            reporter.handlePlan(update.plan(), nowMs).ifPresent(report -> send(linkId, report, output));
-        } else if (reporter != null && message instanceof Schedule schedule) {
-            reporter.handleSchedule(schedule, nowMs);
+            output.closes()
+                    .add(new Output.Close(linkId, "malformed frame from the coordinator: " + exception.getMessage()));
+            removeLink(linkId, nowMs);
         }
         return output;
     }
@@ -161,6 +148,24 @@ public final class SiteProtocol {
 
     public OptionalLong getLeaderLinkId() {
         return leader == null ? OptionalLong.empty() : OptionalLong.of(leader.linkId());
+    }
+
+    private void dispatch(long linkId, Message message, long nowMs, Output output) {
+        Reporter reporter = leader != null && leader.linkId() == linkId ? leader.reporter() : null;
+        if (message instanceof Resume resume) {
+            handleResume(linkId, resume, nowMs, output);
+        } else if (message instanceof Refusal received) {
+            handleRefusal(linkId, received.reason(), nowMs);
+        } else if (message instanceof FollowerNotice notice) {
+            handleFollowerNotice(linkId, notice.term(), nowMs);
+        } else if (!(message instanceof PlanUpdate || message instanceof Schedule)) {
+            throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
+        } else if (reporter != null && message instanceof PlanUpdate update) {
+            reporter.handlePlan(PlanCodec.decode(update.plan()), nowMs)
+                    .ifPresent(report -> send(linkId, report, output));
+        } else if (reporter != null && message instanceof Schedule schedule) {
+            reporter.handleSchedule(schedule, nowMs);
+        }
     }
 
     private void handleResume(long linkId, Resume resume, long nowMs, Output output) {
@@ -221,11 +226,6 @@ public final class SiteProtocol {
             leaderMissingSinceMs = nowMs;
             nextProbeMs = nowMs + RELAY_DELAY_MS;
         }
-    }
-
-    private void closeLink(long linkId, String reason, long nowMs, Output output) {
-        output.closes().add(new Output.Close(linkId, reason));
-        removeLink(linkId, nowMs);
     }
 
     private void removeLink(long linkId, long nowMs) {

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.MapCut;
-import io.edgetopk.protocol.codec.BitReader;
-import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.site.SiteMonitor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,9 +54,8 @@ final class CertifiedSite {
 
     void report(List<Plan> plans) {
         for (Plan plan : plans) {
-            BitWriter writer = new BitWriter();
-            PlanCodec.writePlan(writer, plan);
-            assertThat(PlanCodec.readPlan(new BitReader(writer.toByteArray()))).isEqualTo(plan);
+
+            assertThat(PlanCodec.decode(PlanCodec.encode(plan))).isEqualTo(plan);
         }
         cut = new MapCut(counts);
         Certificate draft = certificate.adopt(plans);
