@@ -104,6 +104,16 @@ final class CountArray {
         return getSealed(id) + getUnsealed(id);
     }
 
+    /** Uses no shared buffer, so any thread may call it on a frozen table. */
+    void prefetchCounts(int[] ids) {
+        long[] countAddresses = new long[2 * ids.length];
+        for (int i = 0; i < ids.length; i++) {
+            countAddresses[2 * i] = getSealedAddress(ids[i]);
+            countAddresses[2 * i + 1] = getUnsealedAddress(ids[i]);
+        }
+        memory.prefetch(countAddresses, countAddresses.length);
+    }
+
     void seal() {
         if (!hasUnsealedCounts) {
             return;

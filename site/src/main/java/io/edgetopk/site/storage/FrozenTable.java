@@ -14,6 +14,8 @@ final class FrozenTable {
     /** An estimate of what a run's entry takes besides the key. */
     private static final int ENTRY_OVERHEAD_BYTES = 9;
 
+    private static final int GROUP_SIZE = 256;
+
     private final CountTable table;
     private final long cutWatermark;
     /** The hot keys, which have moved to the next table with their counts. */
@@ -53,43 +55,63 @@ final class FrozenTable {
 
     /** Index pages are in hash order, so sorting one page at a time sorts the table. */
     RunCursor openCursor() {
-        Iterator<long[]> pages = table.getDictionary().iterateSlotsByPage();
-        return new RunCursor() {
-            private Iterator<RunEntry> entries = Collections.emptyIterator();
-
-            @Override
-            public @Nullable RunEntry readNext() {
-                while (!entries.hasNext() && pages.hasNext()) {
-                    entries = readSortedEntries(pages.next()).iterator();
-                }
-                return entries.hasNext() ? entries.next() : null;
-            }
-        };
+        return new Cursor();
     }
 
     void free() {
         table.free();
     }
 
-    private List<RunEntry> readSortedEntries(long[] slots) {
-        Arrays.sort(slots);
-        KeyArena arena = table.getArena();
-        List<RunEntry> entries = new ArrayList<>(slots.length);
-        for (long slot : slots) {
-            long address = KeyDictionary.getRecordAddress(slot);
-            int id = arena.getId(address);
-            if (!retainedIds.get(id)) {
-                entries.add(new RunEntry(
-                        KeyDictionary.getHash(slot),
-                        arena.copyKey(address),
-                        getCount(id).toValues()));
-            }
-        }
-        entries.sort(RunEntry.ORDER); // Only keys with equal hashes are out of order.
-        return entries;
-    }
-
     private ColdCount getCount(int id) {
         return new ColdCount(table.getCounts().getTotal(id), table.getCounts().getUnsealed(id), cutWatermark);
+    }
+
+    /** Reads a few slots at a time: enough to overlap cache misses, and few enough that the entries die young. */
+    private final class Cursor implements RunCursor {
+        private final Iterator<long[]> pages = table.getDictionary().iterateSlotsByPage();
+        private Iterator<RunEntry> entries = Collections.emptyIterator();
+        private long[] slots = new long[0];
+        private int slotIndex;
+
+        @Override
+        public @Nullable RunEntry readNext() {
+            while (!entries.hasNext() && (slotIndex < slots.length || pages.hasNext())) {
+                if (slotIndex == slots.length) {
+                    slots = pages.next();
+                    slotIndex = 0;
+                    Arrays.sort(slots);
+                }
+                int start = slotIndex;
+                slotIndex = Math.min(slots.length, start + GROUP_SIZE);
+                while (slotIndex < slots.length
+                        && KeyDictionary.getHash(slots[slotIndex]) == KeyDictionary.getHash(slots[slotIndex - 1])) {
+                    slotIndex++;
+                }
+                entries =
+                        readEntries(Arrays.copyOfRange(slots, start, slotIndex)).iterator();
+            }
+            return entries.hasNext() ? entries.next() : null;
+        }
+
+        private List<RunEntry> readEntries(long[] groupSlots) {
+            KeyArena arena = table.getArena();
+            long[] addresses = new long[groupSlots.length];
+            Arrays.setAll(addresses, i -> KeyDictionary.getRecordAddress(groupSlots[i]));
+            arena.prefetchRecords(addresses);
+            int[] ids = new int[addresses.length];
+            Arrays.setAll(ids, i -> arena.getId(addresses[i]));
+            table.getCounts().prefetchCounts(ids);
+            List<RunEntry> group = new ArrayList<>(ids.length);
+            for (int i = 0; i < ids.length; i++) {
+                if (!retainedIds.get(ids[i])) {
+                    group.add(new RunEntry(
+                            KeyDictionary.getHash(groupSlots[i]),
+                            arena.copyKey(addresses[i]),
+                            getCount(ids[i]).toValues()));
+                }
+            }
+            group.sort(RunEntry.ORDER); // Only keys with equal hashes are out of order.
+            return group;
+        }
     }
 }

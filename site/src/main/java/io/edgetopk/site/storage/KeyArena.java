@@ -2,6 +2,7 @@ package io.edgetopk.site.storage;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Append-only key records, in the order of their ids: {@code int32 id | int16 length | bytes}, aligned to 4 bytes.
@@ -79,6 +80,13 @@ final class KeyArena {
     /** Returns where the record ends if its key has {@code length}. The result is in the record's page in any case. */
     static long getLastByteAddress(long address, int length) {
         return Math.min(address + HEADER_BYTES + length - 1, address | (PageMemory.PAGE_BYTES - 1));
+    }
+
+    void prefetchRecords(long[] addresses) {
+        memory.prefetch(addresses, addresses.length);
+        long[] lastAddresses = new long[addresses.length];
+        Arrays.setAll(lastAddresses, i -> getLastByteAddress(addresses[i], getLength(addresses[i])));
+        memory.prefetch(lastAddresses, lastAddresses.length);
     }
 
     boolean hasKey(long address, byte[] bytes, int offset, int length) {
