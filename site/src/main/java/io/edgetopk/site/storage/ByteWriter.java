@@ -79,8 +79,12 @@ final class ByteWriter {
     /** Writes the length and each value as a varint. */
     void writeVarintArray(long[] values) {
         writeVarint(values.length);
-        for (long value : values) {
-            writeVarint(value);
+        writeVarints(values, values.length);
+    }
+
+    void writeVarints(long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            writeVarint(values[i]);
         }
     }
 

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteOrder;
+import java.nio.CharBuffer;
 import java.util.Objects;
 
 /**
@@ -16,28 +16,36 @@ import java.util.Objects;
  * the sealed counts, and notes the ids that pass a floor, so that {@link #findLargest} rarely scans.
  */
 final class CountArray {
+    /** Scans copy this many counts at a time into arrays, whose loops compile to far fewer instructions. */
+    private static final int GROUP_SIZE = 2048;
+
     private static final int SEALED_SHIFT = PageMemory.PAGE_SHIFT - 3;
     private static final int UNSEALED_SHIFT = PageMemory.PAGE_SHIFT - 1;
-    private static final int GROUP_SIZE = 2048;
-    private static final char[] ZERO_INCREMENTS = new char[GROUP_SIZE];
+    /** Set in an unsealed count that has another part in {@link #unsealedOverflow}. */
+    private static final int OVERFLOW_FLAG = 0x8000;
+
+    private static final int MAX_INLINE_COUNT = OVERFLOW_FLAG - 1;
+    private static final char[] ZERO_GROUP = new char[GROUP_SIZE];
     private static final int MIN_LARGE_ID_COUNT = 1024;
+
+    interface GroupVisitor {
+        /** Receives the counts of the ids from {@code startId} on. The arrays are reused for the next group. */
+        void visitGroup(int startId, int idCount, long[] sealed, long[] totals);
+    }
 
     private final PageMemory memory;
     private final LongArrayList sealedPages = new LongArrayList();
     private final LongArrayList unsealedPages = new LongArrayList();
-    /** The part of an unsealed count that does not fit in 16 bits. */
     private final Int2LongOpenHashMap unsealedOverflow = new Int2LongOpenHashMap();
     /** Holds every id whose sealed count is greater than {@link #floor}, and none whose count is less. */
     private final IntOpenHashSet largeIds = new IntOpenHashSet();
 
     private final long[] addresses = new long[GROUP_SIZE];
-    private final char[] groupIncrements = new char[GROUP_SIZE];
-    private final char[] changedIndexes = new char[GROUP_SIZE];
-
+    private final char[] groupUnsealed = new char[GROUP_SIZE];
+    private final int[] changedIndexes = new int[GROUP_SIZE];
     private long floor = Long.MAX_VALUE;
     private int maxLargeIdCount;
     private int size;
-    private boolean hasUnsealedCounts;
 
     CountArray(PageMemory memory) {
         this.memory = memory;
@@ -59,27 +67,31 @@ final class CountArray {
     }
 
     void incrementUnsealed(int[] ids, int count) {
-        for (int start = 0; start < count; start += addresses.length) {
-            int groupSize = Math.min(addresses.length, count - start);
+        for (int start = 0; start < count; start += GROUP_SIZE) {
+            int groupSize = Math.min(GROUP_SIZE, count - start);
             for (int i = 0; i < groupSize; i++) {
                 addresses[i] = getUnsealedAddress(Objects.checkIndex(ids[start + i], size));
             }
             memory.prefetch(addresses, groupSize);
             for (int i = 0; i < groupSize; i++) {
-                addUnsealed(ids[start + i], 1);
+                addUnsealed(ids[start + i], addresses[i], 1);
             }
         }
     }
 
     void addUnsealed(int id, long increment) {
-        long address = getUnsealedAddress(id);
-        long sum = memory.getChar(address) + increment;
-        if (sum > Character.MAX_VALUE) {
+        addUnsealed(id, getUnsealedAddress(id), increment);
+    }
+
+    private void addUnsealed(int id, long address, long increment) {
+        char stored = memory.getChar(address);
+        long sum = (stored & MAX_INLINE_COUNT) + increment;
+        if (sum <= MAX_INLINE_COUNT) {
+            memory.putChar(address, (char) (stored + increment));
+        } else {
             unsealedOverflow.addTo(id, sum);
-            sum = 0;
+            memory.putChar(address, (char) OVERFLOW_FLAG);
         }
-        memory.putChar(address, (char) sum);
-        hasUnsealedCounts = true;
     }
 
     void addSealed(int id, long increment) {
@@ -97,7 +109,7 @@ final class CountArray {
     }
 
     long getUnsealed(int id) {
-        return memory.getChar(getUnsealedAddress(id)) + (unsealedOverflow.isEmpty() ? 0 : unsealedOverflow.get(id));
+        return decodeUnsealed(id, memory.getChar(getUnsealedAddress(id)));
     }
 
     long getTotal(int id) {
@@ -114,16 +126,21 @@ final class CountArray {
         memory.prefetch(countAddresses, countAddresses.length);
     }
 
-    void seal() {
-        if (!hasUnsealedCounts) {
-            return;
+    /** Visits all counts in the order of their ids. */
+    void scanGroups(GroupVisitor visitor) {
+        long[] sealed = new long[GROUP_SIZE];
+        long[] totals = new long[GROUP_SIZE];
+        for (int startId = 0; startId < size; startId += GROUP_SIZE) {
+            readGroup(startId, sealed, totals);
+            visitor.visitGroup(startId, Math.min(GROUP_SIZE, size - startId), sealed, totals);
         }
+    }
+
+    void seal() {
         for (int startId = 0; startId < size; startId += GROUP_SIZE) {
             sealGroup(startId);
         }
-        unsealedOverflow.int2LongEntrySet().forEach(entry -> addSealed(entry.getIntKey(), entry.getLongValue()));
         unsealedOverflow.clear();
-        hasUnsealedCounts = false;
     }
 
     /** Returns at most {@code limit} ids whose sealed count is greater than {@code threshold}, by descending count. */
@@ -146,44 +163,50 @@ final class CountArray {
         unsealedPages.forEach(memory::freePage);
     }
 
+    private void readGroup(int startId, long[] sealed, long[] totals) {
+        memory.slice(getSealedAddress(startId), GROUP_SIZE * Long.BYTES).asLongBuffer().get(sealed);
+        sliceUnsealedGroup(startId).get(groupUnsealed);
+        for (int i = 0; i < GROUP_SIZE; i++) {
+            totals[i] = sealed[i] + decodeUnsealed(startId + i, groupUnsealed[i]);
+        }
+    }
+
     /** Lists the changed ids without a branch, because which ones have changed is unpredictable. */
     private void sealGroup(int startId) {
-        long address = getUnsealedAddress(startId);
-        memory.getSlab(address)
-                .slice(PageMemory.getOffset(address), GROUP_SIZE * Character.BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asCharBuffer()
-                .get(0, groupIncrements)
-                .put(0, ZERO_INCREMENTS);
+        sliceUnsealedGroup(startId).get(0, groupUnsealed).put(0, ZERO_GROUP);
         int changedCount = 0;
         for (int i = 0; i < GROUP_SIZE; i++) {
-            changedIndexes[changedCount] = (char) i;
-            changedCount += -groupIncrements[i] >>> (Integer.SIZE - 1);
+            changedIndexes[changedCount] = i;
+            changedCount += -groupUnsealed[i] >>> (Integer.SIZE - 1);
         }
         for (int i = 0; i < changedCount; i++) {
             addresses[i] = getSealedAddress(startId + changedIndexes[i]);
         }
         memory.prefetch(addresses, changedCount);
         for (int i = 0; i < changedCount; i++) {
-            addSealed(startId + changedIndexes[i], groupIncrements[changedIndexes[i]]);
+            int id = startId + changedIndexes[i];
+            addSealed(id, decodeUnsealed(id, groupUnsealed[changedIndexes[i]]));
         }
     }
 
     /** Chooses a floor with some margin below what this query needs, so that similar queries need no scan. */
     private void rebuildLargeIds(long threshold, int limit) {
-        var largest = new Largest<Integer>(
-                (int) Math.min(Math.max(2L * limit, MIN_LARGE_ID_COUNT), size + 1L), threshold / 2);
-        for (int id = 0; id < size; id++) {
-            long count = getSealed(id);
-            if (count > largest.getFloor()) {
-                largest.add(id, count);
-            }
-        }
-        floor = largest.getFloor();
+        int capacity = (int) Math.min(Math.max(2L * limit, MIN_LARGE_ID_COUNT), size + 1L);
+        var largest = new Largest<Integer>(capacity, threshold / 2);
+        scanGroups((startId, idCount, sealed, totals) -> largest.offerAll(sealed, idCount, index -> startId + index));
         largeIds.clear();
         largeIds.addAll(largest.getItems());
         largeIds.trim();
+        floor = largest.getFloor();
         maxLargeIdCount = 4 * Math.max(largeIds.size(), MIN_LARGE_ID_COUNT);
+    }
+
+    private long decodeUnsealed(int id, char stored) {
+        return stored < OVERFLOW_FLAG ? stored : stored - OVERFLOW_FLAG + unsealedOverflow.get(id);
+    }
+
+    private CharBuffer sliceUnsealedGroup(int startId) {
+        return memory.slice(getUnsealedAddress(startId), GROUP_SIZE * Character.BYTES).asCharBuffer();
     }
 
     private long getSealedAddress(int id) {
@@ -191,7 +214,6 @@ final class CountArray {
     }
 
     private long getUnsealedAddress(int id) {
-        return unsealedPages.getLong(id >>> UNSEALED_SHIFT)
-                + (long) (id & ((1 << UNSEALED_SHIFT) - 1)) * Character.BYTES;
+        return unsealedPages.getLong(id >>> UNSEALED_SHIFT) + (long) (id & ((1 << UNSEALED_SHIFT) - 1)) * Character.BYTES;
     }
 }

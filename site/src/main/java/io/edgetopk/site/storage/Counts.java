@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  */
 final class Counts {
     /** How many keys a spill retains by total count, and again by their count since the previous spill. */
-    private static final int MAX_RETAINED_KEYS = 8192;
+    private static final int MAX_RETAINED_KEYS = 4096;
     /** Each of the two retained sets is at most this fraction of the table. */
     private static final int RETAINED_DIVISOR = 16;
 
@@ -54,16 +54,13 @@ final class Counts {
         // A single event shows nothing about a key.
         var byTotal = new Largest<Integer>(capacity, 1);
         var byGrowth = new Largest<Integer>(capacity, 1);
-        for (int id = 0; id < counts.getSize(); id++) {
-            long total = counts.getTotal(id);
-            long growth = id < retainedTotals.length ? total - retainedTotals[id] : total;
-            if (total > byTotal.getFloor()) {
-                byTotal.add(id, total);
+        counts.scanGroups((startId, idCount, sealed, totals) -> {
+            byTotal.offerAll(totals, idCount, index -> startId + index);
+            for (int index = 0; index < Math.min(idCount, retainedTotals.length - startId); index++) {
+                totals[index] -= retainedTotals[startId + index];
             }
-            if (growth > byGrowth.getFloor()) {
-                byGrowth.add(id, growth);
-            }
-        }
+            byGrowth.offerAll(totals, idCount, index -> startId + index);
+        });
         return Stream.concat(limitKeyBytes(byTotal.getItems()), limitKeyBytes(byGrowth.getItems()))
                 .mapToInt(Integer::intValue)
                 .sorted()

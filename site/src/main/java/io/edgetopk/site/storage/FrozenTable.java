@@ -21,27 +21,19 @@ final class FrozenTable {
     /** The hot keys, which have moved to the next table with their counts. */
     private final BitSet retainedIds = new BitSet();
 
-    private final ColdCount bound;
+    private long maxTotal;
+    private long maxSealed;
 
     FrozenTable(CountTable table, int[] retainedIds, long cutWatermark) {
         this.table = table;
         this.cutWatermark = cutWatermark;
         Arrays.stream(retainedIds).forEach(this.retainedIds::set);
-        long maxTotal = 0;
-        long maxSealed = 0;
-        for (int id = 0; id < table.getKeyCount(); id++) {
-            if (!this.retainedIds.get(id)) {
-                long sealed = table.getCounts().getSealed(id);
-                maxSealed = Math.max(maxSealed, sealed);
-                maxTotal = Math.max(maxTotal, sealed + table.getCounts().getUnsealed(id));
-            }
-        }
-        bound = new ColdCount(maxTotal, maxTotal - maxSealed, cutWatermark);
+        table.getCounts().scanGroups(this::raiseBounds);
     }
 
     /** Returns an upper bound on every count, at the cut and in total. */
     ColdCount getBound() {
-        return bound;
+        return new ColdCount(maxTotal, maxTotal - maxSealed, cutWatermark);
     }
 
     ColdCount getCount(Key key) {
@@ -64,6 +56,15 @@ final class FrozenTable {
 
     private ColdCount getCount(int id) {
         return new ColdCount(table.getCounts().getTotal(id), table.getCounts().getUnsealed(id), cutWatermark);
+    }
+
+    private void raiseBounds(int startId, int idCount, long[] sealed, long[] totals) {
+        for (int i = 0; i < idCount; i++) {
+            if ((totals[i] > maxTotal || sealed[i] > maxSealed) && !retainedIds.get(startId + i)) {
+                maxTotal = Math.max(maxTotal, totals[i]);
+                maxSealed = Math.max(maxSealed, sealed[i]);
+            }
+        }
     }
 
     /** Reads a few slots at a time: enough to overlap cache misses, and few enough that the entries die young. */

@@ -3,13 +3,19 @@ package io.edgetopk.site.storage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntFunction;
 
 /** Selects the items with the largest counts from a stream. */
 final class Largest<T> {
-    private record Counted<T>(T item, long count) {}
+    private record Counted<T>(T item, long count) implements Comparable<Counted<T>> {
+        @Override
+        public int compareTo(Counted<T> other) {
+            return Long.compare(count, other.count);
+        }
+    }
 
     private final int capacity;
-    private final PriorityQueue<Counted<T>> heap = new PriorityQueue<>(Comparator.comparingLong(Counted::count));
+    private final PriorityQueue<Counted<T>> heap = new PriorityQueue<>();
     private long floor;
 
     /** Selects at most {@code capacity} items, among those whose count is greater than {@code threshold}. */
@@ -34,10 +40,19 @@ final class Largest<T> {
         }
     }
 
+    /** Adds the item at each of the first {@code length} indexes of {@code counts} whose count is large enough. */
+    void offerAll(long[] counts, int length, IntFunction<T> itemAtIndex) {
+        for (int index = 0; index < length; index++) {
+            if (counts[index] > floor) {
+                add(itemAtIndex.apply(index), counts[index]);
+            }
+        }
+    }
+
     /** Returns the selected items by descending count. */
     List<T> getItems() {
         return heap.stream()
-                .sorted(Comparator.<Counted<T>>comparingLong(Counted::count).reversed())
+                .sorted(Comparator.reverseOrder())
                 .map(Counted::item)
                 .toList();
     }

@@ -74,6 +74,11 @@ final class PageMemory {
         prefetchSum = sum;
     }
 
+    /** Returns a view of {@code length} bytes within one page. */
+    ByteBuffer slice(long address, int length) {
+        return getSlab(address).slice(getOffset(address), length).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
     int getInt(long address) {
         return getSlab(address).getInt(getOffset(address));
     }
