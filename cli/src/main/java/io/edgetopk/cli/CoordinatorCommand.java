@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,6 +98,8 @@ final class CoordinatorCommand implements Callable<Integer> {
     /** Needs no shutdown hook: a committed entry is durable, so every stop is handled like a crash. */
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // The gRPC inside Ratis logs through the JDK, in another format.
+        Logger.getLogger("").setLevel(Level.SEVERE);
         var settings = new ServerSettings(
                 id,
                 dataDirectory,

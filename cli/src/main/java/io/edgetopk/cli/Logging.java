@@ -20,6 +20,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
             "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %replace(%msg){'\\p{Cc}','?'}%n";
 
     private static final String PRODUCT_LOGGER = "io.edgetopk";
+    private static final String RAFT_LOGGER = "org.apache.ratis";
 
     enum Threshold {
         ERROR,
@@ -55,6 +56,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
             case DEBUG -> Level.INFO;
         };
         context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(libraryLevel);
+        // Ratis warns of each failed attempt to reach a replica. The coordinator logs the outage once.
+        context.getLogger(RAFT_LOGGER).setLevel(threshold == Threshold.DEBUG ? libraryLevel : Level.ERROR);
         context.getLogger(PRODUCT_LOGGER).setLevel(Level.toLevel(threshold.name()));
     }
 }

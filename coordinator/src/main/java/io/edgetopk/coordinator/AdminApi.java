@@ -120,7 +120,7 @@ final class AdminApi {
 
     private CompletableFuture<Response> runOperation(
             Supplier<CompletableFuture<CommitResult>> operation, String successMessage) {
-        return ReadApi.confirmCurrent(replica)
+        return HttpFailures.mapNotCurrent(replica.awaitBarrier())
                 .thenCompose(ignored -> HttpFailures.mapUnavailable(operation.get(), 504, "outcome_unknown"))
                 .thenApply(result -> {
                     if (result.refusal() != null) {

@@ -3,38 +3,57 @@ package io.edgetopk.coordinator;
 import io.edgetopk.protocol.coordinator.Answer;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the changes between answers that an operator should know of. */
+/** Logs the changes between answers that an operator should know of. Not thread-safe. */
 final class AnswerLog {
     private static final int MAX_LISTED_SITES = 10;
+
+    /** Hundreds of sites can come or go within a second, each in a version of its own. */
+    private static final long MIN_SITE_LOG_INTERVAL_MS = 1_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(AnswerLog.class);
 
-    private AnswerLog() {}
+    private Answer.@Nullable Status status;
+    private List<String> unreachableSites = List.of();
+    private List<String> lostLogSites = List.of();
+    private long nextSiteLogMs;
 
-    static void logChanges(Answer previous, Answer current) {
-        if (current.status() != previous.status()) {
-            switch (current.status()) {
-                case LIVE ->
-                    LOG.info("The ranking is live: {} sites", current.sites().size());
-                case DEGRADED ->
-                    LOG.warn("The ranking is degraded: stale {}", abbreviateIds(findIds(current, Answer.Site::stale)));
-                case BLOCKED ->
-                    LOG.warn(
-                            "The ranking is blocked: {}, {}",
-                            current.blockedReason(),
-                            abbreviateIds(current.blockedBy()));
-            }
+    void logChanges(Answer answer, long nowMs) {
+        if (answer.status() != status) {
+            status = answer.status();
+            logStatus(answer);
         }
-        logSetChange("Unreachable", previous, current, site -> !site.reachable());
-        logSetChange("With a lost log", previous, current, site -> site.state() == Answer.SiteState.LOG_LOST);
+        if (nowMs >= nextSiteLogMs) {
+            unreachableSites =
+                    logIfChanged("Unreachable", unreachableSites, findIds(answer, site -> !site.reachable()), nowMs);
+            lostLogSites = logIfChanged(
+                    "With a lost log",
+                    lostLogSites,
+                    findIds(answer, site -> site.state() == Answer.SiteState.LOG_LOST),
+                    nowMs);
+        }
     }
 
-    private static void logSetChange(String label, Answer previous, Answer current, Predicate<Answer.Site> condition) {
-        List<String> ids = findIds(current, condition);
-        if (!ids.equals(findIds(previous, condition))) {
-            LOG.info("{}: {}", label, abbreviateIds(ids));
+    private List<String> logIfChanged(String label, List<String> previous, List<String> current, long nowMs) {
+        if (!current.equals(previous)) {
+            LOG.info("{}: {}", label, abbreviateIds(current));
+            nextSiteLogMs = nowMs + MIN_SITE_LOG_INTERVAL_MS;
+        }
+        return current;
+    }
+
+    private static void logStatus(Answer answer) {
+        switch (answer.status()) {
+            case LIVE ->
+                LOG.info("The ranking is live: {} sites", answer.sites().size());
+            case DEGRADED ->
+                LOG.warn("The ranking is degraded; stale: {}", abbreviateIds(findIds(answer, Answer.Site::stale)));
+            case BLOCKED ->
+                LOG.warn(
+                        "The ranking is blocked ({}) by {}", answer.blockedReason(), abbreviateIds(answer.blockedBy()));
         }
     }
 
@@ -44,8 +63,9 @@ final class AnswerLog {
 
     private static String abbreviateIds(List<String> ids) {
         int omittedCount = ids.size() - MAX_LISTED_SITES;
-        return omittedCount > 0
-                ? "sites " + ids.subList(0, MAX_LISTED_SITES) + " and " + omittedCount + " more"
-                : "sites " + ids;
+        if (omittedCount > 0) {
+            return String.join(", ", ids.subList(0, MAX_LISTED_SITES)) + " and " + omittedCount + " more";
+        }
+        return ids.isEmpty() ? "no site" : String.join(", ", ids);
     }
 }

@@ -1,6 +1,7 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.CoordinatorStatus.Statistics;
+import io.edgetopk.coordinator.replication.LeaderTime;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
@@ -14,19 +15,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unavailableReason why an answer is null
  * @param clusterId in hexadecimal, or null before initialization
+ * @param expiry when the next stale flag is due
  */
 record AppliedState(
         @Nullable PublishedAnswer answer,
         @Nullable PublishedAnswer reachableAnswer,
         String unavailableReason,
         @Nullable String clusterId,
-        Statistics statistics) {
+        Statistics statistics,
+        LeaderTime expiry) {
 
-    static final AppliedState INITIAL =
-            new AppliedState(null, null, "no log entry is applied yet", null, new Statistics(0, 0, 0, 0, 0));
+    static final AppliedState INITIAL = new AppliedState(
+            null, null, "no log entry is applied yet", null, new Statistics(0, 0, 0, 0, 0), new LeaderTime(0, 0));
 
-    /** Returns the current state of {@code protocol}. An unchanged answer keeps its encodings. */
-    AppliedState captureNext(CoordinatorProtocol protocol) {
+    /** Returns whether the stale flags are still true at {@code time}. Clocks of different terms do not compare. */
+    boolean isValidAt(LeaderTime time) {
+        return time.term() == expiry.term() && time.monotonicMs() < expiry.monotonicMs();
+    }
+
+    /**
+     * Returns the current state of {@code protocol}. An unchanged answer keeps its encodings.
+     *
+     * @param term of the last applied entry, or 0 if it is unknown
+     */
+    AppliedState captureNext(CoordinatorProtocol protocol, long term) {
         PublishedAnswer nextAnswer = reuseOrPublish(answer, protocol.getAnswer());
         PublishedAnswer nextReachableAnswer = reuseOrPublish(reachableAnswer, protocol.getReachableAnswer());
         OptionalLong id = protocol.getClusterId();
@@ -41,7 +53,8 @@ record AppliedState(
                         figures.trackedEntries(),
                         figures.watchedKeys(),
                         figures.rounds(),
-                        figures.plans()));
+                        figures.plans()),
+                new LeaderTime(term, protocol.getAnswerExpiryMs()));
     }
 
     private static @Nullable PublishedAnswer reuseOrPublish(@Nullable PublishedAnswer previous, Optional<Answer> next) {

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.coordinator.replication.Leadership;
+import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.Replica;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
+import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.transport.Addresses;
@@ -29,7 +31,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ public final class CoordinatorServer implements Closeable {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final ProtocolDriver driver;
     private final Replica replica;
+    private final ConsistentReader reader;
     private final StreamHub streams;
 
     /** Separate groups, so that a crowd of readers cannot delay the sites' reports. */
@@ -64,8 +66,8 @@ public final class CoordinatorServer implements Closeable {
         driver = new ProtocolDriver(new CoordinatorProtocol(settings.ranking()), new DriverEnvironment());
         replica = new Replica(
                 createReplicaSettings(settings, credentials), driver, Commands.barrier(), this::createDetails);
-        streams = new StreamHub(
-                replica::awaitBarrier, () -> driver.getAppliedState().answer(), settings.electionTimeoutMs());
+        reader = new ConsistentReader(replica::awaitReadIndex, replica::awaitBarrier, driver::getAppliedState);
+        streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
     }
@@ -109,7 +111,7 @@ public final class CoordinatorServer implements Closeable {
         var status = new StatusReader(replica, driver::getAppliedState);
         registerMetrics();
         var router = new Router();
-        new ReadApi(replica, driver::getAppliedState, streams).addRoutes(router);
+        new ReadApi(reader, streams).addRoutes(router);
         router.addRoute(
                         "GET",
                         "/v1/status",
@@ -178,6 +180,8 @@ public final class CoordinatorServer implements Closeable {
     }
 
     private final class DriverEnvironment implements ProtocolDriver.Environment {
+        private final AnswerLog answerLog = new AnswerLog();
+
         @Override
         public CompletableFuture<?> proposeCommand(byte[] command) {
             long startNanos = System.nanoTime();
@@ -186,10 +190,10 @@ public final class CoordinatorServer implements Closeable {
         }
 
         @Override
-        public void handleNewAnswer(@Nullable PublishedAnswer previous, PublishedAnswer current) {
+        public void handleNewAnswer(Answer answer) {
             streams.requestBroadcast();
-            if (previous != null && replica.getLeadership().isSelf()) {
-                AnswerLog.logChanges(previous.getAnswer(), current.getAnswer());
+            if (replica.getLeadership().isSelf()) {
+                answerLog.logChanges(answer, MonotonicClock.getNowMs());
             }
         }
 

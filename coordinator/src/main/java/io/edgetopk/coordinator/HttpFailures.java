@@ -9,6 +9,11 @@ import java.util.concurrent.CompletableFuture;
 final class HttpFailures {
     private HttpFailures() {}
 
+    /** Answers 503 if {@code read} fails because this replica cannot prove that it is current. */
+    static <T> CompletableFuture<T> mapNotCurrent(CompletableFuture<T> read) {
+        return mapUnavailable(read, 503, "not_current");
+    }
+
     /** Returns {@code future} with an {@link UnavailableException} replaced by the given error response. */
     static <T> CompletableFuture<T> mapUnavailable(CompletableFuture<T> future, int status, String code) {
         return future.exceptionallyCompose(error -> CompletableFuture.failedFuture(

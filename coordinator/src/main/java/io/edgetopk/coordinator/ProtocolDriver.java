@@ -5,6 +5,7 @@ import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.transport.link.Link;
@@ -39,7 +40,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     interface Environment {
         CompletableFuture<?> proposeCommand(byte[] command);
 
-        void handleNewAnswer(@Nullable PublishedAnswer previous, PublishedAnswer current);
+        void handleNewAnswer(Answer answer);
 
         void handleLeadershipChanged(Leadership leadership);
 
@@ -77,7 +78,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     public Optional<String> applyCommand(long term, long monotonicMs, long epochMs, byte[] command) {
         return callAndWait(() -> {
             runStep(nowMs -> protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, nowMs));
-            publishState();
+            publishState(term);
             return protocol.getLastCommandError();
         });
     }
@@ -91,7 +92,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     public void restoreSnapshot(byte[] snapshot) {
         callAndWait(() -> {
             protocol.restoreSnapshot(snapshot);
-            publishState();
+            publishState(0);
             return Optional.empty();
         });
     }
@@ -222,12 +223,12 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     @SuppressWarnings("ReferenceEquality") // An unchanged answer is the same instance.
-    private void publishState() {
+    private void publishState(long term) {
         AppliedState previous = appliedState;
-        AppliedState current = previous.captureNext(protocol);
+        AppliedState current = previous.captureNext(protocol, term);
         appliedState = current;
         if (current.answer() != null && current.answer() != previous.answer()) {
-            environment.handleNewAnswer(previous.answer(), current.answer());
+            environment.handleNewAnswer(current.answer().getAnswer());
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.edgetopk.coordinator;
 
-import io.edgetopk.coordinator.replication.Replica;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
@@ -8,29 +7,21 @@ import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.http.Scope;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The rankings over HTTP. Each response follows a barrier that was submitted after its request arrived. */
+/** The rankings over HTTP. Each response is a linearizable read. */
 final class ReadApi {
     /** The coding {@code gzip} in an Accept-Encoding header, unless its weight is 0. */
     private static final Pattern ACCEPTS_GZIP =
             Pattern.compile("\\bgzip\\b(?!\\s*;\\s*q=0(?:\\.0*)?\\s*(?:,|$))", Pattern.CASE_INSENSITIVE);
 
-    private final Replica replica;
-    private final Supplier<AppliedState> appliedState;
+    private final ConsistentReader reader;
     private final StreamHub streams;
 
-    ReadApi(Replica replica, Supplier<AppliedState> appliedState, StreamHub streams) {
-        this.replica = replica;
-        this.appliedState = appliedState;
+    ReadApi(ConsistentReader reader, StreamHub streams) {
+        this.reader = reader;
         this.streams = streams;
-    }
-
-    /** Waits for a barrier, and fails with a 503 if this replica cannot prove that it is current. */
-    static CompletableFuture<Void> confirmCurrent(Replica replica) {
-        return HttpFailures.mapUnavailable(replica.awaitBarrier(), 503, "not_current");
     }
 
     void addRoutes(Router router) {
@@ -62,8 +53,7 @@ final class ReadApi {
     }
 
     private CompletableFuture<PublishedAnswer> readAnswer(Function<AppliedState, @Nullable PublishedAnswer> selector) {
-        return confirmCurrent(replica).thenApply(ignored -> {
-            AppliedState state = appliedState.get();
+        return HttpFailures.mapNotCurrent(reader.readState()).thenApply(state -> {
             PublishedAnswer answer = selector.apply(state);
             if (answer == null) {
                 String code = state.clusterId() == null ? "not_initialized" : "no_answer";

@@ -17,17 +17,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends new versions to the readers of {@code /v1/topk/stream}. Thread-safe; its state belongs to one thread.
  *
- * <p>Each event is a linearizable read: it follows a barrier of its own. A replica that was paused or cut off may
- * still apply old entries, but cannot commit that barrier, and closes its streams instead. Versions that are published
- * during one barrier are merged into the latest.
+ * <p>Each event is a linearizable read of its own. A replica that was paused or cut off may still apply old entries,
+ * but cannot complete that read, and closes its streams instead. Versions that are published during one read are
+ * merged into the latest.
  */
 final class StreamHub implements AutoCloseable {
     /** A replica that receives no entries finds out at this interval. */
     private static final long CHECK_INTERVAL_MS = 1_000;
 
-    private final Supplier<CompletableFuture<Void>> barrier;
-    private final Supplier<@Nullable PublishedAnswer> latestAnswer;
-    private final long maxBarrierAgeMs;
+    private final Supplier<CompletableFuture<AppliedState>> readState;
+    private final long maxReadAgeMs;
     private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
             1, task -> new Thread(task, "streams"), new ThreadPoolExecutor.DiscardPolicy());
     private final Map<EventStream, Long> sentVersions = new HashMap<>();
@@ -35,14 +34,10 @@ final class StreamHub implements AutoCloseable {
     private boolean isBroadcastRequested;
     private volatile int streamCount;
 
-    /** @param maxBarrierAgeMs a barrier older than this is repeated once, as the process may have been paused since */
-    StreamHub(
-            Supplier<CompletableFuture<Void>> barrier,
-            Supplier<@Nullable PublishedAnswer> latestAnswer,
-            long maxBarrierAgeMs) {
-        this.barrier = barrier;
-        this.latestAnswer = latestAnswer;
-        this.maxBarrierAgeMs = maxBarrierAgeMs;
+    /** @param maxReadAgeMs a read older than this is repeated once, as the process may have been paused since */
+    StreamHub(Supplier<CompletableFuture<AppliedState>> readState, long maxReadAgeMs) {
+        this.readState = readState;
+        this.maxReadAgeMs = maxReadAgeMs;
         var unused = thread.scheduleWithFixedDelay(
                 this::startBroadcast, CHECK_INTERVAL_MS, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -86,18 +81,18 @@ final class StreamHub implements AutoCloseable {
         }
     }
 
-    /** A stream that is added during the barrier waits for the next one. */
+    /** A stream that is added during the read waits for the next one. */
     private void confirmAndSend(boolean mayRepeat) {
         isBroadcastRequested = false;
         List<EventStream> recipients = List.copyOf(sentVersions.keySet());
         long startMs = MonotonicClock.getNowMs();
         Futures.onCompletion(
-                barrier.get(),
-                ignored -> thread.execute(() -> {
-                    if (mayRepeat && MonotonicClock.getNowMs() - startMs > maxBarrierAgeMs) {
+                readState.get(),
+                state -> thread.execute(() -> {
+                    if (mayRepeat && MonotonicClock.getNowMs() - startMs > maxReadAgeMs) {
                         confirmAndSend(false);
                     } else {
-                        sendLatestAnswer(recipients);
+                        sendAnswer(state.answer(), recipients);
                         finishBroadcast();
                     }
                 }),
@@ -107,8 +102,7 @@ final class StreamHub implements AutoCloseable {
                 }));
     }
 
-    private void sendLatestAnswer(List<EventStream> recipients) {
-        PublishedAnswer answer = latestAnswer.get();
+    private void sendAnswer(@Nullable PublishedAnswer answer, List<EventStream> recipients) {
         if (answer == null) {
             return;
         }

@@ -35,8 +35,10 @@ final class PeerClient implements AutoCloseable {
             return Futures.failAsUnavailable("the replica is closed");
         }
         ManagedChannel channel = channels.computeIfAbsent(address, this::openChannel);
-        // gRPC would wait up to two minutes between connection attempts; the callers set the pace instead.
-        channel.resetConnectBackoff();
+        if (method.equals(PeerMethods.PROBE)) {
+            // gRPC would wait up to two minutes between connection attempts; the probes set the pace instead.
+            channel.resetConnectBackoff();
+        }
         var result = new CompletableFuture<R>();
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS);
         ClientCalls.asyncUnaryCall(channel.newCall(method, options), request, new StreamObserver<>() {

@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -13,6 +14,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that replicas make to each other beside Raft's own: JSON over gRPC on the Raft port. */
 final class PeerMethods {
@@ -28,16 +30,29 @@ final class PeerMethods {
     static final MethodDescriptor<Membership, CommitResult> SET_MEMBERS =
             describe("SetMembers", Membership.class, CommitResult.class);
 
+    /** Takes the id of the replica that the caller expects. */
+    static final MethodDescriptor<String, ReadState> READ = describe("Read", String.class, ReadState.class);
+
     record Membership(Map<String, String> addresses) {}
+
+    /**
+     * A replica's part of a {@link ReadIndex}. A follower fills in {@code term} only.
+     *
+     * @param lastCommandIndex of the last command that the leader knows to be committed
+     * @param members the leader's membership in id order, or empty during a change
+     */
+    record ReadState(long term, @Nullable Long lastCommandIndex, long monotonicMs, List<String> members) {}
 
     private PeerMethods() {}
 
     static ServerServiceDefinition bindService(
             Function<String, CompletableFuture<ReplicaReport>> probe,
+            Function<String, CompletableFuture<ReadState>> read,
             Function<byte[], CompletableFuture<CommitResult>> submit,
             Function<Membership, CompletableFuture<CommitResult>> setMembers) {
         return ServerServiceDefinition.builder(SERVICE_NAME)
                 .addMethod(PROBE, createHandler(probe))
+                .addMethod(READ, createHandler(read))
                 .addMethod(SUBMIT, createHandler(submit))
                 .addMethod(SET_MEMBERS, createHandler(setMembers))
                 .build();

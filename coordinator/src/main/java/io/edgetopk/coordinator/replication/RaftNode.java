@@ -123,6 +123,15 @@ final class RaftNode implements Closeable {
         return stateMachine.awaitApplied(logIndex);
     }
 
+    /**
+     * Returns an index at or after every committed command that this replica knows of. The commit index itself is
+     * often that of a commit marker, whose own commit a follower learns only from the next heartbeat.
+     */
+    CompletableFuture<Long> findLastCommittedCommand() {
+        return awaitApplied(division.getRaftLog().getLastCommittedIndex())
+                .thenApply(ignored -> stateMachine.getLastCommandIndex());
+    }
+
     /** Commits {@code command} if this replica leads. */
     CompletableFuture<CommitResult> appendCommand(byte[] command) {
         return submitRequest(() -> server.submitClientRequestAsync(RaftClientRequest.newBuilder()
@@ -139,6 +148,13 @@ final class RaftNode implements Closeable {
     CompletableFuture<CommitResult> setMembers(Map<String, String> addresses) {
         return submitRequest(() -> server.setConfigurationAsync(new SetConfigurationRequest(
                 clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), toPeers(addresses))));
+    }
+
+    /** Returns whether this replica leads and {@code peerId} has answered an append within {@code maxAgeMs}. */
+    boolean isReplicatingTo(String peerId, long maxAgeMs) {
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .anyMatch(follower -> follower.getId().getId().toStringUtf8().equals(peerId)
+                        && follower.getLastRpcElapsedTimeMs() <= maxAgeMs);
     }
 
     /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
@@ -176,7 +192,8 @@ final class RaftNode implements Closeable {
                 submitRequest(() -> server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
                         clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), SNAPSHOT_TIMEOUT_MS))),
                 result -> LOG.debug("Took a snapshot at index {}", result.logIndex()),
-                error -> LOG.warn("Cannot take a snapshot: {}", error.getMessage()));
+                // Ratis logs a failed write itself, and lets the timer of an old request fail a later one.
+                error -> LOG.debug("No snapshot was taken: {}", error.getMessage()));
     }
 
     private CompletableFuture<CommitResult> submitRequest(

@@ -53,6 +53,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final Runnable requestSnapshot;
     private long bytesSinceSnapshot;
     private long applyNanosSinceSnapshot;
+    private volatile long lastCommandIndex = -1;
     private volatile boolean isPaused;
 
     RatisStateMachine(
@@ -76,11 +77,16 @@ final class RatisStateMachine extends BaseStateMachine {
         return Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.array()));
     }
 
-    /** Returns a future that completes when the command at {@code logIndex} has been applied on this replica. */
+    /** Returns a future that completes when the entry at {@code logIndex} has been applied on this replica. */
     CompletableFuture<Void> awaitApplied(long logIndex) {
         CompletableFuture<Void> waiter = indexWaiters.computeIfAbsent(logIndex, index -> new CompletableFuture<>());
         completeIndexWaiters();
         return waiter;
+    }
+
+    /** Returns the index of the last applied command, or of a snapshot that follows it. */
+    long getLastCommandIndex() {
+        return lastCommandIndex;
     }
 
     @Override
@@ -137,6 +143,12 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        super.notifyTermIndexUpdated(term, index);
+        completeIndexWaiters();
+    }
+
+    @Override
     public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId leaderId) {
         onRoleChanged.run();
     }
@@ -171,6 +183,7 @@ final class RatisStateMachine extends BaseStateMachine {
         Message reply = delegate.applyCommand(entry.getTerm(), monotonicMs, epochMs, command)
                 .map(Message::valueOf)
                 .orElse(Message.EMPTY);
+        lastCommandIndex = entry.getIndex();
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         completeIndexWaiters();
 
@@ -192,6 +205,7 @@ final class RatisStateMachine extends BaseStateMachine {
         byte[] snapshot = Files.readAllBytes(file.toPath());
         MD5FileUtil.verifySavedMD5(file, computeDigest(snapshot));
         delegate.restoreSnapshot(snapshot);
+        lastCommandIndex = info.getIndex();
         setLastAppliedTermIndex(info.getTermIndex());
         completeIndexWaiters();
     }

@@ -10,21 +10,23 @@ import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,16 +51,18 @@ public final class Replica implements Closeable {
     private final DataDirectory directory;
     private final PeerClient client;
     private final RestartGate gate = new RestartGate(this::fetchCandidateFence);
-    private final SharedBarrier barrier = new SharedBarrier(this::commitBarrier);
+    private final SharedBarrier<Void> barrier = new SharedBarrier<>(this::commitBarrier);
     private final Recovery recovery;
     private final RaftNode node;
     private final PeerMonitor monitor;
+    private final ReadIndex readIndex;
+    private final Set<Consumer<Throwable>> readCancellers = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService leadershipThread = createScheduler("raft-leadership");
     private final ScheduledExecutorService probeThread = createScheduler("raft-probe");
     private final ExecutorService blockingExecutor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("raft-reconnect", true));
     private volatile Leadership leadership = Leadership.NONE;
-    private volatile @Nullable CompletableFuture<Void> barrierInFlight;
+
     private volatile boolean isClosed;
 
     /**
@@ -98,6 +102,7 @@ public final class Replica implements Closeable {
                 () -> leadershipThread.execute(this::refreshLeadership),
                 (builder, types) -> addServices(builder, interceptors));
         monitor = new PeerMonitor(settings, node, client, blockingExecutor);
+        readIndex = new ReadIndex(settings, node, gate, client);
     }
 
     /** Loads the latest snapshot, listens for peers and begins recovery. The caller closes the replica on failure. */
@@ -160,7 +165,19 @@ public final class Replica implements Closeable {
         return callLeader(PeerMethods.SUBMIT, command, this::proposeCommand, COMMIT_TIMEOUT_MS);
     }
 
-    /** Completes once the local state includes every command that was committed before this call. */
+    /**
+     * Completes once the local state includes every command that was committed before this call, and writes nothing.
+     *
+     * @return the leader's time during the call; or empty, which proves nothing: use {@link #awaitBarrier} then
+     */
+    public CompletableFuture<Optional<LeaderTime>> awaitReadIndex() {
+        Leadership current = leadership;
+        return current.leaderId() == null || !recovery.isRecovered()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : limitRead(readIndex.awaitReadIndex(current.term(), current.leaderId()));
+    }
+
+    /** Commits the barrier command after this call began, and completes once it is applied locally. */
     public CompletableFuture<Void> awaitBarrier() {
         return barrier.awaitNext();
     }
@@ -208,6 +225,7 @@ public final class Replica implements Closeable {
     private NettyServerBuilder addServices(NettyServerBuilder builder, List<ServerInterceptor> interceptors) {
         builder.addService(PeerMethods.bindService(
                         callerId -> CompletableFuture.completedFuture(createReport()),
+                        expectedId -> readIndex.describeSelf(expectedId),
                         this::proposeCommand,
                         this::changeMembership))
                 .intercept(gate);
@@ -253,8 +271,15 @@ public final class Replica implements Closeable {
         int timeoutMs = settings.getRequestTimeoutMs();
         CompletableFuture<Void> applied = callLeader(PeerMethods.SUBMIT, barrierCommand, node::appendCommand, timeoutMs)
                 .thenCompose(result -> node.awaitApplied(result.logIndex()));
-        barrierInFlight = applied;
-        return Futures.limitDuration(applied, timeoutMs, "the read barrier").thenRun(recovery::markRecovered);
+        return limitRead(applied).thenRun(recovery::markRecovered);
+    }
+
+    /** Fails {@code read} at the timeout, or earlier if the leader changes. */
+    private <T> CompletableFuture<T> limitRead(CompletableFuture<T> read) {
+        Consumer<Throwable> canceller = read::completeExceptionally;
+        readCancellers.add(canceller);
+        return Futures.limitDuration(read, settings.getRequestTimeoutMs(), "the check with the other replicas")
+                .whenComplete((result, error) -> readCancellers.remove(canceller));
     }
 
     private void refreshLeadership() {
@@ -269,16 +294,15 @@ public final class Replica implements Closeable {
         if (current.equals(previous)) {
             return;
         }
-        CompletableFuture<Void> interrupted = barrierInFlight;
+        List<Consumer<Throwable>> cancellers = List.copyOf(readCancellers);
         leadership = current;
         LOG.info(
                 "Term {}: {}",
                 current.term(),
                 current.leaderId() == null ? "no leader" : current.leaderId() + " leads");
         stateMachine.handleLeadershipChanged(current);
-        if (interrupted != null) {
-            interrupted.completeExceptionally(new UnavailableException("leader " + previous.leaderId() + " was lost"));
-        }
+        var cause = new UnavailableException("leader " + previous.leaderId() + " was lost");
+        cancellers.forEach(canceller -> canceller.accept(cause));
     }
 
     private void runProbeRound() {

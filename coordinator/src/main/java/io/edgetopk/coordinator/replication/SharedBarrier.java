@@ -5,22 +5,22 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets any number of readers share barrier entries, with at most one in flight. A reader never joins the barrier in
+ * Lets any number of readers share read barriers, with at most one in flight. A reader never joins the barrier in
  * flight, which was submitted before the read arrived and so may precede a write that the read must see.
  */
-final class SharedBarrier {
-    private final Supplier<CompletableFuture<Void>> commitBarrier;
+public final class SharedBarrier<T> {
+    private final Supplier<CompletableFuture<T>> runBarrier;
     private boolean isInFlight;
-    private @Nullable CompletableFuture<Void> next;
+    private @Nullable CompletableFuture<T> next;
 
-    /** @param commitBarrier returns a future that always completes: normally once the barrier is applied locally */
-    SharedBarrier(Supplier<CompletableFuture<Void>> commitBarrier) {
-        this.commitBarrier = commitBarrier;
+    /** @param runBarrier starts one barrier, and returns a future that always completes */
+    public SharedBarrier(Supplier<CompletableFuture<T>> runBarrier) {
+        this.runBarrier = runBarrier;
     }
 
     /** Returns the outcome of a barrier that is submitted after this call began. */
-    CompletableFuture<Void> awaitNext() {
-        CompletableFuture<Void> result;
+    public CompletableFuture<T> awaitNext() {
+        CompletableFuture<T> result;
         synchronized (this) {
             if (next == null) {
                 next = new CompletableFuture<>();
@@ -36,7 +36,7 @@ final class SharedBarrier {
     }
 
     private void submitNext() {
-        CompletableFuture<Void> readers;
+        CompletableFuture<T> readers;
         synchronized (this) {
             readers = next;
             next = null;
@@ -46,10 +46,10 @@ final class SharedBarrier {
             }
         }
         Futures.onCompletion(
-                commitBarrier.get(),
-                ignored -> {
+                runBarrier.get(),
+                result -> {
                     submitNext();
-                    readers.complete(null);
+                    readers.complete(result);
                 },
                 error -> {
                     readers.completeExceptionally(error);
@@ -59,7 +59,7 @@ final class SharedBarrier {
 
     /** Readers that arrived during a failed barrier fail with it instead of waiting for a second timeout. */
     private void failWaitingReaders(Throwable error) {
-        CompletableFuture<Void> readers;
+        CompletableFuture<T> readers;
         synchronized (this) {
             readers = next;
             next = null;

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
@@ -82,12 +83,40 @@ class ReplicaTest {
         List<String> others = group.getOtherPeers(leader);
         others.forEach(other -> group.partitionReplicas(leader, other));
 
-        assertThatThrownBy(group.getReplica(leader).awaitBarrier()::get).hasCauseInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> group.confirmCurrent(leader)).hasCauseInstanceOf(UnavailableException.class);
         group.writeValue(others.get(0), "during partition");
-        assertThatThrownBy(group.getReplica(leader).awaitBarrier()::get).hasCauseInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> group.confirmCurrent(leader)).hasCauseInstanceOf(UnavailableException.class);
 
         group.healPartitions();
         assertThat(group.readValues(leader)).containsExactly("during partition");
+    }
+
+    @Test
+    void leaderAndFollowerInAMinorityOfFiveServeNoRead() throws Exception {
+        group.startGroup("a", "b", "c", "d", "e");
+        String leader = group.awaitLeader();
+        List<String> others = group.getOtherPeers(leader);
+        List<String> minority = List.of(leader, others.get(0));
+        for (String id : minority) {
+            others.subList(1, others.size()).forEach(other -> group.partitionReplicas(id, other));
+        }
+        for (String id : minority) {
+            assertThatThrownBy(() -> group.confirmCurrent(id)).hasCauseInstanceOf(UnavailableException.class);
+        }
+    }
+
+    @Test
+    void readIndexAppendsNoEntry() throws Exception {
+        group.startGroup("a", "b", "c");
+        Replica follower =
+                group.getReplica(group.getOtherPeers(group.awaitLeader()).get(0));
+        await().atMost(TestGroup.TIMEOUT).ignoreExceptions().until(() -> {
+            LogPosition lastEntry = follower.createReport().lastEntry();
+            for (int count = 0; count < 10; count++) {
+                assertThat(follower.awaitReadIndex().get()).isPresent();
+            }
+            return follower.createReport().lastEntry().equals(lastEntry);
+        });
     }
 
     @Test

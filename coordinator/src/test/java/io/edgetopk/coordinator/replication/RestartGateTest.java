@@ -44,7 +44,7 @@ class RestartGateTest {
         group.startReplica("b");
         group.startReplica("c");
         assertNoReplicaServes("b", "c");
-        assertThatThrownBy(group.getReplica("b").awaitBarrier()::get).hasMessageContaining("replicas [a]");
+        assertThatThrownBy(() -> group.confirmCurrent("b")).hasMessageContaining("replicas [a]");
 
         group.startReplica("a");
         for (String id : List.of("c", "b", "a")) {
@@ -152,7 +152,7 @@ class RestartGateTest {
         long endNanos = System.nanoTime() + OBSERVATION.toNanos();
         await().atMost(TestGroup.TIMEOUT).pollInSameThread().until(() -> {
             for (String id : ids) {
-                assertThatThrownBy(group.getReplica(id).awaitBarrier()::get, "barrier on %s", id)
+                assertThatThrownBy(() -> group.confirmCurrent(id), "read on %s", id)
                         .hasCauseInstanceOf(UnavailableException.class);
             }
             return System.nanoTime() - endNanos > 0;

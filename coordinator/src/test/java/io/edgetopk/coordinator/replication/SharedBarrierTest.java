@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class SharedBarrierTest {
     private final List<CompletableFuture<Void>> commits = new ArrayList<>();
-    private final SharedBarrier barrier = new SharedBarrier(() -> {
+    private final SharedBarrier<Void> barrier = new SharedBarrier<>(() -> {
         var commit = new CompletableFuture<Void>();
         commits.add(commit);
         return commit;

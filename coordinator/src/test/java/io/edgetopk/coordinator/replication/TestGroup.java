@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
@@ -176,12 +177,19 @@ final class TestGroup implements AutoCloseable {
                 () -> replicas.get(id).submitCommand(value.getBytes(UTF_8)).get());
     }
 
-    /** Returns the values on replica {@code id} after its first successful barrier. */
+    /** Returns the values on replica {@code id} after its first successful read. */
     List<String> readValues(String id) {
         return retryUntilSuccess(() -> {
-            replicas.get(id).awaitBarrier().get();
+            confirmCurrent(id);
             return List.copyOf(stateMachines.get(id).values);
         });
+    }
+
+    /** Does what a read does, once: a read index, or a barrier if there is none. */
+    void confirmCurrent(String id) throws ExecutionException, InterruptedException {
+        if (replicas.get(id).awaitReadIndex().get().isEmpty()) {
+            replicas.get(id).awaitBarrier().get();
+        }
     }
 
     static <T> T retryUntilSuccess(Callable<T> operation) {

@@ -129,6 +129,14 @@ public final class CoordinatorProtocol {
         return Optional.ofNullable(state.reachablePublication.getAnswer());
     }
 
+    /**
+     * Returns when a stale flag of the answers is next due to change, on the clock that stamped the last committed
+     * entry. Until then a barrier changes nothing, so a driver may prove in another way that the state is current.
+     */
+    public long getAnswerExpiryMs() {
+        return state.getNextExpiryMs();
+    }
+
     /** Returns why there is no answer yet. */
     public String getUnavailableReason() {
         if (state.clusterId == 0) {
