@@ -94,9 +94,9 @@ final class AdminApi {
     }
 
     private Response forceRecovery() {
-        if (!replica.forceRecovery()) {
-            throw new HttpException(409, "refused", "this replica has recovered already");
-        }
+        replica.forceRecovery().ifPresent(reason -> {
+            throw new HttpException(409, "refused", reason);
+        });
         return createResponse("this replica no longer waits for the peers that are down");
     }
 

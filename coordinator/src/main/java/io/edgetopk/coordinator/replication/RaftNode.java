@@ -107,6 +107,10 @@ final class RaftNode implements Closeable {
         return LogPosition.of(entry == null && snapshot != null ? snapshot.getTermIndex() : entry);
     }
 
+    long getOriginEpochMs() {
+        return stateMachine.getOriginEpochMs();
+    }
+
     long getAppliedIndex() {
         return stateMachine.getLastAppliedTermIndex().getIndex();
     }

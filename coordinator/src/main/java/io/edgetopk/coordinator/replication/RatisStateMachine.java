@@ -33,11 +33,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adapts a {@link ReplicatedStateMachine} to Ratis, and owns the entry format and the snapshot files.
  *
- * <p>An entry is a format version (1 byte), the leader's monotonic and wall clocks (8 bytes each) and the command.
+ * <p>An entry is a format version (1 byte), the leader's monotonic and wall clocks (8 bytes each) and the command. A
+ * snapshot is the format version, the {@link #getOriginEpochMs origin} (8 bytes) and the delegate's bytes.
  */
 final class RatisStateMachine extends BaseStateMachine {
-    private static final byte ENTRY_FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 1;
     private static final int ENTRY_HEADER_BYTES = 1 + 2 * Long.BYTES;
+    private static final int SNAPSHOT_HEADER_BYTES = 1 + Long.BYTES;
 
     /** What Ratis stores and caches for an entry beside its payload, with the commit marker that follows it. */
     private static final int ENTRY_OVERHEAD_BYTES = 512;
@@ -54,6 +56,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private long bytesSinceSnapshot;
     private long applyNanosSinceSnapshot;
     private volatile long lastCommandIndex = -1;
+    private volatile long originEpochMs;
     private volatile boolean isPaused;
 
     RatisStateMachine(
@@ -70,7 +73,7 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Returns the entry for {@code command}, stamped with the clocks of this process. */
     static Message createEntry(byte[] command) {
         ByteBuffer entry = ByteBuffer.allocate(ENTRY_HEADER_BYTES + command.length)
-                .put(ENTRY_FORMAT_VERSION)
+                .put(FORMAT_VERSION)
                 .putLong(MonotonicClock.getNowMs())
                 .putLong(System.currentTimeMillis())
                 .put(command);
@@ -82,6 +85,11 @@ final class RatisStateMachine extends BaseStateMachine {
         CompletableFuture<Void> waiter = indexWaiters.computeIfAbsent(logIndex, index -> new CompletableFuture<>());
         completeIndexWaiters();
         return waiter;
+    }
+
+    /** Returns the stamp of the log's first command, which tells one group's history from another's, or 0. */
+    long getOriginEpochMs() {
+        return originEpochMs;
     }
 
     /** Returns the index of the last applied command, or of a snapshot that follows it. */
@@ -131,7 +139,12 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public long takeSnapshot() throws IOException {
         TermIndex lastApplied = getLastAppliedTermIndex();
-        byte[] snapshot = delegate.createSnapshot();
+        byte[] state = delegate.createSnapshot();
+        byte[] snapshot = ByteBuffer.allocate(SNAPSHOT_HEADER_BYTES + state.length)
+                .put(FORMAT_VERSION)
+                .putLong(originEpochMs)
+                .put(state)
+                .array();
         File file = storage.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
         try (var output = new AtomicFileOutputStream(file)) {
             output.write(snapshot);
@@ -171,15 +184,13 @@ final class RatisStateMachine extends BaseStateMachine {
     private Message applyEntry(LogEntryProto entry) {
         long startNanos = System.nanoTime();
         ByteBuffer payload = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
-        byte version = payload.get();
-        if (version != ENTRY_FORMAT_VERSION) {
-            throw new IllegalStateException("log entry index=" + entry.getIndex() + " has format version=" + version
-                    + ", expected " + ENTRY_FORMAT_VERSION);
-        }
+        checkFormatVersion(payload, "the log entry", entry.getIndex());
         long monotonicMs = payload.getLong();
         long epochMs = payload.getLong();
-        var command = new byte[payload.remaining()];
-        payload.get(command);
+        byte[] command = readRemainingBytes(payload);
+        if (originEpochMs == 0) {
+            originEpochMs = epochMs;
+        }
         Message reply = delegate.applyCommand(entry.getTerm(), monotonicMs, epochMs, command)
                 .map(Message::valueOf)
                 .orElse(Message.EMPTY);
@@ -204,7 +215,10 @@ final class RatisStateMachine extends BaseStateMachine {
         File file = info.getFile().getPath().toFile();
         byte[] snapshot = Files.readAllBytes(file.toPath());
         MD5FileUtil.verifySavedMD5(file, computeDigest(snapshot));
-        delegate.restoreSnapshot(snapshot);
+        ByteBuffer payload = ByteBuffer.wrap(snapshot);
+        checkFormatVersion(payload, "the snapshot", info.getIndex());
+        originEpochMs = payload.getLong();
+        delegate.restoreSnapshot(readRemainingBytes(payload));
         lastCommandIndex = info.getIndex();
         setLastAppliedTermIndex(info.getTermIndex());
         completeIndexWaiters();
@@ -215,6 +229,20 @@ final class RatisStateMachine extends BaseStateMachine {
         for (var waiter = reached.pollFirstEntry(); waiter != null; waiter = reached.pollFirstEntry()) {
             waiter.getValue().complete(null);
         }
+    }
+
+    private static void checkFormatVersion(ByteBuffer payload, String description, long logIndex) {
+        byte version = payload.get();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException(description + " at index=" + logIndex + " has format version=" + version
+                    + ", expected " + FORMAT_VERSION);
+        }
+    }
+
+    private static byte[] readRemainingBytes(ByteBuffer payload) {
+        var bytes = new byte[payload.remaining()];
+        payload.get(bytes);
+        return bytes;
     }
 
     private static MD5Hash computeDigest(byte[] snapshot) {

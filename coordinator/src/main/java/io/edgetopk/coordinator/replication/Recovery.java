@@ -1,9 +1,13 @@
 package io.edgetopk.coordinator.replication;
 
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,26 +58,54 @@ final class Recovery {
         if (isRecovered || (gate.getFence() != null && roundStartMs - fenceTimeMs < FENCE_RENEWAL_MS)) {
             return;
         }
-        Optional<Fence> fence = Fence.derive(self, peers.values(), roundStartMs >= earlierElectionsEndMs);
+        Optional<String> conflict = describeOriginConflict(self, peers.values());
+        Optional<Fence> fence = conflict.isPresent()
+                ? Optional.empty()
+                : Fence.derive(self, peers.values(), roundStartMs >= earlierElectionsEndMs);
         if (fence.isPresent()) {
             installFence(fence.get());
             return;
         }
-        var silent = new TreeSet<>(
-                Fence.findNewest(self, peers.values()).collectMembers().keySet());
-        silent.removeAll(peers.keySet());
-        silent.remove(self.id());
-        String reason = "has started and waits for the term and log position of replicas " + silent;
+        String reason = conflict.orElseGet(() -> describeSilence(self, peers));
         if (!reason.equals(waitReason) && gate.getFence() == null) {
             LOG.info("This replica {}", reason);
         }
         waitReason = reason;
     }
 
-    /** Accepts the reports at hand as sufficient. Committed entries that only silent replicas hold can be lost. */
-    synchronized void forceFence(ReplicaReport self, Collection<ReplicaReport> peers) {
-        LOG.warn("An operator forced recovery with the reports of {} peers", peers.size());
-        installFence(Fence.cover(self, peers));
+    /**
+     * Accepts the reports at hand as sufficient. Committed entries that only silent replicas hold can be lost.
+     *
+     * @return the reason for a refusal, or empty
+     */
+    synchronized Optional<String> forceFence(ReplicaReport self, Collection<ReplicaReport> peers) {
+        Optional<String> refusal =
+                isRecovered ? Optional.of("has recovered already") : describeOriginConflict(self, peers);
+        if (refusal.isEmpty()) {
+            LOG.warn("An operator forced recovery with the reports of {} peers", peers.size());
+            installFence(Fence.cover(self, peers));
+        }
+        return refusal.map(reason -> "replica " + self.id() + " " + reason);
+    }
+
+    /** Raft would take the logs of two groups for one wherever their terms and indexes coincide. */
+    private static Optional<String> describeOriginConflict(ReplicaReport self, Collection<ReplicaReport> peers) {
+        var origins = new TreeMap<String, Instant>();
+        Stream.concat(Stream.of(self), peers.stream())
+                .filter(report -> report.originEpochMs() != 0)
+                .forEach(report -> origins.put(report.id(), Instant.ofEpochMilli(report.originEpochMs())));
+        return Set.copyOf(origins.values()).size() > 1
+                ? Optional.of("finds the logs of different groups, begun at " + origins
+                        + ": empty the data directory that is from before a rebuild or from another cluster")
+                : Optional.empty();
+    }
+
+    private static String describeSilence(ReplicaReport self, Map<String, ReplicaReport> peers) {
+        var silent = new TreeSet<>(
+                Fence.findNewest(self, peers.values()).collectMembers().keySet());
+        silent.removeAll(peers.keySet());
+        silent.remove(self.id());
+        return "has started and waits for the term and log position of replicas " + silent;
     }
 
     private void installFence(Fence fence) {

@@ -52,6 +52,7 @@ public final class Replica implements Closeable {
     private final PeerClient client;
     private final RestartGate gate = new RestartGate(this::fetchCandidateFence);
     private final SharedBarrier<Void> barrier = new SharedBarrier<>(this::commitBarrier);
+    private final CompletableFuture<Void> replay = new CompletableFuture<>();
     private final Recovery recovery;
     private final RaftNode node;
     private final PeerMonitor monitor;
@@ -115,7 +116,14 @@ public final class Replica implements Closeable {
                     "cannot start the replica on " + settings.listenAddress() + " from " + settings.dataDirectory(),
                     Futures.unwrapError(e));
         }
-        probeThread.execute(this::runProbeRound);
+        // A report lacks the log's origin until the committed entries on disk have been replayed.
+        Futures.onCompletion(
+                node.findLastCommittedCommand(),
+                index -> {
+                    replay.complete(null);
+                    probeThread.execute(this::runProbeRound);
+                },
+                stateMachine::handleFatalError);
         var unused = leadershipThread.scheduleWithFixedDelay(
                 this::refreshLeadership, 0, LEADERSHIP_POLL_MS, TimeUnit.MILLISECONDS);
     }
@@ -141,6 +149,7 @@ public final class Replica implements Closeable {
         Leadership current = node.getLeadership();
         return new ReplicaReport(
                 settings.id(),
+                node.getOriginEpochMs(),
                 current.term(),
                 node.getLastEntry(),
                 current.isSelf(),
@@ -192,14 +201,10 @@ public final class Replica implements Closeable {
      * Lets a restarted replica vote without the word of the peers that are down. That is safe only if its disk is
      * neither old nor empty.
      *
-     * @return false if the replica had recovered already
+     * @return the reason for a refusal, or empty
      */
-    public boolean forceRecovery() {
-        if (recovery.isRecovered()) {
-            return false;
-        }
-        recovery.forceFence(createReport(), monitor.getReports().values());
-        return true;
+    public Optional<String> forceRecovery() {
+        return recovery.forceFence(createReport(), monitor.getReports().values());
     }
 
     @Override
@@ -224,7 +229,7 @@ public final class Replica implements Closeable {
 
     private NettyServerBuilder addServices(NettyServerBuilder builder, List<ServerInterceptor> interceptors) {
         builder.addService(PeerMethods.bindService(
-                        callerId -> CompletableFuture.completedFuture(createReport()),
+                        callerId -> replay.thenApply(ignored -> createReport()),
                         expectedId -> readIndex.describeSelf(expectedId),
                         this::proposeCommand,
                         this::changeMembership))

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a replica tells a peer that probes it.
  *
+ * @param originEpochMs the stamp of the first command of its log, which identifies the group, or 0 if it has none
  * @param isLeader whether the replica believes that it leads {@code term}
  * @param isRecovered whether it has applied an entry that was committed after its process started
  * @param fence null until it has heard from enough peers
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaReport(
         String id,
+        long originEpochMs,
         long term,
         LogPosition lastEntry,
         boolean isLeader,

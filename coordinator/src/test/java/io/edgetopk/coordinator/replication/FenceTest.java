@@ -95,6 +95,7 @@ class FenceTest {
                 .toList();
         return new ReplicaReport(
                 id,
+                1,
                 term,
                 lastEntry,
                 role == Role.LEADER,

@@ -58,11 +58,11 @@ class RestartGateTest {
         commitWriteThatOnlyReplicaAKeeps(Disk.OLD);
         group.startReplica("b");
         group.startReplica("c");
-        assertThat(group.getReplica("b").forceRecovery()).isTrue();
-        assertThat(group.getReplica("c").forceRecovery()).isTrue();
+        assertThat(group.getReplica("b").forceRecovery()).isEmpty();
+        assertThat(group.getReplica("c").forceRecovery()).isEmpty();
 
         assertThat(group.readValues("b")).containsExactly("before backup");
-        assertThat(group.getReplica("b").forceRecovery()).isFalse();
+        assertThat(group.getReplica("b").forceRecovery()).contains("replica b has recovered already");
     }
 
     @Test
@@ -110,6 +110,40 @@ class RestartGateTest {
         group.healPartitions();
         group.startReplica("a");
         assertThat(group.readValues("c")).containsExactly("before backup", "after backup");
+    }
+
+    @Test
+    void survivorOfTwoLostDisksDoesNotServeItsIncompleteLog() throws Exception {
+        commitWriteThatOnlyReplicaAKeeps(Disk.EMPTY);
+        group.deleteDisk("a");
+        for (String id : List.of("a", "b", "c")) {
+            group.startReplica(id);
+        }
+        TestGroup.retryUntilSuccess(() -> group.getReplica("c").createReport().fence());
+        assertNoReplicaServes("a", "b", "c");
+    }
+
+    @Test
+    void diskFromBeforeARebuildIsRefused() throws Exception {
+        group.startGroup("a", "b", "c");
+        group.writeValue("a", "first group");
+        group.readValues("b");
+        group.close();
+        group.backUpDisk("b");
+        for (String id : List.of("a", "b", "c")) {
+            group.deleteDisk(id);
+        }
+        group.startGroup("a", "b", "c");
+        group.writeValue("a", "second group");
+        group.stopReplica("b");
+        group.restoreDisk("b");
+        group.startReplica("b");
+
+        await().atMost(TestGroup.TIMEOUT)
+                .untilAsserted(() ->
+                        assertThatThrownBy(() -> group.confirmCurrent("b")).hasMessageContaining("different groups"));
+        assertThat(group.getReplica("b").forceRecovery()).isPresent();
+        assertThat(group.readValues("c")).containsExactly("second group");
     }
 
     @Test
