@@ -30,7 +30,7 @@ final class CountArray {
 
     interface GroupVisitor {
         /** Receives the counts of the ids from {@code startId} on. The arrays are reused for the next group. */
-        void visitGroup(int startId, int idCount, long[] sealed, long[] totals);
+        void visitGroup(int startId, int idCount, long[] sealedCounts, long[] totals);
     }
 
     private final PageMemory memory;
@@ -128,11 +128,11 @@ final class CountArray {
 
     /** Visits all counts in the order of their ids. */
     void scanGroups(GroupVisitor visitor) {
-        long[] sealed = new long[GROUP_SIZE];
+        long[] sealedCounts = new long[GROUP_SIZE];
         long[] totals = new long[GROUP_SIZE];
         for (int startId = 0; startId < size; startId += GROUP_SIZE) {
-            readGroup(startId, sealed, totals);
-            visitor.visitGroup(startId, Math.min(GROUP_SIZE, size - startId), sealed, totals);
+            readGroup(startId, sealedCounts, totals);
+            visitor.visitGroup(startId, Math.min(GROUP_SIZE, size - startId), sealedCounts, totals);
         }
     }
 
@@ -163,11 +163,13 @@ final class CountArray {
         unsealedPages.forEach(memory::freePage);
     }
 
-    private void readGroup(int startId, long[] sealed, long[] totals) {
-        memory.slice(getSealedAddress(startId), GROUP_SIZE * Long.BYTES).asLongBuffer().get(sealed);
+    private void readGroup(int startId, long[] sealedCounts, long[] totals) {
+        memory.slice(getSealedAddress(startId), GROUP_SIZE * Long.BYTES)
+                .asLongBuffer()
+                .get(sealedCounts);
         sliceUnsealedGroup(startId).get(groupUnsealed);
         for (int i = 0; i < GROUP_SIZE; i++) {
-            totals[i] = sealed[i] + decodeUnsealed(startId + i, groupUnsealed[i]);
+            totals[i] = sealedCounts[i] + decodeUnsealed(startId + i, groupUnsealed[i]);
         }
     }
 
@@ -193,7 +195,8 @@ final class CountArray {
     private void rebuildLargeIds(long threshold, int limit) {
         int capacity = (int) Math.min(Math.max(2L * limit, MIN_LARGE_ID_COUNT), size + 1L);
         var largest = new Largest<Integer>(capacity, threshold / 2);
-        scanGroups((startId, idCount, sealed, totals) -> largest.offerAll(sealed, idCount, index -> startId + index));
+        scanGroups((startId, idCount, sealedCounts, totals) ->
+                largest.offerAll(sealedCounts, idCount, index -> startId + index));
         largeIds.clear();
         largeIds.addAll(largest.getItems());
         largeIds.trim();
@@ -206,7 +209,8 @@ final class CountArray {
     }
 
     private CharBuffer sliceUnsealedGroup(int startId) {
-        return memory.slice(getUnsealedAddress(startId), GROUP_SIZE * Character.BYTES).asCharBuffer();
+        return memory.slice(getUnsealedAddress(startId), GROUP_SIZE * Character.BYTES)
+                .asCharBuffer();
     }
 
     private long getSealedAddress(int id) {
@@ -214,6 +218,7 @@ final class CountArray {
     }
 
     private long getUnsealedAddress(int id) {
-        return unsealedPages.getLong(id >>> UNSEALED_SHIFT) + (long) (id & ((1 << UNSEALED_SHIFT) - 1)) * Character.BYTES;
+        return unsealedPages.getLong(id >>> UNSEALED_SHIFT)
+                + (long) (id & ((1 << UNSEALED_SHIFT) - 1)) * Character.BYTES;
     }
 }

@@ -54,7 +54,7 @@ final class Counts {
         // A single event shows nothing about a key.
         var byTotal = new Largest<Integer>(capacity, 1);
         var byGrowth = new Largest<Integer>(capacity, 1);
-        counts.scanGroups((startId, idCount, sealed, totals) -> {
+        counts.scanGroups((startId, idCount, sealedCounts, totals) -> {
             byTotal.offerAll(totals, idCount, index -> startId + index);
             for (int index = 0; index < Math.min(idCount, retainedTotals.length - startId); index++) {
                 totals[index] -= retainedTotals[startId + index];

@@ -58,11 +58,11 @@ final class FrozenTable {
         return new ColdCount(table.getCounts().getTotal(id), table.getCounts().getUnsealed(id), cutWatermark);
     }
 
-    private void raiseBounds(int startId, int idCount, long[] sealed, long[] totals) {
+    private void raiseBounds(int startId, int idCount, long[] sealedCounts, long[] totals) {
         for (int i = 0; i < idCount; i++) {
-            if ((totals[i] > maxTotal || sealed[i] > maxSealed) && !retainedIds.get(startId + i)) {
+            if ((totals[i] > maxTotal || sealedCounts[i] > maxSealed) && !retainedIds.get(startId + i)) {
                 maxTotal = Math.max(maxTotal, totals[i]);
-                maxSealed = Math.max(maxSealed, sealed[i]);
+                maxSealed = Math.max(maxSealed, sealedCounts[i]);
             }
         }
     }

@@ -48,7 +48,7 @@ final class Snapshot {
         state.getHistory().writeTo(header);
         keys = table.getArena().openCursor(0, table.getKeyCount());
         counts.ensureCapacity(table.getKeyCount() + table.getKeyCount() / 4);
-        table.getCounts().scanGroups((startId, idCount, sealed, totals) -> counts.writeVarints(totals, idCount));
+        table.getCounts().scanGroups((startId, idCount, sealedCounts, totals) -> counts.writeVarints(totals, idCount));
         estimatedBytes = table.getArena().getKeyBytes()
                 + table.getKeyCount()
                 + counts.getSize()
