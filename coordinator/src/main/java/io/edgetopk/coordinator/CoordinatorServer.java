@@ -119,7 +119,7 @@ public final class CoordinatorServer implements Closeable {
                         request -> Response.json(200, Json.toBytes(status.getStatus())))
                 .addMonitoringRoutes(metrics, status::getNotReadyReason);
         new AdminApi(replica).addRoutes(router);
-        new Dashboard().addRoutes(router);
+        new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
         HttpServer.start(httpLoops, settings.http(), router, metrics);
         LOG.info(
                 "Coordinator {} listens: HTTP on {}, sites on {}, Raft on {}",
@@ -145,6 +145,7 @@ public final class CoordinatorServer implements Closeable {
                 linkCounters.getBytesReceived());
         return Json.MAPPER.valueToTree(new ReplicaDetails(
                 advertisedSiteAddress,
+                settings.http().address().getPort(),
                 driver.getLinkCount(),
                 wan,
                 driver.getAppliedState().statistics()));

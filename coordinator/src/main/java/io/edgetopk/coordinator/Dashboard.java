@@ -4,9 +4,12 @@ import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.http.Scope;
+import java.util.Collection;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,11 +23,29 @@ final class Dashboard {
             "svg", "image/svg+xml");
 
     private final Map<String, Response> responses = new ConcurrentHashMap<>();
+    private final Supplier<Collection<String>> replicaAddresses;
+
+    /** {@code replicaAddresses} returns the HOST:PORT of each member, including those that are down. */
+    Dashboard(Supplier<Collection<String>> replicaAddresses) {
+        this.replicaAddresses = replicaAddresses;
+    }
 
     void addRoutes(Router router) {
+        router.allowCrossOriginReads(this::isReplicaOrigin);
         router.addRoute("GET", "/", Scope.PUBLIC, request -> getFile("index.html"))
                 .addRoute(
                         "GET", "/dashboard/{name}", Scope.PUBLIC, request -> getFile(request.getPathParameter("name")));
+    }
+
+    /** A page whose own replica is down reads from this one. */
+    private boolean isReplicaOrigin(String origin) {
+        String host = getHost(origin.replaceFirst("^https?://", ""));
+        return replicaAddresses.get().stream().map(Dashboard::getHost).anyMatch(host::equals);
+    }
+
+    private static String getHost(String address) {
+        String host = address.replaceFirst(":[0-9]+$", "").toLowerCase(Locale.ROOT);
+        return host.equals("localhost") ? "127.0.0.1" : host;
     }
 
     private Response getFile(String name) {

@@ -10,7 +10,7 @@ import io.edgetopk.coordinator.replication.ReplicaReport;
  *
  * @param siteAddress its site listener, as HOST:PORT, to which a follower relays
  */
-record ReplicaDetails(String siteAddress, int siteLinks, WanCounters wan, Statistics statistics) {
+record ReplicaDetails(String siteAddress, int httpPort, int siteLinks, WanCounters wan, Statistics statistics) {
     static ReplicaDetails fromReport(ReplicaReport report) {
         return Json.MAPPER.convertValue(report.details(), ReplicaDetails.class);
     }

@@ -56,7 +56,7 @@ final class StatusReader {
 
     private static Member describeMember(String id, String address, @Nullable ReplicaReport report) {
         if (report == null) {
-            return new Member(id, address, Role.UNREACHABLE, null, null, null, null);
+            return new Member(id, address, Role.UNREACHABLE, null, null, null, null, null);
         }
         ReplicaDetails details = ReplicaDetails.fromReport(report);
         return new Member(
@@ -65,6 +65,7 @@ final class StatusReader {
                 getRole(report),
                 report.term(),
                 report.lastEntry().index(),
+                details.httpPort(),
                 details.siteLinks(),
                 details.wan());
     }

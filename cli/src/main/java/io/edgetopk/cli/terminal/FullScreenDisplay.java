@@ -12,7 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /** Draws a {@link RankingView} on the terminal's alternate screen, and passes key presses to it. */
 final class FullScreenDisplay implements RankingDisplay {
+    /** The view is also redrawn after this time without a key press, which applies a new window size. */
     private static final long KEY_TIMEOUT_MS = 200;
+
     private static final Size DEFAULT_SIZE = Size.of(80, 24);
 
     private final Terminal terminal;
@@ -30,7 +32,6 @@ final class FullScreenDisplay implements RankingDisplay {
         Runtime.getRuntime().addShutdownHook(new Thread(screen::leaveAlternateScreen));
         terminal.enterRawMode();
         terminal.handle(Terminal.Signal.INT, signal -> quitListener.run());
-        terminal.handle(Terminal.Signal.WINCH, signal -> screen.redraw());
         terminal.puts(Capability.enter_ca_mode);
         terminal.puts(Capability.cursor_invisible);
         screen.redraw();
@@ -84,7 +85,7 @@ final class FullScreenDisplay implements RankingDisplay {
         try {
             while (!isClosed()) {
                 int key = Keys.readKey(terminal.reader(), KEY_TIMEOUT_MS);
-                if (key == Keys.END_OF_INPUT || (key != Keys.NONE && !handleKey(key))) {
+                if (key == Keys.END_OF_INPUT || !handleKey(key)) {
                     break;
                 }
             }

@@ -51,6 +51,7 @@ public record CoordinatorStatus(
             Role role,
             @Nullable Long term,
             @Nullable Long lastLogIndex,
+            @Nullable Integer httpPort,
             @Nullable Integer siteLinks,
             @Nullable WanCounters wan) {}
 }

@@ -232,7 +232,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
     }
 
-    private void sendResponse(Exchange current, Response response) {
+    private void sendResponse(Exchange current, Response routeResponse) {
+        Response response = server.getRouter()
+                .applyCrossOriginPolicy(
+                        current.head.method().name(),
+                        current.head.headers().get(HttpHeaderNames.ORIGIN),
+                        routeResponse);
         current.isHandlerRunning = false;
         current.releaseBody();
         phaseStartNanos = System.nanoTime();

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router {
     private static final String CONTENT_SECURITY_POLICY =
-            "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
+            "default-src 'self'; img-src 'self' data:; connect-src http: https:; frame-ancestors 'none'";
+    private static final Response PREFLIGHT_RESPONSE = Response.text(200, "")
+            .withHeader("Access-Control-Allow-Headers", "Authorization")
+            .withHeader("Access-Control-Max-Age", "600");
 
     private final List<Route> routes = new ArrayList<>();
+    private Predicate<String> isOriginAllowed = origin -> false;
 
     /** Returns a result that any thread may complete, and that must complete eventually. */
     @FunctionalInterface
@@ -83,6 +88,21 @@ public final class Router {
                 "/metrics",
                 Scope.READ,
                 request -> Response.of(200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape()));
+    }
+
+    /** Lets the pages of the origins that pass {@code isOriginAllowed} read the GET routes, with a token if needed. */
+    public Router allowCrossOriginReads(Predicate<String> isOriginAllowed) {
+        this.isOriginAllowed = isOriginAllowed;
+        return this;
+    }
+
+    /** Adds the CORS headers for an allowed origin. A browser's preflight request is answered here. */
+    Response applyCrossOriginPolicy(String method, @Nullable String origin, Response response) {
+        boolean isPreflight = method.equals("OPTIONS");
+        if (origin == null || !(isPreflight || method.equals("GET")) || !isOriginAllowed.test(origin)) {
+            return response;
+        }
+        return (isPreflight ? PREFLIGHT_RESPONSE : response).withHeader("Access-Control-Allow-Origin", origin);
     }
 
     /** Returns the route, or one that answers 404 or 405. */

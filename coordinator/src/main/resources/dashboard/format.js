@@ -1,0 +1,77 @@
+/** @file Text forms of numbers and keys. */
+
+/** @import {Answer} from "./types.js" */
+
+const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
+const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
+const SI_PREFIXES = ["", "k", "M", "G", "T", "P"];
+const MAX_LISTED_SITES = 8;
+
+/** @param {number} count */
+export function formatCount(count) {
+  return COUNT_FORMAT.format(count);
+}
+
+/**
+ * Returns about three significant digits, such as "1.23M" or "1.23 MB/s".
+ * @param {number | undefined} value
+ * @param {string} [unit]
+ */
+export function formatCompact(value, unit) {
+  if (value === undefined) return "–";
+  const index = Math.min(Math.max(0, Math.floor(Math.log10(value / 0.9995) / 3)), SI_PREFIXES.length - 1);
+  const digits = COMPACT_FORMAT.format(Math.round((value / 1000 ** index) * 100) / 100);
+  return unit === undefined ? digits + SI_PREFIXES[index] : `${digits} ${SI_PREFIXES[index]}${unit}`;
+}
+
+/** @param {number} durationMs negative if unknown */
+export function formatDuration(durationMs) {
+  const seconds = durationMs / 1000;
+  if (seconds < 0) return "unknown";
+  if (seconds < 1) return `${durationMs} ms`;
+  if (seconds < 100) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${formatCount(seconds / 3600)} h`;
+}
+
+/** @param {number | string} time milliseconds since the epoch, or RFC 3339 */
+export function formatTime(time) {
+  return new Date(time).toLocaleTimeString("en-GB");
+}
+
+/** @param {string[]} ids */
+export function formatSiteList(ids) {
+  const rest = ids.length > MAX_LISTED_SITES ? ` and ${formatCount(ids.length - MAX_LISTED_SITES)} more` : "";
+  return ids.slice(0, MAX_LISTED_SITES).join(", ") + rest;
+}
+
+/**
+ * Replaces each character that is invisible or reorders text with its code point, as `edgetopk top` does.
+ * @param {string} key
+ */
+export function escapeKey(key) {
+  return key.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (character) => {
+    const codePoint = character.codePointAt(0) ?? 0;
+    const digits = codePoint.toString(16).toUpperCase();
+    return codePoint < 0x80 ? `\\x${digits.padStart(2, "0")}` : `\\u{${digits}}`;
+  });
+}
+
+/**
+ * Returns the same text as `edgetopk top --output csv`.
+ * @param {Answer} answer
+ */
+export function formatCsv(answer) {
+  const rows = answer.ranking.map((entry) =>
+    [entry.rank, formatCsvField(entry.key), entry.count_min, entry.count_max, answer.version].join(","),
+  );
+  return ["rank,key,count_min,count_max,version", ...rows, ""].join("\n");
+}
+
+/**
+ * A key that a spreadsheet would evaluate gets a leading apostrophe.
+ * @param {string} key
+ */
+function formatCsvField(key) {
+  const text = (/^\s*[=+\-@]/.test(key) ? "'" : "") + escapeKey(key);
+  return /[",;]|^ | $/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}

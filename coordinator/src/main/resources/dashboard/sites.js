@@ -1,0 +1,90 @@
+/** @file One cell for each site, a legend, and a table of the sites that are furthest behind. */
+
+/** @import {Site} from "./types.js" */
+
+import { getElement, updateCell, updateChildren, updateRow } from "./dom.js";
+import { formatCount, formatDuration } from "./format.js";
+
+/** Most urgent first. */
+const STATES = /** @type {const} */ (["log-lost", "unreachable", "stale", "current", "retired"]);
+const MAX_LABELLED_SITE_COUNT = 36;
+const GRID_AREA_PIXELS = 90_000;
+const MIN_TABLE_ROW_COUNT = 3;
+const MAX_TABLE_ROW_COUNT = 8;
+const ID_ORDER = new Intl.Collator("en", { numeric: true });
+
+/** @param {Site} site */
+export function getSiteState(site) {
+  if (site.state !== "active") return site.state === "retired" ? "retired" : "log-lost";
+  if (!site.reachable) return "unreachable";
+  return site.stale ? "stale" : "current";
+}
+
+/**
+ * @param {Site[]} sites
+ * @param {string} query part of a site ID
+ */
+export function renderSites(sites, query) {
+  const matches = sites.filter((site) => site.id.toLowerCase().includes(query.toLowerCase()));
+  renderGrid(
+    sites.toSorted((a, b) => ID_ORDER.compare(a.id, b.id)),
+    new Set(matches),
+  );
+  const legend = STATES.map((state) => ({ state, count: sites.filter((site) => getSiteState(site) === state).length }))
+    .filter(({ count }) => count > 0)
+    .map(({ state, count }) => ({ text: `${formatCount(count)} ${formatState(state)}`, className: state }));
+  updateChildren(getElement("site-legend"), "li", legend, updateCell);
+  const urgentCount = matches.filter((site) => query !== "" || getUrgency(site) > 0).length;
+  renderTable(matches, Math.min(Math.max(urgentCount, MIN_TABLE_ROW_COUNT), MAX_TABLE_ROW_COUNT));
+}
+
+/**
+ * @param {Site[]} sites
+ * @param {Set<Site>} matches
+ */
+function renderGrid(sites, matches) {
+  const grid = getElement("site-grid");
+  const isLabelled = sites.length <= MAX_LABELLED_SITE_COUNT;
+  const cellPixels = Math.min(Math.max(Math.floor(0.85 * Math.sqrt(GRID_AREA_PIXELS / sites.length)), 4), 18);
+  grid.classList.toggle("labelled", isLabelled);
+  grid.style.setProperty("--cell", `${isLabelled ? 70 : cellPixels}px`);
+  grid.style.setProperty("--gap", `${isLabelled ? 4 : Math.ceil(cellPixels / 8)}px`);
+  updateChildren(grid, "div", sites, (cell, site) => {
+    const state = getSiteState(site);
+    updateCell(cell, {
+      text: isLabelled ? site.id : "",
+      className: matches.has(site) ? state : `${state} excluded`,
+      title: `${site.id}: ${formatState(state)}, lag ${formatDuration(site.lag_ms)}`,
+    });
+  });
+}
+
+/**
+ * @param {Site[]} sites
+ * @param {number} rowCount
+ */
+function renderTable(sites, rowCount) {
+  const worst = sites.toSorted((a, b) => getUrgency(b) - getUrgency(a) || b.lag_ms - a.lag_ms).slice(0, rowCount);
+  updateChildren(getElement("site-rows"), "tr", worst, (row, site) => {
+    row.className = getSiteState(site);
+    updateRow(row, [
+      { text: site.id, title: site.id },
+      { text: formatState(getSiteState(site)) },
+      { text: formatDuration(site.lag_ms), className: "number" },
+      { text: formatCount(site.watermark), className: "number" },
+    ]);
+  });
+}
+
+/**
+ * @param {Site} site
+ * @returns {number} positive if the site needs attention
+ */
+export function getUrgency(site) {
+  return STATES.indexOf("current") - STATES.indexOf(getSiteState(site));
+}
+
+/** @param {string} state */
+function formatState(state) {
+  return state.replace("-", " ");
+}
