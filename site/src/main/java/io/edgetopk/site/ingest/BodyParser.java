@@ -35,10 +35,16 @@ final class BodyParser {
             checkLineEnds(bytes, start, end);
         }
         var builder = new BatchBuilder(options, bytes, start, end, memoryReserver);
-        switch (options.syntax()) {
-            case LINES -> splitLines(bytes, start, end, builder, builder::addRecord);
-            case JSON_LINES -> splitLines(bytes, start, end, builder, new JsonRecordReader(options, builder)::readLine);
-            case JSON -> new JsonRecordReader(options, builder).readDocument(bytes, start, end);
+        if (options.syntax() == IngestOptions.Syntax.LINES) {
+            splitLines(bytes, start, end, builder, builder::addRecord);
+            return builder;
+        }
+        try (var json = new JsonRecordReader(options, builder)) {
+            if (options.syntax() == IngestOptions.Syntax.JSON_LINES) {
+                splitLines(bytes, start, end, builder, json::readLine);
+            } else {
+                json.readDocument(bytes, start, end);
+            }
         }
         return builder;
     }

@@ -15,6 +15,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
@@ -29,10 +30,11 @@ import org.jspecify.annotations.Nullable;
  * <p>nginx's {@code escape=json} copies invalid UTF-8 from any client's headers into its log. Such bytes are decoded to
  * a lone surrogate and encoded back to 0xFF, so they invalidate a record only if they are part of its key.
  */
-final class JsonRecordReader {
+final class JsonRecordReader implements AutoCloseable {
     static final int MAX_NESTING_DEPTH = 64;
 
     private static final String INVALID_BYTES_MARK = "\uDC00";
+    private static final Writer DISCARDED_TEXT = Writer.nullWriter();
     private static final int MAX_BYTES_PER_CHAR = 3;
     private static final int MAX_SOURCE_CHARS = EventBatch.MAX_SENDER_NAME_BYTES / MAX_BYTES_PER_CHAR;
     private static final long MAX_OFFSET = 1L << 61;
@@ -53,7 +55,8 @@ final class JsonRecordReader {
             .onMalformedInput(CodingErrorAction.REPLACE)
             .replaceWith(INVALID_BYTES_MARK);
     private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
-    private CharBuffer lineChars = CharBuffer.allocate(0);
+    private final LineFeeder lineFeeder = new LineFeeder(decoder);
+    private @Nullable JsonParser lineParser;
 
     // The fields of the current record.
     private ByteBuffer value = ByteBuffer.allocate(0);
@@ -75,25 +78,43 @@ final class JsonRecordReader {
 
     /** Reads one line of NDJSON. A syntax error rejects this line only. */
     void readLine(int line, byte[] bytes, int start, int end) {
-        if (lineChars.capacity() < end - start) {
-            lineChars = CharBuffer.allocate(2 * (end - start));
+        int textEnd = end;
+        while (textEnd > start
+                && (bytes[textEnd - 1] == ' ' || bytes[textEnd - 1] == '\t' || bytes[textEnd - 1] == '\r')) {
+            textEnd--;
         }
-        decoder.reset().decode(ByteBuffer.wrap(bytes, start, end - start), lineChars.clear(), true);
-        try (JsonParser json = FACTORY.createParser(lineChars.array(), 0, lineChars.position())) {
-            JsonToken first = json.nextToken();
-            if (first == null) {
-                return;
+        if (textEnd == start) {
+            return;
+        }
+        lineFeeder.setLine(bytes, start, textEnd);
+        String detail = "";
+        try {
+            if (lineParser == null) {
+                lineParser = FACTORY.createParser(lineFeeder);
             }
-            if (first == JsonToken.START_OBJECT) {
-                readFields(json);
-                if (json.nextToken() == null) {
+            if (lineParser.nextToken() == JsonToken.START_OBJECT) {
+                readFields(lineParser);
+                if (!lineFeeder.hasRemaining() && lineParser.releaseBuffered(DISCARDED_TEXT) == 0) {
                     addRecord(line);
                     return;
                 }
             }
-            builder.rejectRecord(line, Rejection.INVALID_JSON.getDescription());
-        } catch (JsonProcessingException e) {
-            builder.rejectRecord(line, Rejection.INVALID_JSON.getDescription() + ": " + e.getOriginalMessage());
+        } catch (IOException e) {
+            detail =
+                    ": " + (e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage());
+        }
+        builder.rejectRecord(line, Rejection.INVALID_JSON.getDescription() + detail);
+        close(); // The parser is inside the invalid record, so the next line needs a new one.
+    }
+
+    /** Returns the line parser's buffers to Jackson's pool. */
+    @Override
+    public void close() {
+        try {
+            if (lineParser != null) {
+                lineParser.close();
+                lineParser = null;
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
