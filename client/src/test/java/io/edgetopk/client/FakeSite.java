@@ -57,7 +57,8 @@ public final class FakeSite implements AutoCloseable {
 
     private synchronized void handleRequest(HttpExchange exchange) throws IOException {
         if (exchange.getRequestURI().getPath().equals("/v1/status")) {
-            FakeServer.sendJson(exchange, 200, new SiteStatus("s1", logId, keys.size(), new WanCounters(0, 0, 0, 0)));
+            FakeServer.sendJson(
+                    exchange, 200, new SiteStatus("s1", logId, null, keys.size(), new WanCounters(0, 0, 0, 0)));
             return;
         }
         String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);

@@ -1,6 +1,7 @@
 package io.edgetopk.site;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
@@ -18,24 +19,28 @@ final class ProtocolDriver implements LinkListener {
     private static final long RELAY_POLL_INTERVAL_MS = 100;
 
     private final SiteProtocol protocol;
+    private final SiteLog log;
     private final LinkInbox inbox;
     private final RelayConnector relay;
     private final Map<Long, Link> links = new LinkedHashMap<>();
-    private volatile Status status = new Status(null, false, null);
+    private volatile Status status = new Status(Optional.empty(), null, false, null);
 
     /**
      * The site's standing with the coordinator.
      *
+     * @param clusterId absent until the site has registered
      * @param leaderId the replica that the site reports to
      * @param refusal why that replica does not count the site's events
      */
     record Status(
+            Optional<Long> clusterId,
             @Nullable String leaderId,
             boolean isRelayed,
             @Nullable String refusal) {}
 
-    ProtocolDriver(SiteProtocol protocol, LinkInbox inbox, RelayConnector relay) {
+    ProtocolDriver(SiteProtocol protocol, SiteLog log, LinkInbox inbox, RelayConnector relay) {
         this.protocol = protocol;
+        this.log = log;
         this.inbox = inbox;
         this.relay = relay;
     }
@@ -107,19 +112,21 @@ final class ProtocolDriver implements LinkListener {
 
     private void updateStatus(@Nullable Link leader) {
         var current = new Status(
+                log.getRegistration().map(SiteLog.Registration::clusterId),
                 leader == null ? null : leader.getPeer().id(),
                 leader != null && leader.isRelayed(),
                 protocol.getCoordinatorRefusal().orElse(null));
         if (current.equals(status)) {
             return;
         }
+        boolean hadLeader = status.leaderId() != null;
         status = current;
         if (current.refusal() != null) {
             LOG.error("The coordinator refuses this site: {}", current.refusal());
-        } else if (current.leaderId() == null) {
-            LOG.warn("Lost the leader; events are still saved, and are reported when a leader is reachable");
-        } else {
+        } else if (current.leaderId() != null) {
             LOG.info("Reporting to leader {}{}", current.leaderId(), current.isRelayed() ? " through a follower" : "");
+        } else if (hadLeader) {
+            LOG.warn("Lost the leader; events are still saved, and are reported when a leader is reachable");
         }
     }
 }

@@ -20,6 +20,11 @@ record SiteMonitor(
             json.writeStartObject();
             json.writeStringField("site", siteId);
             json.writeStringField("log_id", HexFormat.of().toHexDigits(logId));
+            if (coordinator.clusterId().isPresent()) {
+                json.writeStringField(
+                        "cluster_id",
+                        HexFormat.of().toHexDigits(coordinator.clusterId().get()));
+            }
             json.writeNumberField("watermark", queue.getWatermark());
             json.writeBooleanField("ready", notReadyReason.isEmpty());
             if (notReadyReason.isPresent()) {

@@ -161,7 +161,7 @@ public final class SiteServer {
         var relay = new RelayConnector(address -> client.connectThroughRelay(address, inbox));
         LOG.info("Opened {} at watermark={}", settings.dataDirectory(), store.getWatermark());
         var protocol = new SiteProtocol(settings.protocol(), store, SiteWriter.getNowMs());
-        var driver = new ProtocolDriver(protocol, inbox, relay);
+        var driver = new ProtocolDriver(protocol, store, inbox, relay);
         var writer = new SiteWriter(store, committer, queue, driver, wakeup);
         var started = new SiteMonitor(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);

@@ -44,6 +44,7 @@ class SiteServerTest extends SiteFixture {
 
         waitForRanking("a=4", "b=3", "/c=1");
         SiteStatus status = Json.MAPPER.treeToValue(getStatus(), SiteStatus.class);
+        assertThat(status.clusterId()).isEqualTo("0000000000000007");
         assertThat(status.watermark()).isEqualTo(8);
         assertThat(status.wan().bytesSent()).isGreaterThan(22 * status.wan().messagesSent());
         assertThat(getText("/metrics"))
