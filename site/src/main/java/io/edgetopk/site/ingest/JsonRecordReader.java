@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class JsonRecordReader implements AutoCloseable {
     static final int MAX_NESTING_DEPTH = 64;
 
+    /** Each costs an exception and a new parser, during which the I/O thread serves no other request. */
+    private static final int MAX_SYNTAX_ERRORS = 50_000;
+
     private static final String INVALID_BYTES_MARK = "\uDC00";
     private static final Writer DISCARDED_TEXT = Writer.nullWriter();
     private static final int MAX_BYTES_PER_CHAR = 3;
@@ -57,6 +60,7 @@ final class JsonRecordReader implements AutoCloseable {
     private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
     private final LineFeeder lineFeeder = new LineFeeder(decoder);
     private @Nullable JsonParser lineParser;
+    private int syntaxErrorCount;
 
     // The fields of the current record.
     private ByteBuffer value = ByteBuffer.allocate(0);
@@ -78,33 +82,23 @@ final class JsonRecordReader implements AutoCloseable {
 
     /** Reads one line of NDJSON. A syntax error rejects this line only. */
     void readLine(int line, byte[] bytes, int start, int end) {
+        int textStart = start;
         int textEnd = end;
-        while (textEnd > start
-                && (bytes[textEnd - 1] == ' ' || bytes[textEnd - 1] == '\t' || bytes[textEnd - 1] == '\r')) {
+        while (textStart < textEnd && isWhitespace(bytes[textStart])) {
+            textStart++;
+        }
+        while (textStart < textEnd && isWhitespace(bytes[textEnd - 1])) {
             textEnd--;
         }
-        if (textEnd == start) {
+        if (textStart == textEnd) {
             return;
         }
-        lineFeeder.setLine(bytes, start, textEnd);
-        String detail = "";
-        try {
-            if (lineParser == null) {
-                lineParser = FACTORY.createParser(lineFeeder);
-            }
-            if (lineParser.nextToken() == JsonToken.START_OBJECT) {
-                readFields(lineParser);
-                if (!lineFeeder.hasRemaining() && lineParser.releaseBuffered(DISCARDED_TEXT) == 0) {
-                    addRecord(line);
-                    return;
-                }
-            }
-        } catch (IOException e) {
-            detail =
-                    ": " + (e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage());
+        if (bytes[textStart] == '{' && bytes[textEnd - 1] == '}') {
+            lineFeeder.setLine(bytes, textStart, textEnd);
+            parseLine(line);
+        } else {
+            builder.rejectRecord(line, Rejection.INVALID_JSON.getDescription());
         }
-        builder.rejectRecord(line, Rejection.INVALID_JSON.getDescription() + detail);
-        close(); // The parser is inside the invalid record, so the next line needs a new one.
     }
 
     /** Returns the line parser's buffers to Jackson's pool. */
@@ -142,6 +136,35 @@ final class JsonRecordReader implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static boolean isWhitespace(byte value) {
+        return value == ' ' || value == '\t' || value == '\r';
+    }
+
+    private void parseLine(int line) {
+        String detail = "text follows the object";
+        try {
+            if (lineParser == null) {
+                lineParser = FACTORY.createParser(lineFeeder);
+            }
+            lineParser.nextToken();
+            readFields(lineParser);
+            if (!lineFeeder.hasRemaining() && lineParser.releaseBuffered(DISCARDED_TEXT) == 0) {
+                addRecord(line);
+                return;
+            }
+        } catch (IOException e) {
+            detail = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
+        }
+        if (++syntaxErrorCount > MAX_SYNTAX_ERRORS) {
+            throw new HttpException(
+                    400,
+                    "invalid_json",
+                    "more than " + MAX_SYNTAX_ERRORS + " objects have syntax errors; line " + line + ": " + detail);
+        }
+        builder.rejectRecord(line, Rejection.INVALID_JSON.getDescription() + ": " + detail);
+        close(); // The parser is inside the invalid record, so the next line needs a new one.
     }
 
     private void readRecord(JsonParser json, int recordNumber) throws IOException {

@@ -101,6 +101,28 @@ class BodyParserTest {
     }
 
     @Test
+    void recordCannotContinueOnTheNextLine() {
+        BatchBuilder parsed = parseText(Syntax.JSON_LINES, "{\"key\":\"a\",\"x\":[{}\n{}]}\n\t{\"key\":\"b\"} ");
+        assertThat(getKeys(parsed)).containsExactly("b");
+        assertThat(parsed.getRejectedCount()).isEqualTo(2);
+    }
+
+    @Test
+    void linesLongerThanTheParserBufferKeepTheirKeys() {
+        for (int padding = 3980; padding < 4010; padding++) {
+            String record = "{\"x\":\"" + "x".repeat(padding) + "\",\"key\":\"😀é\"}";
+            BatchBuilder parsed = parseText(Syntax.JSON_LINES, record + "\n" + record + "{}\n" + record);
+            assertThat(getKeys(parsed)).as("padding=%d", padding).containsExactly("😀é", "😀é");
+        }
+    }
+
+    @Test
+    void limitsSyntaxErrors() {
+        assertThatThrownBy(() -> parseText(Syntax.JSON_LINES, "{x}\n".repeat(1_000_000)))
+                .hasMessageContaining("more than 50000 objects have syntax errors; line 50001");
+    }
+
+    @Test
     void jsonIsAnArrayOrObjectsBackToBack() {
         assertThat(getKeys(parseText(Syntax.JSON, "\uFEFF[{\"key\":\"a\"},\r\n{\"key\":\"b\"}]")))
                 .containsExactly("a", "b");
