@@ -43,7 +43,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class SiteServer {
     private static final Logger LOG = LoggerFactory.getLogger(SiteServer.class);
-    private static final long MAX_BUFFERED_BYTES = 64 << 20;
+    private static final long MAX_BUFFERED_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     private final SiteServerSettings settings;
     private final String siteId;

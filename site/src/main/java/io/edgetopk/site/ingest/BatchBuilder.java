@@ -70,10 +70,6 @@ final class BatchBuilder {
         }
     }
 
-    void reserveMemory(long byteCount) {
-        memoryReserver.accept(byteCount);
-    }
-
     EventBatch getBatch() {
         return batch;
     }
@@ -91,7 +87,7 @@ final class BatchBuilder {
         Rejection rejection = validator.validateKey(bytes, start, end);
         if (rejection == null) {
             if ((batch.getEventCount() + 1) % EVENTS_PER_RESERVATION == 0) {
-                reserveMemory((long) EVENTS_PER_RESERVATION * bytesPerEvent);
+                memoryReserver.accept((long) EVENTS_PER_RESERVATION * bytesPerEvent);
             }
             batch.addKey(copiesKeys ? copyKey(bytes, start, end - start) : start, end - start);
         }

@@ -22,6 +22,8 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +42,17 @@ final class JsonRecordReader implements AutoCloseable {
     private static final Writer DISCARDED_TEXT = Writer.nullWriter();
     private static final int MAX_BYTES_PER_CHAR = 3;
     private static final int MAX_SOURCE_CHARS = EventBatch.MAX_SENDER_NAME_BYTES / MAX_BYTES_PER_CHAR;
+    /** Jackson caches thousands of field names across requests. */
+    private static final int MAX_FIELD_NAME_CHARS = 1024;
+
+    private static final int MAX_SOURCES = 1024;
     private static final long MAX_OFFSET = 1L << 61;
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS) // Python writes NaN and Infinity.
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(MAX_NESTING_DEPTH)
+                    .maxNameLength(MAX_FIELD_NAME_CHARS)
                     .maxStringLength(BodyParser.MAX_LINE_BYTES)
                     .build())
             .build();
@@ -61,6 +68,7 @@ final class JsonRecordReader implements AutoCloseable {
     private final LineFeeder lineFeeder = new LineFeeder(decoder);
     private @Nullable JsonParser lineParser;
     private int syntaxErrorCount;
+    private final Map<String, String> knownSources = new HashMap<>();
 
     // The fields of the current record.
     private ByteBuffer value = ByteBuffer.allocate(0);
@@ -247,8 +255,11 @@ final class JsonRecordReader implements AutoCloseable {
     /** An invalid record extends the range of the event before it, as the store remembers a limited number of gaps. */
     private void addValueWithSource(int line) {
         if (!source.equals(previousSource)) {
-            builder.reserveMemory(2L * source.length());
-            previousSource = source;
+            previousSource = knownSources.computeIfAbsent(source, name -> name);
+            if (knownSources.size() > MAX_SOURCES) {
+                throw new HttpException(
+                        400, "invalid_body", "line " + line + ": a body may name at most " + MAX_SOURCES + " sources");
+            }
             previousEnd = -1;
         }
         if (addValue(line)) {

@@ -117,6 +117,18 @@ class BodyParserTest {
     }
 
     @Test
+    void limitsSourcesOfOneBody() {
+        var options = new IngestOptions(Syntax.JSON, "key", null, new SourceFields("s", "o", null));
+        List<String> records = IntStream.rangeClosed(0, 1024)
+                .mapToObj("{\"key\":1,\"s\":%d,\"o\":0}"::formatted)
+                .toList();
+        String largest = String.join("", records.subList(0, 1024)).repeat(2);
+        assertThat(getKeys(parseBytes(options, largest.getBytes(UTF_8)))).hasSize(2048);
+        assertThatThrownBy(() -> parseBytes(options, String.join("", records).getBytes(UTF_8)))
+                .hasMessageContaining("at most 1024 sources");
+    }
+
+    @Test
     void limitsSyntaxErrors() {
         assertThatThrownBy(() -> parseText(Syntax.JSON_LINES, "{x}\n".repeat(1_000_000)))
                 .hasMessageContaining("more than 50000 objects have syntax errors; line 50001");

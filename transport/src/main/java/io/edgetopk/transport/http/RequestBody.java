@@ -21,6 +21,7 @@ final class RequestBody {
     /** How far the buffer of a body with a declared length may exceed the bytes received. */
     private static final int MAX_GROWTH_FACTOR = 8;
 
+    private static final long MAX_REQUEST_BYTES = Runtime.getRuntime().maxMemory() / 2;
     private static final int GZIP_BUFFER_BYTES = 16 << 10;
     private static final int EXPECTED_GZIP_RATIO = 4;
 
@@ -86,6 +87,13 @@ final class RequestBody {
     }
 
     void reserveMemory(long byteCount) {
+        if (reservedBytes + byteCount > MAX_REQUEST_BYTES) {
+            throw new HttpException(
+                    413,
+                    "body_too_large",
+                    "the request needs more than " + MAX_REQUEST_BYTES + " bytes, half of the server's heap limit;"
+                            + " send smaller batches, or raise -Xmx");
+        }
         budget.reserveBytes(this, byteCount);
         reservedBytes += byteCount;
     }
