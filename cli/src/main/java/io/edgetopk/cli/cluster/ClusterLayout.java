@@ -68,7 +68,7 @@ record ClusterLayout(
         }
         int portCount = SITE_OFFSET + siteCount * (1 + PORTS_PER_MIRROR * mirrorCount);
         if (basePort == 0) {
-            basePort = Ports.findFreeRange(portCount);
+            basePort = Ports.reserveFreeRange(portCount);
         }
         checkRange("--base-port", basePort, 1, MAX_PORT + 1 - portCount);
         return new ClusterLayout(

@@ -94,7 +94,7 @@ class CoordinatorDiskLossIT extends FaultTestBase {
         NodeSpec old = cluster.getSpec(oldId);
         String peers = old.command()
                 .get(old.command().indexOf("--peers") + 1)
-                .replaceFirst(oldId + "=[^,]+", "c9=" + Ports.HOST + ":" + Ports.findFreeRange(1));
+                .replaceFirst(oldId + "=[^,]+", "c9=" + Ports.HOST + ":" + Ports.reserveFreeRange(1));
         Path tlsRoot = cluster.getDirectory().resolve("tls");
         ProgramRun.runEdgetopk(cluster.getDirectory(), "certs", "--dir", tlsRoot, "--coordinator", "c9");
 

@@ -108,7 +108,7 @@ class ClusterCommandIT {
                         .contains("locked", directory.resolve("data").toString());
             }
             for (Node node : listNodes(manifest)) {
-                assertThat(runNodeUntilError(node, "--listen", Ports.HOST + ":" + Ports.findFreeRange(1)))
+                assertThat(runNodeUntilError(node, "--listen", Ports.HOST + ":" + Ports.reserveFreeRange(1)))
                         .contains("locked", node.dataDir());
                 assertThat(runNodeUntilError(
                                 node, "--data-dir", directory.resolve(node.id()).toString()))
@@ -124,7 +124,7 @@ class ClusterCommandIT {
 
     @Test
     void namesThePortThatIsInUse() throws Exception {
-        int basePort = Ports.findFreeRange(101);
+        int basePort = Ports.reserveFreeRange(101);
         try (var socket = new ServerSocket(basePort + 100, 1, InetAddress.getLoopbackAddress());
                 ProgramRun cluster = startCluster("--sites", 1, "--base-port", basePort)) {
             assertThat(cluster.waitForError()).contains(":" + socket.getLocalPort(), "in use");

@@ -69,7 +69,7 @@ class ReleaseArchiveIT {
 
     @Test
     void ranksAnAccessLogSecurelyAndChangesKAndCertificatesByRollingRestart() throws Exception {
-        basePort = Ports.findFreeRange(101);
+        basePort = Ports.reserveFreeRange(101);
         runCommand("certs --dir pki --coordinator c1,c2,c3 --site s1");
         Files.writeString(directory.resolve("read.token"), UUID.randomUUID() + "\n");
         Files.writeString(directory.resolve("admin.token"), UUID.randomUUID() + "\n");
