@@ -53,6 +53,11 @@ public final class Cluster {
         return node;
     }
 
+    /** Returns a machine on a local link, for a program that the caller runs. */
+    public Node createNode(String id) {
+        return new Node(scheduler, new Host(id, LinkProfile.LOCAL), createClock());
+    }
+
     /** Runs the simulation until the started coordinators have formed the cluster, and returns the leader. */
     public CoordinatorNode initialize(List<String> roster) {
         byte[] command = Commands.initialize(clusterId, roster);
@@ -99,7 +104,7 @@ public final class Cluster {
         return random;
     }
 
-    Network getNetwork() {
+    public Network getNetwork() {
         return network;
     }
 

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** One run of a coordinator replica: its state machine, its position in the log and its belief about the leader. */
 final class CoordinatorDriver extends ProtocolDriver {
     private static final long SUBMISSION_TIMEOUT_US = 2 * SECOND_US;
-    private static final long MAX_SUBMISSION_DELAY_US = MILLISECOND_US;
     private static final long MIN_LEADER_TIMEOUT_US = 300 * MILLISECOND_US;
     private static final long MAX_LEADER_TIMEOUT_US = 3 * SECOND_US;
 
@@ -119,7 +118,7 @@ final class CoordinatorDriver extends ProtocolDriver {
             }
         };
         process.schedule(SUBMISSION_TIMEOUT_US, failure);
-        process.schedule(cluster.getRandom().nextLong(MAX_SUBMISSION_DELAY_US), () -> {
+        process.schedule(node.drawSubmissionDelayUs(), () -> {
             boolean reachable = target == node || (target != null && target.isInQuorum() && node.isInQuorum());
             if (target == null || !reachable || !target.getDriver().append(entryCommand)) {
                 failure.run();

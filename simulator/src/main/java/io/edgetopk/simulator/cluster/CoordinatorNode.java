@@ -21,6 +21,7 @@ public final class CoordinatorNode extends Node {
     private @Nullable CoordinatorSettings settings;
     private boolean isolated;
     private long maxApplyDelayUs;
+    private long maxSubmissionDelayUs;
 
     CoordinatorNode(Cluster cluster, Host host, Clock clock) {
         super(cluster.getScheduler(), host, clock);
@@ -50,6 +51,11 @@ public final class CoordinatorNode extends Node {
     /** Sets the upper bound of the random delay between the commit of an entry and its application here. */
     public void setMaxApplyDelayUs(long maxApplyDelayUs) {
         this.maxApplyDelayUs = maxApplyDelayUs;
+    }
+
+    /** Sets the upper bound of the random delay of a command on its way to the log, where others can overtake it. */
+    public void setMaxSubmissionDelayUs(long maxSubmissionDelayUs) {
+        this.maxSubmissionDelayUs = maxSubmissionDelayUs;
     }
 
     /** Saves a snapshot. With {@code compactLog}, replicas that are further behind must then install it. */
@@ -88,6 +94,10 @@ public final class CoordinatorNode extends Node {
 
     CoordinatorDriver getDriver() {
         return Objects.requireNonNull(driver, "the coordinator was never started");
+    }
+
+    long drawSubmissionDelayUs() {
+        return cluster.getRandom().nextBoolean() ? 0 : cluster.getRandom().nextLong(maxSubmissionDelayUs + 1);
     }
 
     boolean isInQuorum() {

@@ -6,7 +6,7 @@ import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
 
 /** A machine that runs one program, which can be killed and started again. It is down until its first start. */
-public abstract class Node {
+public class Node {
     private final Scheduler scheduler;
     private final Host host;
     private final Clock clock;
@@ -40,11 +40,7 @@ public abstract class Node {
     /** Kills the process. Its peers see their connections reset, unless {@code powerLoss} is set. */
     public void kill(boolean powerLoss) {
         process.kill();
-        if (powerLoss) {
-            host.powerOff();
-        } else {
-            host.resetSockets();
-        }
+        host.dropConnections(powerLoss);
     }
 
     /** Powers the machine on, and starts a process that runs nothing yet. */

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 public final class Clock {
     private static final long START_EPOCH_MS = 1_800_000_000_000L;
     private static final long MAX_ORIGIN_US = 1_000_000 * Scheduler.SECOND_US;
+    private static final long SIMILAR_ORIGIN_US = 5 * Scheduler.SECOND_US;
 
     private final Scheduler scheduler;
     private final long originUs;
@@ -15,7 +16,8 @@ public final class Clock {
     /** Draws the origin, and a rate error of at most {@code maxDriftPpm} parts per million in either direction. */
     public Clock(Scheduler scheduler, RandomGenerator random, double maxDriftPpm) {
         this.scheduler = scheduler;
-        this.originUs = random.nextLong(MAX_ORIGIN_US);
+        // Similar origins make a comparison of two machines' clocks look plausible, and distant ones make it absurd.
+        this.originUs = random.nextLong(random.nextInt(4) == 0 ? MAX_ORIGIN_US : SIMILAR_ORIGIN_US);
         this.rate = 1 + (2 * random.nextDouble() - 1) * maxDriftPpm * 1e-6;
     }
 

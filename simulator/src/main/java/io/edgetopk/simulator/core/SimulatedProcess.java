@@ -58,6 +58,14 @@ public final class SimulatedProcess {
         scheduler.schedule(delayUs, () -> execute(task));
     }
 
+    /** Runs {@code task} at every {@code intervalUs} from now on. */
+    public void repeat(long intervalUs, Runnable task) {
+        schedule(intervalUs, () -> {
+            task.run();
+            repeat(intervalUs, task);
+        });
+    }
+
     public void pause() {
         paused = true;
     }

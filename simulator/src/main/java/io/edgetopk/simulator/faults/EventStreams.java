@@ -20,6 +20,8 @@ final class EventStreams {
         REGIONAL,
         /** Zipf, and the most popular keys are replaced every few seconds. */
         SHIFTING,
+        /** A few keys with similar, steady rates. Now and then one of them briefly takes events from its neighbour. */
+        CLOSE_RACE,
         /** Every key is equally likely. */
         FLAT,
         /** The keys in turn across all sites, so that nearly all totals are tied. */
@@ -35,6 +37,7 @@ final class EventStreams {
 
     private static final int MAX_KEY_COUNT = 1_500;
     private static final int GROUP_SIZE = 5;
+    private static final int RACE_KEY_COUNT = 8;
 
     private final RandomGenerator random;
     private final Shape shape;
@@ -65,6 +68,7 @@ final class EventStreams {
             case SKEWED -> rank;
             case REGIONAL -> rank + (long) GROUP_SIZE * siteIndex;
             case SHIFTING -> rank + GROUP_SIZE * (nowUs / shiftIntervalUs);
+            case CLOSE_RACE -> drawCloseRace(nowUs);
             case FLAT -> random.nextInt(keys.size());
             case ROUND_ROBIN -> eventCount++;
             case SMALL_EVERYWHERE ->
@@ -72,6 +76,13 @@ final class EventStreams {
             case NEW_KEYS -> random.nextBoolean() ? rank : eventCount++;
         };
         return (int) (id % keys.size());
+    }
+
+    private int drawCloseRace(long nowUs) {
+        int rank = Math.min(random.nextInt(RACE_KEY_COUNT), random.nextInt(2 * RACE_KEY_COUNT));
+        long period = nowUs / shiftIntervalUs;
+        boolean disturbed = period % 3 == 2 && rank == period % RACE_KEY_COUNT;
+        return disturbed && random.nextBoolean() ? rank + 1 : rank;
     }
 
     private Key drawKey() {

@@ -38,7 +38,7 @@ final class FaultInjector {
     private final List<FaultKind> kinds;
     private final long maxIntervalUs;
     private final Set<Runnable> repairs = new LinkedHashSet<>();
-    private final Map<SimulatedSite, List<MemoryDisk>> backups = new HashMap<>();
+    private final Map<StorageServer, List<MemoryDisk>> backups = new HashMap<>();
     private final Map<Host, LinkProfile> healthyLinks = new HashMap<>();
     private boolean stopped;
     private int faultCount;
@@ -76,7 +76,7 @@ final class FaultInjector {
         stopped = true;
         List.copyOf(repairs).forEach(this::repair);
         world.cluster.getCoordinators().forEach(world::startCoordinator);
-        world.sites.forEach(SimulatedSite::start);
+        world.getServers().forEach(StorageServer::start);
     }
 
     private void inject(FaultKind kind) {
@@ -84,9 +84,10 @@ final class FaultInjector {
         CoordinatorNode leader = world.cluster.getLog().getLeader();
         CoordinatorNode replica =
                 leader != null && random.nextBoolean() ? leader : drawElement(random, world.cluster.getCoordinators());
-        String name = kind + " (" + site.getNode().getId() + ", " + replica.getId() + ")";
+        StorageServer server = drawElement(random, site.getServers());
+        String name = kind + " (" + server.getNode().getId() + ", " + replica.getId() + ")";
         world.trace(() -> "FAULT " + name);
-        Runnable ending = begin(kind, site, replica);
+        Runnable ending = begin(kind, site, server, replica);
         Runnable repair = () -> {
             world.trace(() -> "END OF " + name);
             ending.run();
@@ -103,17 +104,17 @@ final class FaultInjector {
     }
 
     /** Begins a fault, and returns the action that ends it. */
-    private Runnable begin(FaultKind kind, SimulatedSite site, CoordinatorNode replica) {
-        Host siteHost = site.getNode().getHost();
+    private Runnable begin(FaultKind kind, SimulatedSite site, StorageServer server, CoordinatorNode replica) {
+        Host siteHost = drawElement(random, site.getHosts());
         return switch (kind) {
-            case SITE_CRASH -> crashSite(site, random.nextBoolean());
-            case SITE_CRASH_IN_DISK_OPERATION -> crashInDiskOperation(site);
-            case SITE_PAUSE -> pause(site.getNode());
-            case SITE_DISK_FULL -> fillDisk(site);
-            case SITE_DISK_EMPTIED -> replaceDisk(site, new MemoryDisk());
-            case SITE_DISK_ROLLED_BACK -> rollBackDisk(site);
+            case SITE_CRASH -> crashServer(server, random.nextBoolean());
+            case SITE_CRASH_IN_DISK_OPERATION -> toggle(server::setCrashing);
+            case SITE_PAUSE -> pause(server.getNode());
+            case SITE_DISK_FULL -> fillDisk(server);
+            case SITE_DISK_EMPTIED -> replaceDisk(site, server, new MemoryDisk());
+            case SITE_DISK_ROLLED_BACK -> rollBackDisk(site, server);
             case SITE_IDLE -> toggle(idle -> site.setProducing(!idle));
-            case PARTITION -> partition(siteHost, drawHosts(replica), random);
+            case PARTITION -> partition(siteHost, drawPeers(site, siteHost, server, replica), random);
             case CONNECTION_RESET -> runOnce(() -> breakConnections(siteHost, Socket::reset));
             case CONNECTION_BLACK_HOLE -> runOnce(() -> breakConnections(siteHost, Socket::dropSilently));
             case SLOW_LINK -> slowDown(siteHost);
@@ -123,8 +124,9 @@ final class FaultInjector {
             case COORDINATOR_LAG -> toggle(lag -> replica.setMaxApplyDelayUs(lag ? 3_000 * MILLISECOND_US : 0));
             case COORDINATOR_SNAPSHOT -> runOnce(() -> saveSnapshot(replica));
             case COMMIT_STALL -> toggle(stalled -> world.addCommitStalls(stalled ? 1 : -1));
+            case SUBMISSION_DELAY -> toggle(late -> replica.setMaxSubmissionDelayUs(late ? 6_000 * MILLISECOND_US : 0));
             case LEADER_CHANGE -> runOnce(world.cluster.getLog()::deposeLeader);
-            case WALL_CLOCK_STEP -> runOnce(() -> stepClock(replica));
+            case WALL_CLOCK_STEP -> runOnce(() -> stepClock(random.nextBoolean() ? replica : site.getNode()));
             case SETTINGS_CHANGE -> changeSettings(replica);
             case POWER_LOSS_EVERYWHERE -> cutAllPower();
             case RETIRE_COMMAND ->
@@ -133,46 +135,32 @@ final class FaultInjector {
         };
     }
 
-    private Runnable crashSite(SimulatedSite site, boolean powerLoss) {
-        site.crash(powerLoss);
-        return site::start;
+    private static Runnable crashServer(StorageServer server, boolean powerLoss) {
+        server.crash(powerLoss);
+        return server::start;
     }
 
-    private Runnable crashInDiskOperation(SimulatedSite site) {
-        boolean duringRecovery = drawChance(random, 0.3);
-        if (duringRecovery) {
-            site.crash(random.nextBoolean());
-        }
-        MemoryDisk disk = site.getDisk();
-        disk.crashAfterOperations(drawLogUniform(random, 1, 100) - 1);
-        site.start();
+    private static Runnable fillDisk(StorageServer server) {
+        server.setDiskFull(true);
         return () -> {
-            if (disk == site.getDisk()) {
-                site.crash(false); // The site has not got that far, and must not crash after the fault has ended.
-            }
-            site.start();
+            server.setDiskFull(false);
+            server.start();
         };
     }
 
-    private static Runnable fillDisk(SimulatedSite site) {
-        site.setDiskFull(true);
-        return () -> {
-            site.setDiskFull(false);
-            site.start();
-        };
-    }
-
-    /** Takes a backup, and restores one if there are earlier ones. A later rollback can thus undo this one. */
-    private Runnable rollBackDisk(SimulatedSite site) {
-        List<MemoryDisk> copies = backups.computeIfAbsent(site, key -> new ArrayList<>());
-        copies.add(site.getDisk().copy());
+    /** Takes a backup, and at its end restores that or an earlier one. A later rollback can thus undo this one. */
+    private Runnable rollBackDisk(SimulatedSite site, StorageServer server) {
+        List<MemoryDisk> copies = backups.computeIfAbsent(server, key -> new ArrayList<>());
+        copies.add(server.copyDisk());
         MemoryDisk backup = drawElement(random, copies);
-        return () -> replaceDisk(site, backup.copy()).run();
+        return () -> replaceDisk(site, server, backup.copy()).run();
     }
 
-    private static Runnable replaceDisk(SimulatedSite site, MemoryDisk replacement) {
-        site.replaceDisk(replacement);
-        return site::start;
+    private static Runnable replaceDisk(SimulatedSite site, StorageServer server, MemoryDisk replacement) {
+        if (site.permitDiskLoss(server)) {
+            server.replaceDisk(replacement);
+        }
+        return server::start;
     }
 
     private static Runnable pause(Node node) {
@@ -196,7 +184,12 @@ final class FaultInjector {
         });
     }
 
-    private List<Host> drawHosts(CoordinatorNode replica) {
+    /** Returns some of the hosts to which {@code host}, one of the site's, is connected. */
+    private List<Host> drawPeers(SimulatedSite site, Host host, StorageServer server, CoordinatorNode replica) {
+        if (host != site.getNode().getHost()) {
+            List<StorageServer> servers = random.nextBoolean() ? List.of(server) : site.getServers();
+            return servers.stream().map(peer -> peer.getNode().getHost()).toList();
+        }
         List<CoordinatorNode> replicas = random.nextBoolean() ? List.of(replica) : world.cluster.getCoordinators();
         return replicas.stream().map(Node::getHost).toList();
     }
@@ -243,7 +236,7 @@ final class FaultInjector {
     private Runnable cutAllPower() {
         List<Runnable> starts = new ArrayList<>();
         world.cluster.getCoordinators().forEach(replica -> starts.add(crashCoordinator(replica, true)));
-        world.sites.forEach(site -> starts.add(crashSite(site, true)));
+        world.getServers().forEach(server -> starts.add(crashServer(server, true)));
         return () -> starts.forEach(Runnable::run);
     }
 

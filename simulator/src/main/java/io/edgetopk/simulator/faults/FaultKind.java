@@ -1,9 +1,9 @@
 package io.edgetopk.simulator.faults;
 
-/** The faults, and the operator's actions, that {@link FaultInjector} can draw. */
+/** The faults, and the operator's actions, that {@link FaultInjector} can draw. Those of a site also hit its mirrors. */
 enum FaultKind {
     SITE_CRASH,
-    /** The site crashes between two disk operations, in a commit, a snapshot, a spill or a recovery. */
+    /** Repeated crashes between two disk operations: in a commit, a snapshot, a spill, a copy or a recovery. */
     SITE_CRASH_IN_DISK_OPERATION,
     SITE_PAUSE,
     SITE_DISK_FULL,
@@ -26,6 +26,8 @@ enum FaultKind {
     COORDINATOR_SNAPSHOT,
     /** Some commits take longer than the timeout of their proposal. */
     COMMIT_STALL,
+    /** Proposals reach the log late: after their retries, or after later ones. */
+    SUBMISSION_DELAY,
     LEADER_CHANGE,
     WALL_CLOCK_STEP,
     /** Replicas that start from now on have another k, and other limits. */

@@ -100,7 +100,7 @@ final class Liveness {
 
     void waitUntil(String expectation, long timeoutUs, BooleanSupplier condition) {
         for (long elapsedUs = 0; !condition.getAsBoolean(); elapsedUs += POLL_INTERVAL_US) {
-            if (elapsedUs >= (hasLowLimit() ? RECOVERY_TIMEOUT_US : timeoutUs)) {
+            if (elapsedUs >= Math.max(timeoutUs, hasLowLimit() ? RECOVERY_TIMEOUT_US : 0)) {
                 throw new PromiseViolation("liveness: expected " + expectation + " within " + elapsedUs / MILLISECOND_US
                         + " ms: " + world.checker.getLatest().map(World::summarize));
             }

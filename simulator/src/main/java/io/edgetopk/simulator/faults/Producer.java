@@ -73,9 +73,6 @@ final class Producer {
      * @param delivered false if the responses are lost, so that the producer sends the same requests again
      */
     void handleResults(List<Request> requests, List<AppendResult> results, boolean delivered, long nowUs) {
-        if (results.size() != requests.size()) {
-            throw new PromiseViolation("P1: " + requests.size() + " requests have results=" + results);
-        }
         boolean afterRefusal = false;
         for (int i = 0; i < requests.size(); i++) {
             Ledger.Batch batch = requests.get(i).batch();

@@ -10,6 +10,7 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +28,10 @@ public final class Simulation {
     private static final long OPERATOR_INTERVAL_US = 4 * SECOND_US;
     private static final long FAILOVER_TIMEOUT_US = 3 * SECOND_US;
 
-    /** The reconnection delay and the handshakes at the longest round trip, and then two ticks. */
+    /** The extra time if a site cannot hear the new leader: it must time out on the old link, and on the broken one. */
+    private static final long BROKEN_LINK_TIMEOUT_US = 2 * Socket.USER_TIMEOUT_US;
+
+    /** The reconnection delays and handshakes of mirrors and coordinators, and then two ticks. */
     private static final long SITE_RETURN_TIMEOUT_US = 4_500 * MILLISECOND_US;
 
     /** The user timeout of the direct link, the wait before a relay is tried, and one attempt at each replica. */
@@ -41,8 +45,6 @@ public final class Simulation {
             FaultKind.RESET_COMMAND,
             FaultKind.SITE_DISK_EMPTIED,
             FaultKind.SITE_DISK_ROLLED_BACK);
-
-    private static final List<FaultKind> FAULTS_THAT_DROP_LINKS = List.of(FaultKind.CONNECTION_BLACK_HOLE);
 
     /** The amount of work in a run. Two runs of one seed have equal summaries. */
     public record Summary(long eventCount, int faultCount, long checkedAnswerCount, long simulatedSeconds) {}
@@ -71,7 +73,8 @@ public final class Simulation {
     public Summary run() {
         world.trace(() -> world + ", faults " + injector.getKinds());
         world.cluster.getCoordinators().forEach(world::startCoordinator);
-        world.sites.forEach(site -> world.scheduler.schedule(world.random.nextLong(4 * SECOND_US), site::start));
+        world.getServers()
+                .forEach(server -> world.scheduler.schedule(world.random.nextLong(4 * SECOND_US), server::start));
         world.cluster.initialize(List.of());
         new Reader(world).start();
         injector.start();
@@ -83,11 +86,7 @@ public final class Simulation {
         runSometimes("rebuild", Collections.disjoint(injector.getKinds(), FAULTS_WITHOUT_REBUILD), this::rebuild);
         runSometimes("loss of a site", world.sites.size() > 1, this::loseSite);
         runSometimes("partition from the leader", replicated, this::partitionFromLeader);
-        // A silently dropped idle link to the next leader costs a user timeout, which the deadline does not allow for.
-        runSometimes(
-                "failover",
-                replicated && Collections.disjoint(injector.getKinds(), FAULTS_THAT_DROP_LINKS),
-                this::failOver);
+        runSometimes("failover", replicated, this::failOver);
         world.trace(() -> "PHASE no more events");
         world.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();
@@ -129,7 +128,7 @@ public final class Simulation {
             // A retired site keeps its state when it returns with another log, and only says so itself.
             boolean refusing = world.sites.stream()
                     .anyMatch(candidate -> candidate.getNode().getId().equals(site.id())
-                            && candidate.getLedger().hasSeveralBranches()
+                            && candidate.ledger.hasSeveralBranches()
                             && candidate.getNode().getIngestRefusal().isPresent());
             boolean lost =
                     site.state() == Answer.SiteState.LOG_LOST || (site.state() == Answer.SiteState.RETIRED && refusing);
@@ -174,12 +173,18 @@ public final class Simulation {
     private void failOver() {
         CoordinatorNode leader = world.getLeader();
         long term = world.cluster.getLog().getTerm();
+        boolean hasBrokenLink = world.sites.stream()
+                .flatMap(site -> site.getNode().getHost().getSockets().stream())
+                .anyMatch(Socket::isBroken);
+        long deadlineUs =
+                world.scheduler.getNowUs() + FAILOVER_TIMEOUT_US + (hasBrokenLink ? BROKEN_LINK_TIMEOUT_US : 0);
         if (world.random.nextBoolean()) {
             leader.getProcess().pause();
+            // A paused leader's kernel keeps acknowledging reports, so only a probe can reveal the broken link.
+            deadlineUs += hasBrokenLink ? Socket.KEEPALIVE_IDLE_US : 0;
         } else {
             leader.kill(world.random.nextBoolean());
         }
-        long deadlineUs = world.scheduler.getNowUs() + FAILOVER_TIMEOUT_US;
         liveness.waitUntil(
                 "an election", FAILOVER_TIMEOUT_US, () -> world.cluster.getLog().getTerm() > term);
         liveness.waitUntilLive("after a failover", deadlineUs - world.scheduler.getNowUs());

@@ -16,6 +16,7 @@ import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.ReplicatedLog;
+import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
@@ -41,9 +42,9 @@ final class World implements ClusterObserver {
     final RandomGenerator random;
     final Cluster cluster;
     final List<SimulatedSite> sites = new ArrayList<>();
+    final EventStreams streams;
     final AnswerChecker checker;
 
-    private final EventStreams streams;
     private final long maxEntryCount;
     private final @Nullable Consumer<String> traceWriter;
     private CoordinatorSettings settings;
@@ -59,13 +60,17 @@ final class World implements ClusterObserver {
             cluster.addCoordinator("c" + i).setMaxApplyDelayUs(random.nextLong(5 * MILLISECOND_US));
         }
         Map<String, Ledger> ledgers = new LinkedHashMap<>();
+        double mirroredShare = drawChance(random, 0.3) ? 0.6 : 0;
         int maxRoundTripMs = drawLogUniform(random, 2, 300);
         for (int i = 0, count = drawLogUniform(random, 1, MAX_SITE_COUNT); i < count; i++) {
             long latencyUs = random.nextLong(1, maxRoundTripMs) * MILLISECOND_US / 2;
             var link = new LinkProfile(latencyUs, latencyUs / 20, drawLogUniform(random, 32_000, 1_000_000), 0);
-            var site = new SimulatedSite(cluster.addSite("s" + (i + 1), link), i, random, streams, storeFactory);
+            SiteNode node = cluster.addSite("s" + (i + 1), link);
+            SimulatedSite site = drawChance(random, mirroredShare)
+                    ? new MirroredSite(node, this, random.nextInt(1, 3))
+                    : new UnmirroredSite(node, this, storeFactory);
             sites.add(site);
-            ledgers.put(site.getNode().getId(), site.getLedger());
+            ledgers.put(site.getNode().getId(), site.ledger);
         }
         checker = new AnswerChecker(ledgers, streams.getKeys());
         maxEntryCount = sites.size()
@@ -75,6 +80,11 @@ final class World implements ClusterObserver {
     /** Returns the entries that every key at every site would take. A long key takes several. */
     long getMaxEntryCount() {
         return maxEntryCount;
+    }
+
+    /** Returns the sites and their mirrors. */
+    List<StorageServer> getServers() {
+        return sites.stream().flatMap(site -> site.getServers().stream()).toList();
     }
 
     /** Returns the leader, in a phase that must have one. */
@@ -143,7 +153,8 @@ final class World implements ClusterObserver {
 
     @Override
     public String toString() {
-        return cluster.getCoordinators().size() + " coordinators, " + sites.size() + " sites, " + streams + ", "
+        return cluster.getCoordinators().size() + " coordinators, " + sites.size() + " sites, "
+                + (getServers().size() - sites.size()) + " mirrors, " + streams + ", "
                 + settings;
     }
 

@@ -55,15 +55,13 @@ public final class Host {
                 destination, blocked ? 1 : -1, (count, change) -> count + change == 0 ? null : count + change);
     }
 
-    /** Resets every connection, as the kernel does when their process dies. */
-    public void resetSockets() {
+    /**
+     * Ends every connection. The peers get a reset, as when a process dies. With {@code powerLoss} they get nothing,
+     * and the host stays silent until {@link #powerOn}.
+     */
+    public void dropConnections(boolean powerLoss) {
+        poweredOn &= !powerLoss;
         getSockets().forEach(Socket::reset);
-    }
-
-    /** Drops every connection without a packet to its peer, and answers nothing until {@link #powerOn}. */
-    public void powerOff() {
-        poweredOn = false;
-        resetSockets();
     }
 
     public void powerOn() {

@@ -107,6 +107,11 @@ public final class Socket {
         peer.blackHoled = true;
     }
 
+    /** Returns true if the connection can no longer carry frames, whether or not this end knows that. */
+    public boolean isBroken() {
+        return blackHoled || peer.closed;
+    }
+
     private void receive(byte[] frame) {
         route.transmit(scheduler.getNowUs(), WireCost.getAckBytes(frame.length));
         Objects.requireNonNull(listener).handleFrame(frame);

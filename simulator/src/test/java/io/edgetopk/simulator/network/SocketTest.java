@@ -132,7 +132,7 @@ final class SocketTest {
 
     @Test
     void powerLossIsSilentUntilTheNextFrame() {
-        server.host.powerOff();
+        server.host.dropConnections(true);
         server.host.powerOn();
         scheduler.runFor(10 * SECOND_US);
         assertThat(client.closed).isFalse();

@@ -1,0 +1,54 @@
+# Fault simulator
+
+## Problem
+The dangerous states of the protocol need two or three faults within a few hundred milliseconds. Tests on real processes
+reach a few dozen interleavings a minute, and cannot repeat one.
+
+## Decisions
+**Raft is abstract.** Ratis has threads and timers of its own and cannot run on a simulated clock. Writing a second Raft
+would test that Raft. The model keeps only what Raft promises and draws the rest at random. The price: the restart gate
+and the Ratis settings are covered only by the tests on real processes.
+
+**A ledger of its own, not the load test's history checker.** That checker assumes that a position of a log is written
+once. After a rollback of an unmirrored disk to a point that the coordinator has not passed, the site rightly reuses
+positions. Options:
+
+| option | verdict |
+|---|---|
+| Roll back only to before the published watermark | Simple, but omits the race between an old report and the new process, which is the interesting case |
+| Accept an answer if any combination of histories explains it | Exponential, and weakens P2 |
+| Keep a tree of batches, and let the producer avoid every watermark that any branch has used | Chosen: a watermark then names its events. The brute-force oracle is still the load test's |
+
+**Checks after every log entry, not only on reads.** A barrier can follow any entry, so every state is readable.
+
+**A subset of the fault kinds in each run**, because with all of them enabled the cluster is rarely up long enough to
+make a plan.
+
+**One model of a disk.** The simulator first had its own. It was replaced by the storage tests' `MemoryDisk`, which tears
+at 16 bytes instead of 512; that class is in the site's main sources because a test jar cannot be resolved in builds that
+skip tests.
+
+## What it found
+| symptom | share of seeds | cause |
+|---|---|---|
+| A published watermark that no cut ever had; wrong counts; missing stale flags | about 2% | A replica that was elected again opened a new session on a link that still carried reports of the old one, and decoded them against the wrong base. The site now confirms each session before its reports count |
+| A site stayed stale after `sites reset` | about 3% | A refused site sent nothing, so it did not notice that its link had been dropped silently. It now keeps probing |
+| Failover took longer than 3 s | 12 in 12,000 | A replica had lost power, so the sites' idle links to it were half-open, and it was elected before their next keepalive probe, 120 s later. This is a limit of the design. Runs with such a link now have a deadline of their own; before, runs with silently dropped links had none. The first guess for it, two user timeouts, was wrong: a paused leader's kernel keeps acknowledging reports, so a site whose other links are all dead waits for the probe |
+| Endless urgent rounds for one key, with a held cut | 1 in 2,500 | Seen with the first planner only, and not diagnosed. It has not recurred with the look-ahead planner |
+
+Both of the first two appeared in the first 300 seeds, after the scripted fault scenarios had passed.
+
+False alarms, each fixed in the check:
+- A disk that was rolled *forward* brought back events that had been acknowledged long ago, and the coordinator could
+  not know for 2 s. The age of such an event now counts from the return of the disk.
+- `state_limit` was reported although the limit exceeded sites x keys. Long keys take several entries.
+
+## Planted bugs
+The first run of `plant-bugs` missed 4 of 18 in 1,000 seeds, which showed gaps in the faults rather than in the checks:
+
+| missed bug | gap | change |
+|---|---|---|
+| Seal times kept across leaders | Clock origins were days apart, so a time from another machine always looked stale | Three machines in four start within 5 s of each other |
+| A retried batch applied twice | Proposals reached the log in order, where a repetition is harmless | Proposals can be delayed by up to 6 s |
+| No sync after recovery | It needs a kill between a write and its sync, and then a power loss inside the next recovery | A crashing disk now keeps crashing, in recoveries too |
+| Order rules ignored | The planner uses them only between steady keys that are close | A stream of that shape |

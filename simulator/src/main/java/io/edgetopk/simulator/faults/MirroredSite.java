@@ -1,0 +1,159 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
+
+import io.edgetopk.simulator.cluster.SiteNode;
+import io.edgetopk.simulator.core.DeadlineTimer;
+import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.LinkProfile;
+import io.edgetopk.simulator.network.Network;
+import io.edgetopk.simulator.network.Route;
+import io.edgetopk.simulator.network.Socket;
+import io.edgetopk.site.mirror.PrimaryProtocol;
+import io.edgetopk.site.mirror.Replica;
+import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.site.storage.SiteStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site with one or two mirrors, which runs the production {@link PrimaryProtocol}. Its ledger never branches: no
+ * saved event may be lost while at most one of the disks is.
+ */
+final class MirroredSite extends SimulatedSite {
+    private static final LinkProfile LAN = new LinkProfile(200, 5 * MILLISECOND_US, 100_000_000, 0);
+    private static final long MAX_RECONNECT_DELAY_US = 500 * MILLISECOND_US;
+
+    private final Network network;
+    private final Host lanHost;
+    private final List<SimulatedMirror> mirrors = new ArrayList<>();
+    private @Nullable SiteStore store;
+    private @Nullable StorageServer serverWithLostDisk;
+
+    MirroredSite(SiteNode node, World world, int mirrorCount) {
+        super(node, world);
+        network = world.cluster.getNetwork();
+        lanHost = new Host(node.getId() + "-lan", LAN);
+        for (int i = 1; i <= mirrorCount; i++) {
+            mirrors.add(new SimulatedMirror(world.cluster.createNode(node.getId() + ".m" + i), node.getId(), random));
+        }
+    }
+
+    @Override
+    void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
+        lanHost.powerOn();
+        Replica replica = Replica.open(disk, drawSettings(), createBackgroundExecutor(process), () -> {});
+        List<String> addresses =
+                mirrors.stream().map(mirror -> mirror.getNode().getId()).toList();
+        var protocol = new PrimaryProtocol(
+                getNode().getId(), addresses, replica, process.getClock().getEpochMs(), random);
+        new Driver(process, protocol).start();
+    }
+
+    @Override
+    void crash(boolean powerLoss) {
+        super.crash(powerLoss);
+        lanHost.dropConnections(powerLoss);
+        store = null;
+    }
+
+    @Override
+    List<StorageServer> getServers() {
+        return Stream.<StorageServer>concat(Stream.of(this), mirrors.stream()).toList();
+    }
+
+    @Override
+    List<Host> getHosts() {
+        return List.of(getNode().getHost(), lanHost);
+    }
+
+    /** Another server may lose its disk only when all of them have the same log again. */
+    @Override
+    boolean permitDiskLoss(StorageServer server) {
+        var end = Optional.ofNullable(store).map(SiteStore::getEnd);
+        boolean identical = end.isPresent()
+                && mirrors.stream().allMatch(mirror -> mirror.getEnd().equals(end));
+        if (serverWithLostDisk == null || identical) {
+            serverWithLostDisk = server;
+        }
+        return server == serverWithLostDisk;
+    }
+
+    /** Connects one process's protocol to the mirrors and to a timer. */
+    private final class Driver implements Committer {
+        private final SimulatedProcess process;
+        private final PrimaryProtocol protocol;
+        private final DeadlineTimer timer;
+
+        Driver(SimulatedProcess process, PrimaryProtocol protocol) {
+            this.process = process;
+            this.protocol = protocol;
+            this.timer = new DeadlineTimer(process, () -> call(() -> {}));
+        }
+
+        void start() {
+            for (int index = 0; index < mirrors.size(); index++) {
+                scheduleConnect(index);
+            }
+            call(() -> {});
+        }
+
+        @Override
+        public boolean canAppend() {
+            call(() -> {}); // The site protocol may have saved a registration.
+            return protocol.canAppend();
+        }
+
+        @Override
+        public void commitGroup() {
+            call(() -> protocol.commitGroup(process.getClock().getMonotonicMs()));
+        }
+
+        private void call(StorageTask task) {
+            wrap(() -> {
+                        task.run();
+                        protocol.advance(process.getClock().getMonotonicMs());
+                    })
+                    .run();
+            timer.arm(protocol.getNextDeadlineMs());
+            if (store == null && protocol.getStore().isPresent()) {
+                store = protocol.getStore().get();
+                serve(process, store, this);
+            }
+        }
+
+        private void scheduleConnect(int index) {
+            SimulatedMirror mirror = mirrors.get(index);
+            process.schedule(
+                    random.nextLong(MAX_RECONNECT_DELAY_US),
+                    () -> network.connect(
+                            new Route(lanHost, null, mirror.getNode().getHost()),
+                            new Network.Endpoint(process, socket -> accept(index, socket)),
+                            mirror.createEndpoint(),
+                            () -> scheduleConnect(index)));
+        }
+
+        private Socket.Listener accept(int index, Socket socket) {
+            var connection = new SocketConnection(process, socket) {
+                @Override
+                void handleMessage(byte[] message) {
+                    call(() -> protocol.handleMessage(index, message));
+                }
+
+                @Override
+                void handleDisconnected() {
+                    call(() -> protocol.handleDisconnected(index, "the connection has ended"));
+                    scheduleConnect(index);
+                }
+            };
+            String mirrorId = mirrors.get(index).getNode().getId();
+            process.schedule(0, () -> call(() -> protocol.handleConnected(index, connection, mirrorId)));
+            return connection;
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.faults.Draws.drawChance;
+import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
+
+import io.edgetopk.simulator.cluster.Node;
+import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.site.storage.CorruptDataException;
+import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.site.storage.StoreSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** A machine that keeps a log on a simulated disk, and the faults of that disk: a site or one of its mirrors. */
+abstract class StorageServer {
+    private static final long TABLE_BYTES = 4L << 20;
+    private static final long SENDER_BYTES = 1L << 20;
+    private static final int MAX_BACKGROUND_DELAY_US = 2_000_000;
+    private static final int MAX_OPERATIONS_UNTIL_CRASH = 150;
+    private static final int MAX_RESTART_DELAY_US = 1_000_000;
+
+    /** Work on a store. */
+    interface StorageTask {
+        void run() throws IOException;
+    }
+
+    final RandomGenerator random;
+    private final Node node;
+    private MemoryDisk disk = new MemoryDisk();
+    private boolean diskFull;
+    private boolean crashing;
+
+    StorageServer(Node node, RandomGenerator random) {
+        this.node = node;
+        this.random = random;
+    }
+
+    /** Runs the program in a new process. */
+    abstract void run(SimulatedProcess process, MemoryDisk currentDisk) throws IOException;
+
+    Node getNode() {
+        return node;
+    }
+
+    /** Starts the process unless it is running. It can fail to start on a full disk, or crash while it recovers. */
+    final void start() {
+        if (!node.getProcess().isAlive()) {
+            SimulatedProcess process = node.startProcess();
+            process.setFailureHandler(this::handleFailure);
+            scheduleCrash();
+            process.execute(wrap(() -> run(process, disk)));
+        }
+    }
+
+    /** Kills the process, if any. With {@code powerLoss}, unsynced writes are lost or torn. */
+    void crash(boolean powerLoss) {
+        node.kill(powerLoss);
+        disk = powerLoss ? disk.losePower(random) : disk.killProcess();
+    }
+
+    /** Kills the process. The next one finds {@code replacement}, which is empty or an earlier copy. */
+    void replaceDisk(MemoryDisk replacement) {
+        crash(random.nextBoolean());
+        disk = replacement;
+        diskFull = false;
+    }
+
+    final MemoryDisk copyDisk() {
+        return disk.copy();
+    }
+
+    /** A full disk has room for a few more bytes at most. */
+    final void setDiskFull(boolean full) {
+        diskFull = full;
+        disk.setCapacityBytes(full ? disk.getUsedBytes() + drawLogUniform(random, 1, 2_000) - 1 : Long.MAX_VALUE);
+    }
+
+    /** While set, each process crashes after a few disk operations, in its recovery too, and is started again. */
+    final void setCrashing(boolean crashing) {
+        this.crashing = crashing;
+        if (crashing) {
+            scheduleCrash();
+        } else {
+            crash(false); // A pending crash cannot be cancelled, and must not happen later.
+        }
+        start();
+    }
+
+    /** Limits that are low enough for snapshots and spills to happen. They change from start to start. */
+    final StoreSettings drawSettings() {
+        int maxKeysInMemory = drawChance(random, 0.3) ? drawLogUniform(random, 8, 500) : 1 << 20;
+        return new StoreSettings(TABLE_BYTES, maxKeysInMemory, drawLogUniform(random, 500, 1 << 20), SENDER_BYTES);
+    }
+
+    final Executor createBackgroundExecutor(SimulatedProcess process) {
+        return task -> process.schedule(drawLogUniform(random, 1, MAX_BACKGROUND_DELAY_US), task);
+    }
+
+    static Runnable wrap(StorageTask task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+    }
+
+    private void scheduleCrash() {
+        if (crashing) {
+            disk.crashAfterOperations(drawLogUniform(random, 1, MAX_OPERATIONS_UNTIL_CRASH) - 1);
+        }
+    }
+
+    /** An injected crash ends the process, and so may a full disk. Any other exception is a bug. */
+    private void handleFailure(RuntimeException failure) {
+        if (failure instanceof MemoryDisk.CrashException) {
+            crash(random.nextBoolean());
+            node.getProcess().getScheduler().schedule(drawLogUniform(random, 1_000, MAX_RESTART_DELAY_US), this::start);
+        } else if (failure instanceof UncheckedIOException
+                && diskFull
+                && !(failure.getCause() instanceof CorruptDataException)) {
+            crash(false);
+        } else {
+            throw failure;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.edgetopk.simulator.faults;
+
+import io.edgetopk.simulator.cluster.SiteNode;
+import io.edgetopk.simulator.core.Scheduler;
+import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.simulator.network.Host;
+import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.site.storage.SiteStore;
+import java.io.IOException;
+import java.util.List;
+
+/** A site with one disk. The steps of a commit are separate events, so cuts and crashes fall between them. */
+final class UnmirroredSite extends SimulatedSite {
+    private static final long MAX_COMMIT_STEP_US = 20 * Scheduler.MILLISECOND_US;
+
+    private final StoreFactory storeFactory;
+    private boolean diskReplaced;
+
+    UnmirroredSite(SiteNode node, World world, StoreFactory storeFactory) {
+        super(node, world);
+        this.storeFactory = storeFactory;
+    }
+
+    @Override
+    void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
+        SiteStore store = storeFactory.open(disk, drawSettings(), createBackgroundExecutor(process), random);
+        if (diskReplaced) {
+            diskReplaced = false;
+            ledger.startBranch(store.getWatermark(), process.getScheduler().getNowUs());
+            producer.restart();
+        }
+        serve(process, store, new Committer() {
+            @Override
+            public boolean canAppend() {
+                return true;
+            }
+
+            @Override
+            public void commitGroup() {
+                store.write();
+                process.schedule(random.nextLong(MAX_COMMIT_STEP_US), () -> {
+                    store.sync();
+                    process.schedule(random.nextLong(MAX_COMMIT_STEP_US), store::apply);
+                });
+            }
+        });
+    }
+
+    @Override
+    List<StorageServer> getServers() {
+        return List.of(this);
+    }
+
+    @Override
+    List<Host> getHosts() {
+        return List.of(getNode().getHost());
+    }
+
+    /** The events on the disk are then lost, which the coordinator must notice if it has counted any of them. */
+    @Override
+    boolean permitDiskLoss(StorageServer server) {
+        diskReplaced = true;
+        return true;
+    }
+}
