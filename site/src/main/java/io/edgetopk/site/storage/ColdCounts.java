@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * never reads these counts, and a query reads only the keys that the bound cannot exclude.
  */
 final class ColdCounts {
-    private static final long MAX_KNOWN_BYTES = 6 << 20;
+    private static final long MAX_KNOWN_BYTES = 16 << 20;
     private static final int KNOWN_ENTRY_OVERHEAD_BYTES = 128;
 
     private final RunSet runs;

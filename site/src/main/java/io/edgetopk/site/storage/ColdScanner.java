@@ -3,10 +3,11 @@ package io.edgetopk.site.storage;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Answers a query by joining all cold keys with the table.
@@ -15,13 +16,29 @@ import org.jspecify.annotations.Nullable;
  * unless the distribution is flat.
  */
 final class ColdScanner {
-    private static final int RECORDED_KEY_COUNT = 8192;
+    private static final int MIN_RECORDED_KEY_COUNT = 8192;
 
-    private record Query(long cutWatermark, long threshold, int limit) {}
+    /**
+     * The largest keys of one cut.
+     *
+     * @param counts by descending count
+     * @param floor an upper bound on the count of every other key
+     */
+    record Result(Map<Key, Long> counts, long floor) {
+        /** Returns the answer to a query at the same cut, or nothing if it needs keys that are not here. */
+        Optional<List<KeyCount>> findLargest(long threshold, int limit) {
+            if (threshold < floor && limit > counts.size()) {
+                return Optional.empty();
+            }
+            return Optional.of(counts.entrySet().stream()
+                    .limit(limit)
+                    .filter(entry -> entry.getValue() > threshold)
+                    .map(entry -> new KeyCount(entry.getKey(), entry.getValue()))
+                    .toList());
+        }
+    }
 
     private final Counts counts;
-    private @Nullable Query lastQuery;
-    private List<KeyCount> lastResult = List.of();
     private long scanCount;
 
     ColdScanner(Counts counts) {
@@ -32,30 +49,19 @@ final class ColdScanner {
         return scanCount;
     }
 
-    List<KeyCount> findLargest(long cutWatermark, long threshold, int limit) {
-        var query = new Query(cutWatermark, threshold, limit);
-        if (!query.equals(lastQuery)) {
-            try {
-                lastResult = scan(query);
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot read the cold counts", e);
-            }
-            lastQuery = query;
-            scanCount++;
-        }
-        return lastResult;
-    }
-
-    private List<KeyCount> scan(Query query) throws IOException {
+    /** Returns more than the query needs, because a coordinator that holds the cut asks for ever more keys. */
+    Result scanKeys(long cutWatermark, long threshold, int limit) throws IOException {
+        scanCount++;
         CountTable table = counts.getTable();
-        var largest = new Largest<KeyCount>(query.limit(), query.threshold());
-        var largestCold = new Largest<RunEntry>(RECORDED_KEY_COUNT, 0);
+        var largest = new Largest<KeyCount>(
+                (int) Math.min(Integer.MAX_VALUE, 2L * limit + MIN_RECORDED_KEY_COUNT), threshold / 2);
+        var largestCold = new Largest<RunEntry>(Math.max(MIN_RECORDED_KEY_COUNT, counts.getHotKeyCount()), 0);
         var joinedIds = new BitSet();
         long maxUnsealed = 0;
         RunCursor cursor = counts.getCold().openCursor();
         for (RunEntry entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
             ColdCount coldCount = ColdCount.fromValues(entry.values());
-            long count = coldCount.getSealed(query.cutWatermark());
+            long count = coldCount.getSealed(cutWatermark);
             maxUnsealed = Math.max(maxUnsealed, coldCount.total() - count);
             if (count > largestCold.getFloor()) {
                 largestCold.add(entry, count);
@@ -78,7 +84,9 @@ final class ColdScanner {
         counts.getCold()
                 .setScanResult(
                         largestCold.getItems(),
-                        new ColdCount(largestCold.getFloor() + maxUnsealed, maxUnsealed, query.cutWatermark()));
-        return largest.getItems();
+                        new ColdCount(largestCold.getFloor() + maxUnsealed, maxUnsealed, cutWatermark));
+        Map<Key, Long> largestCounts = new LinkedHashMap<>();
+        largest.getItems().forEach(entry -> largestCounts.put(entry.key(), entry.count()));
+        return new Result(largestCounts, largest.getFloor());
     }
 }

@@ -11,8 +11,10 @@ import java.util.stream.Stream;
  * cold counts stay far below the border and queries rarely read them.
  */
 final class Counts {
-    /** How many keys a spill retains by total count, and again by their count since the previous spill. */
-    private static final int MAX_RETAINED_KEYS = 4096;
+    private static final int MIN_HOT_KEY_COUNT = 4096;
+    private static final int MAX_HOT_KEY_COUNT = 65_536;
+    /** Hot keys for each key that a query returns, so that cold counts stay well below its threshold. */
+    private static final int HOT_KEYS_PER_RESULT = 4;
     /** Each of the two retained sets is at most this fraction of the table. */
     private static final int RETAINED_DIVISOR = 16;
 
@@ -23,6 +25,7 @@ final class Counts {
     private long[] retainedTotals = new long[0];
 
     private long cutWatermark;
+    private int hotKeyCount = MIN_HOT_KEY_COUNT;
 
     Counts(RunSet runs, KeyHasher hasher) {
         cold = new ColdCounts(runs, hasher);
@@ -47,10 +50,20 @@ final class Counts {
         cutWatermark = watermark;
     }
 
+    /** Returns how many keys a spill retains by total count, and again by their count since the previous spill. */
+    int getHotKeyCount() {
+        return hotKeyCount;
+    }
+
+    void recordResultSize(int keyCount) {
+        hotKeyCount =
+                (int) Math.max(MIN_HOT_KEY_COUNT, Math.min(MAX_HOT_KEY_COUNT, (long) HOT_KEYS_PER_RESULT * keyCount));
+    }
+
     /** Returns the ascending ids of the keys that are the largest, or that grow the fastest. */
     int[] selectRetainedIds() {
         CountArray counts = table.getCounts();
-        int capacity = Math.max(1, Math.min(MAX_RETAINED_KEYS, counts.getSize() / RETAINED_DIVISOR));
+        int capacity = Math.max(1, Math.min(hotKeyCount, counts.getSize() / RETAINED_DIVISOR));
         // A single event shows nothing about a key.
         var byTotal = new Largest<Integer>(capacity, 1);
         var byGrowth = new Largest<Integer>(capacity, 1);

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -24,6 +26,7 @@ final class StoreCut implements Cut {
     private final Counts counts;
     private final ColdScanner scanner;
     private final long watermark;
+    private ColdScanner.Result scanResult = new ColdScanner.Result(Map.of(), Long.MAX_VALUE);
     private boolean replaced;
 
     StoreCut(Counts counts, ColdScanner scanner, long watermark) {
@@ -45,7 +48,8 @@ final class StoreCut implements Cut {
     @Override
     public long getCount(Key key) {
         checkLatest();
-        return getTableCount(key) + getColdCount(key);
+        Long scannedCount = scanResult.counts().get(key);
+        return scannedCount == null ? getTableCount(key) + getColdCount(key) : scannedCount;
     }
 
     @Override
@@ -55,9 +59,16 @@ final class StoreCut implements Cut {
             throw new IllegalArgumentException(
                     "threshold=" + threshold + " and limit=" + limit + " must not be negative");
         }
-        if (limit == 0) {
-            return List.of();
-        }
+        List<KeyCount> largest = scanResult
+                .findLargest(threshold, limit)
+                .or(() -> findWithBound(threshold, limit))
+                .orElseGet(() -> findWithScan(threshold, limit));
+        counts.recordResultSize(largest.size());
+        return largest;
+    }
+
+    /** Returns nothing if the bound on cold counts is too high to exclude the other keys. */
+    private Optional<List<KeyCount>> findWithBound(long threshold, int limit) {
         var largest = new Largest<KeyCount>(limit, threshold);
         Set<Key> offeredKeys = new HashSet<>();
         long bound = counts.getCold().getBound(watermark);
@@ -76,7 +87,7 @@ final class StoreCut implements Cut {
         for (int i = 0; i < ids.size(); i++) {
             long tableCount = table.getCounts().getSealed(ids.getInt(i));
             if (tableCount + bound <= largest.getFloor()) {
-                return largest.getItems();
+                return Optional.of(largest.getItems());
             }
             Key key = table.getKey(ids.getInt(i));
             long count = tableCount + getColdCount(key);
@@ -85,9 +96,16 @@ final class StoreCut implements Cut {
             }
             remainingCount = ids.size() == maxIdCount ? tableCount : tableThreshold;
         }
-        return remainingCount + bound <= largest.getFloor()
-                ? largest.getItems()
-                : scanner.findLargest(watermark, threshold, limit);
+        return remainingCount + bound <= largest.getFloor() ? Optional.of(largest.getItems()) : Optional.empty();
+    }
+
+    private List<KeyCount> findWithScan(long threshold, int limit) {
+        try {
+            scanResult = scanner.scanKeys(watermark, threshold, limit);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the cold counts", e);
+        }
+        return scanResult.findLargest(threshold, limit).orElseThrow();
     }
 
     private long getTableCount(Key key) {

@@ -63,6 +63,24 @@ final class ColdKeyTest {
     }
 
     @Test
+    void flatCountsAtAHeldCutNeedFewScans() throws IOException {
+        var fixture = new StoreFixture(SMALL_TABLE);
+        addSingleUseKeys(fixture, 30);
+        fixture.commitKeys("17/17");
+        fixture.commitKeys(createKeys("recent", 500));
+        Cut held = fixture.store.sealCut();
+        for (int limit = 500; limit <= 32_000; limit += 500) {
+            List<KeyCount> largest = held.findLargest(0, limit);
+            assertThat(largest).hasSize(Math.min(limit, 30_500)).startsWith(new KeyCount(Key.of("17/17"), 2));
+            assertThat(largest.stream().skip(1).allMatch(entry -> held.getCount(entry.key()) == 1))
+                    .isTrue();
+            fixture.commitKeys(createKeys("later" + limit + "/", 500));
+            fixture.finishTasks();
+        }
+        assertThat(fixture.store.getStatistics().coldScanCount()).isLessThanOrEqualTo(3);
+    }
+
+    @Test
     void memoryLimitRefusesUntilTheSpillHasFinished() throws IOException {
         var fixture = new StoreFixture(StoreSettings.forMemoryLimit(StoreSettings.MIN_MEMORY_LIMIT_BYTES));
         for (int i = 0; fixture.store.hasCapacity(); i++) {
