@@ -194,6 +194,11 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
+    public long getColdScanCount() {
+        return scanner.getScanCount();
+    }
+
+    @Override
     public StoreStatistics getStatistics() {
         ColdCounts cold = state.getCounts().getCold();
         return new StoreStatistics(
@@ -210,7 +215,7 @@ final class DurableSiteStore implements SiteStore {
                 logged.getSnapshotter().getSnapshotCount(),
                 spillCount,
                 cold.getLookupCount(),
-                scanner.getScanCount());
+                getColdScanCount());
     }
 
     @Override

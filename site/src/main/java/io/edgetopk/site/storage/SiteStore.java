@@ -68,6 +68,9 @@ public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
     /** Returns the number of applied events. */
     long getWatermark();
 
+    /** Returns how many queries have read all cold keys. Unlike {@link #getStatistics()}, it costs nothing. */
+    long getColdScanCount();
+
     StoreStatistics getStatistics();
 
     /** Aborts background work and closes all files, but not the {@link Disk}. */
