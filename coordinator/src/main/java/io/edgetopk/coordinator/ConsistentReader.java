@@ -4,6 +4,7 @@ import io.edgetopk.coordinator.replication.LeaderTime;
 import io.edgetopk.coordinator.replication.SharedBarrier;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -13,10 +14,14 @@ import java.util.function.Supplier;
  * state's time. If a flag has expired on the leader's clock, the read commits a barrier entry, which updates it.
  */
 final class ConsistentReader {
+    /** Under load, rounds without a gap would cost more CPU than the responses do (journal/linearizable-reads.md). */
+    private static final long ROUND_GAP_MS = 3;
+
     private final Supplier<CompletableFuture<Optional<LeaderTime>>> awaitReadIndex;
     private final Supplier<CompletableFuture<Void>> awaitBarrier;
     private final Supplier<AppliedState> appliedState;
-    private final SharedBarrier<AppliedState> sharedRead = new SharedBarrier<>(this::confirmState);
+    private final SharedBarrier<AppliedState> sharedRead = new SharedBarrier<>(
+            this::confirmState, CompletableFuture.delayedExecutor(ROUND_GAP_MS, TimeUnit.MILLISECONDS, Runnable::run));
 
     ConsistentReader(
             Supplier<CompletableFuture<Optional<LeaderTime>>> awaitReadIndex,

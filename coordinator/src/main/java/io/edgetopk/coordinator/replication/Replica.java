@@ -51,7 +51,7 @@ public final class Replica implements Closeable {
     private final DataDirectory directory;
     private final PeerClient client;
     private final RestartGate gate = new RestartGate(this::fetchCandidateFence);
-    private final SharedBarrier<Void> barrier = new SharedBarrier<>(this::commitBarrier);
+    private final SharedBarrier<Void> barrier = new SharedBarrier<>(this::commitBarrier, Runnable::run);
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
     private final Recovery recovery;
     private final RaftNode node;

@@ -1,6 +1,8 @@
 package io.edgetopk.coordinator.replication;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +12,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedBarrier<T> {
     private final Supplier<CompletableFuture<T>> runBarrier;
+    private final Executor pacer;
     private boolean isInFlight;
     private @Nullable CompletableFuture<T> next;
 
-    /** @param runBarrier starts one barrier, and returns a future that always completes */
-    public SharedBarrier(Supplier<CompletableFuture<T>> runBarrier) {
+    /**
+     * Creates a barrier with none in flight.
+     *
+     * @param runBarrier starts one barrier, and returns a future that always completes
+     * @param pacer starts a barrier that directly follows another, and may delay it so that more readers share it
+     */
+    public SharedBarrier(Supplier<CompletableFuture<T>> runBarrier, Executor pacer) {
+        this.pacer = pacer;
         this.runBarrier = runBarrier;
     }
 
@@ -38,23 +47,26 @@ public final class SharedBarrier<T> {
     private void submitNext() {
         CompletableFuture<T> readers;
         synchronized (this) {
-            readers = next;
+            readers = Objects.requireNonNull(next);
             next = null;
-            if (readers == null) {
-                isInFlight = false;
-                return;
-            }
         }
         Futures.onCompletion(
                 runBarrier.get(),
                 result -> {
-                    submitNext();
+                    if (continueIfReadersWait()) {
+                        pacer.execute(this::submitNext);
+                    }
                     readers.complete(result);
                 },
                 error -> {
-                    readers.completeExceptionally(error);
                     failWaitingReaders(error);
+                    readers.completeExceptionally(error);
                 });
+    }
+
+    private synchronized boolean continueIfReadersWait() {
+        isInFlight = next != null;
+        return isInFlight;
     }
 
     /** Readers that arrived during a failed barrier fail with it instead of waiting for a second timeout. */

@@ -9,11 +9,13 @@ import org.junit.jupiter.api.Test;
 
 class SharedBarrierTest {
     private final List<CompletableFuture<Void>> commits = new ArrayList<>();
-    private final SharedBarrier<Void> barrier = new SharedBarrier<>(() -> {
-        var commit = new CompletableFuture<Void>();
-        commits.add(commit);
-        return commit;
-    });
+    private final SharedBarrier<Void> barrier = new SharedBarrier<>(
+            () -> {
+                var commit = new CompletableFuture<Void>();
+                commits.add(commit);
+                return commit;
+            },
+            Runnable::run);
 
     @Test
     void readersShareTheNextBarrierAndNeverTheOneInFlight() {
