@@ -1,7 +1,8 @@
 package io.edgetopk.coordinator;
 
-import io.edgetopk.coordinator.replication.LeaderTime;
+import io.edgetopk.coordinator.replication.ReadPoint;
 import io.edgetopk.coordinator.replication.SharedBarrier;
+import io.edgetopk.coordinator.replication.UnavailableException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -10,26 +11,29 @@ import java.util.function.Supplier;
 /**
  * Linearizable reads of the applied state, shared by all waiting readers.
  *
- * <p>A read normally needs only a read index. But stale flags depend on time, and only a log entry advances the
- * state's time. If a flag has expired on the leader's clock, the read commits a barrier entry, which updates it.
+ * <p>Every replica serves the state at exactly the index that the leader has applied, even if it has applied more. A
+ * read therefore never waits for the leader to finish verifying a batch.
+ *
+ * <p>Stale flags depend on time, and only a log entry advances the state's time. If a flag is due on the leader's
+ * clock, the read commits a barrier entry, which updates it.
  */
 final class ConsistentReader {
     /** Under load, rounds without a gap would cost more CPU than the responses do (journal/linearizable-reads.md). */
     private static final long ROUND_GAP_MS = 3;
 
-    private final Supplier<CompletableFuture<Optional<LeaderTime>>> awaitReadIndex;
-    private final Supplier<CompletableFuture<Void>> awaitBarrier;
-    private final Supplier<AppliedState> appliedState;
+    private final Supplier<CompletableFuture<Optional<ReadPoint>>> awaitReadPoint;
+    private final Supplier<CompletableFuture<Long>> awaitBarrier;
+    private final StateHistory history;
     private final SharedBarrier<AppliedState> sharedRead = new SharedBarrier<>(
             this::confirmState, CompletableFuture.delayedExecutor(ROUND_GAP_MS, TimeUnit.MILLISECONDS, Runnable::run));
 
     ConsistentReader(
-            Supplier<CompletableFuture<Optional<LeaderTime>>> awaitReadIndex,
-            Supplier<CompletableFuture<Void>> awaitBarrier,
-            Supplier<AppliedState> appliedState) {
-        this.awaitReadIndex = awaitReadIndex;
+            Supplier<CompletableFuture<Optional<ReadPoint>>> awaitReadPoint,
+            Supplier<CompletableFuture<Long>> awaitBarrier,
+            StateHistory history) {
+        this.awaitReadPoint = awaitReadPoint;
         this.awaitBarrier = awaitBarrier;
-        this.appliedState = appliedState;
+        this.history = history;
     }
 
     /** Returns a state at least as new as any that was read, on any replica, before this call. */
@@ -38,11 +42,20 @@ final class ConsistentReader {
     }
 
     private CompletableFuture<AppliedState> confirmState() {
-        return awaitReadIndex.get().thenCompose(leaderTime -> {
-            AppliedState state = appliedState.get();
-            return leaderTime.filter(state::isValidAt).isPresent()
-                    ? CompletableFuture.completedFuture(state)
-                    : awaitBarrier.get().thenApply(ignored -> appliedState.get());
-        });
+        return awaitReadPoint
+                .get()
+                .thenCompose(point -> point.flatMap(this::findValidState)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> awaitBarrier.get().thenApply(this::getState)));
+    }
+
+    private Optional<AppliedState> findValidState(ReadPoint point) {
+        return history.findState(point.logIndex()).filter(state -> state.isValidAt(point.time()));
+    }
+
+    private AppliedState getState(long logIndex) {
+        return history.findState(logIndex)
+                .orElseThrow(
+                        () -> new UnavailableException("the state at logIndex=" + logIndex + " is no longer kept"));
     }
 }

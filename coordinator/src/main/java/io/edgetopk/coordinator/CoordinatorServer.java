@@ -48,6 +48,7 @@ public final class CoordinatorServer implements Closeable {
             "edgetopk_raft_commit_seconds", "Time to commit and apply a batch of reports.", COMMIT_SECONDS_BUCKETS);
     private final LinkCounters linkCounters = new LinkCounters();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final StateHistory history = new StateHistory();
     private final ProtocolDriver driver;
     private final Replica replica;
     private final ConsistentReader reader;
@@ -63,10 +64,10 @@ public final class CoordinatorServer implements Closeable {
         credentials =
                 NodeCredentials.load(settings.tlsDirectory(), new NodeIdentity(NodeRole.COORDINATOR, settings.id()));
         advertisedSiteAddress = chooseSiteAddress(settings);
-        driver = new ProtocolDriver(new CoordinatorProtocol(settings.ranking()), new DriverEnvironment());
+        driver = new ProtocolDriver(new CoordinatorProtocol(settings.ranking()), history, new DriverEnvironment());
         replica = new Replica(
                 createReplicaSettings(settings, credentials), driver, Commands.barrier(), this::createDetails);
-        reader = new ConsistentReader(replica::awaitReadIndex, replica::awaitBarrier, driver::getAppliedState);
+        reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, history);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
@@ -108,7 +109,7 @@ public final class CoordinatorServer implements Closeable {
         var linkServer =
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
         linkServer.listen(settings.siteListenAddress());
-        var status = new StatusReader(replica, driver::getAppliedState);
+        var status = new StatusReader(replica, history::getLatest);
         registerMetrics();
         var router = new Router();
         new ReadApi(reader, streams).addRoutes(router);
@@ -130,7 +131,7 @@ public final class CoordinatorServer implements Closeable {
     }
 
     private void registerMetrics() {
-        CoordinatorMetrics.registerMetrics(metrics, driver::getAppliedState, replica);
+        CoordinatorMetrics.registerMetrics(metrics, history::getLatest, replica);
         linkCounters.registerMetrics(metrics, "edgetopk_wan");
         metrics.addGauge("edgetopk_site_links", "Open links from sites.", driver::getLinkCount);
         metrics.addGauge("edgetopk_streams", "Open streams of answers.", streams::getStreamCount);
@@ -148,7 +149,7 @@ public final class CoordinatorServer implements Closeable {
                 settings.http().address().getPort(),
                 driver.getLinkCount(),
                 wan,
-                driver.getAppliedState().statistics()));
+                history.getLatest().statistics()));
     }
 
     /** Returns the leader's site listener, if another replica leads. */
@@ -192,7 +193,7 @@ public final class CoordinatorServer implements Closeable {
 
         @Override
         public void handleNewAnswer(Answer answer) {
-            streams.requestBroadcast();
+            streams.announceVersion(answer.version());
             if (replica.getLeadership().isSelf()) {
                 answerLog.logChanges(answer, MonotonicClock.getNowMs());
             }

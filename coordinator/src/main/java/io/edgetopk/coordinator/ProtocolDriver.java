@@ -48,26 +48,24 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     private final CoordinatorProtocol protocol;
+    private final StateHistory history;
     private final Environment environment;
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, task -> new Thread(task, "protocol"));
     private final Map<Long, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
-    private volatile AppliedState appliedState = AppliedState.INITIAL;
+
     private volatile boolean hasFailed;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = Long.MAX_VALUE;
     private long proposalCount;
 
-    ProtocolDriver(CoordinatorProtocol protocol, Environment environment) {
+    ProtocolDriver(CoordinatorProtocol protocol, StateHistory history, Environment environment) {
+        this.history = history;
         this.protocol = protocol;
         this.environment = environment;
         thread.setRemoveOnCancelPolicy(true);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    }
-
-    AppliedState getAppliedState() {
-        return appliedState;
     }
 
     int getLinkCount() {
@@ -75,10 +73,10 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     @Override
-    public Optional<String> applyCommand(long term, long monotonicMs, long epochMs, byte[] command) {
+    public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
         return callAndWait(() -> {
             runStep(nowMs -> protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, nowMs));
-            publishState(term);
+            publishState(logIndex, term);
             return protocol.getLastCommandError();
         });
     }
@@ -89,10 +87,10 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     @Override
-    public void restoreSnapshot(byte[] snapshot) {
+    public void restoreSnapshot(long logIndex, byte[] snapshot) {
         callAndWait(() -> {
             protocol.restoreSnapshot(snapshot);
-            publishState(0);
+            history.resetTo(logIndex, AppliedState.INITIAL.captureNext(protocol, 0));
             return Optional.empty();
         });
     }
@@ -223,10 +221,10 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     @SuppressWarnings("ReferenceEquality") // An unchanged answer is the same instance.
-    private void publishState(long term) {
-        AppliedState previous = appliedState;
+    private void publishState(long logIndex, long term) {
+        AppliedState previous = history.getLatest();
         AppliedState current = previous.captureNext(protocol, term);
-        appliedState = current;
+        history.addState(logIndex, current);
         if (current.answer() != null && current.answer() != previous.answer()) {
             environment.handleNewAnswer(current.answer().getAnswer());
         }

@@ -12,7 +12,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends new versions to the readers of {@code /v1/topk/stream}. Thread-safe; its state belongs to one thread.
@@ -25,11 +24,15 @@ final class StreamHub implements AutoCloseable {
     /** A replica that receives no entries finds out at this interval. */
     private static final long CHECK_INTERVAL_MS = 1_000;
 
+    /** The delay before another read, when the leader has not yet applied the announced version. */
+    private static final long RETRY_DELAY_MS = 5;
+
     private final Supplier<CompletableFuture<AppliedState>> readState;
     private final long maxReadAgeMs;
     private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
             1, task -> new Thread(task, "streams"), new ThreadPoolExecutor.DiscardPolicy());
     private final Map<EventStream, Long> sentVersions = new HashMap<>();
+    private long announcedVersion = Long.MIN_VALUE;
     private boolean isBroadcasting;
     private boolean isBroadcastRequested;
     private volatile int streamCount;
@@ -59,8 +62,12 @@ final class StreamHub implements AutoCloseable {
         }));
     }
 
-    void requestBroadcast() {
-        thread.execute(this::startBroadcast);
+    /** Reports that this replica has applied {@code version}. Reads return it once the leader has too. */
+    void announceVersion(long version) {
+        thread.execute(() -> {
+            announcedVersion = version;
+            startBroadcast();
+        });
     }
 
     void closeStreams() {
@@ -92,20 +99,20 @@ final class StreamHub implements AutoCloseable {
                     if (mayRepeat && MonotonicClock.getNowMs() - startMs > maxReadAgeMs) {
                         confirmAndSend(false);
                     } else {
-                        sendAnswer(state.answer(), recipients);
-                        finishBroadcast();
+                        PublishedAnswer answer = state.answer();
+                        if (answer != null) {
+                            sendAnswer(answer, recipients);
+                        }
+                        finishBroadcast(answer == null || answer.getVersion() < announcedVersion);
                     }
                 }),
                 error -> thread.execute(() -> {
                     removeStreams();
-                    finishBroadcast();
+                    finishBroadcast(false);
                 }));
     }
 
-    private void sendAnswer(@Nullable PublishedAnswer answer, List<EventStream> recipients) {
-        if (answer == null) {
-            return;
-        }
+    private void sendAnswer(PublishedAnswer answer, List<EventStream> recipients) {
         for (EventStream stream : recipients) {
             if (sentVersions.getOrDefault(stream, Long.MAX_VALUE) < answer.getVersion()) {
                 sentVersions.put(stream, answer.getVersion());
@@ -114,10 +121,12 @@ final class StreamHub implements AutoCloseable {
         }
     }
 
-    private void finishBroadcast() {
+    private void finishBroadcast(boolean isBehind) {
         isBroadcasting = false;
         if (isBroadcastRequested) {
             startBroadcast();
+        } else if (isBehind) {
+            var unused = thread.schedule(this::startBroadcast, RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
         }
     }
 

@@ -3,29 +3,44 @@ package io.edgetopk.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.coordinator.replication.LeaderTime;
+import io.edgetopk.coordinator.replication.ReadPoint;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConsistentReaderTest {
-    private AppliedState state = createState(new LeaderTime(3, 1_000));
+    private static final long BARRIER_INDEX = 30;
 
-    @ParameterizedTest
-    @CsvSource({"3, 999, false", "3, 1000, true", "4, 0, true", ", , true"})
-    void commitsABarrierUnlessTheStaleFlagsHoldAtTheLeadersTime(Long term, Long nowMs, boolean expectsBarrier) {
-        AppliedState before = state;
-        AppliedState after = createState(new LeaderTime(4, 5_000));
-        Optional<LeaderTime> leaderTime = Optional.ofNullable(term).map(value -> new LeaderTime(value, nowMs));
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "the leader's index and not the latest, 10, 3, 999, 10",
+        "an index between two commands, 15, 3, 999, 10",
+        "a stale flag is due, 10, 3, 1000, 30",
+        "the flags are from another term, 10, 4, 0, 30",
+        "the index is before the snapshot, 5, 3, 999, 30",
+        "no read point, , 0, 0, 30"
+    })
+    void servesTheStateAtTheReadPointOrElseAtABarrier(
+            String name, Long logIndex, long term, long nowMs, long expectedIndex) {
+        var history = new StateHistory();
+        history.addState(2, createState());
+        history.resetTo(10, createState());
+        for (long index : new long[] {20, BARRIER_INDEX, 40}) {
+            history.addState(index, createState());
+        }
+        Optional<ReadPoint> point =
+                Optional.ofNullable(logIndex).map(index -> new ReadPoint(index, new LeaderTime(term, nowMs)));
         var reader = new ConsistentReader(
-                () -> CompletableFuture.completedFuture(leaderTime),
-                () -> CompletableFuture.runAsync(() -> state = after, Runnable::run),
-                () -> state);
+                () -> CompletableFuture.completedFuture(point),
+                () -> CompletableFuture.completedFuture(BARRIER_INDEX),
+                history);
 
-        assertThat(reader.readState().join()).isSameAs(expectsBarrier ? after : before);
+        assertThat(reader.readState().join())
+                .isSameAs(history.findState(expectedIndex).orElseThrow());
     }
 
-    private static AppliedState createState(LeaderTime expiry) {
-        return new AppliedState(null, null, "", null, AppliedState.INITIAL.statistics(), expiry);
+    private static AppliedState createState() {
+        return new AppliedState(null, null, "", null, AppliedState.INITIAL.statistics(), new LeaderTime(3, 1_000));
     }
 }

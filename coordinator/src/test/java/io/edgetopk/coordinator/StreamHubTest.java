@@ -85,7 +85,7 @@ class StreamHubTest {
 
     private void completeRead(long version) throws InterruptedException {
         reads.take().complete(createState(version));
-        hub.requestBroadcast();
+        hub.announceVersion(version + 1);
     }
 
     private void failRead() throws InterruptedException {

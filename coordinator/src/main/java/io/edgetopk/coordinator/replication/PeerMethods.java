@@ -38,7 +38,7 @@ final class PeerMethods {
     /**
      * A replica's part of a {@link ReadIndex}. A follower fills in {@code term} only.
      *
-     * @param lastCommandIndex of the last command that the leader knows to be committed
+     * @param lastCommandIndex of the last command that the leader has applied
      * @param members the leader's membership in id order, or empty during a change
      */
     record ReadState(long term, @Nullable Long lastCommandIndex, long monotonicMs, List<String> members) {}

@@ -127,13 +127,14 @@ final class RaftNode implements Closeable {
         return stateMachine.awaitApplied(logIndex);
     }
 
-    /**
-     * Returns an index at or after every committed command that this replica knows of. The commit index itself is
-     * often that of a commit marker, whose own commit a follower learns only from the next heartbeat.
-     */
-    CompletableFuture<Long> findLastCommittedCommand() {
-        return awaitApplied(division.getRaftLog().getLastCommittedIndex())
-                .thenApply(ignored -> stateMachine.getLastCommandIndex());
+    /** Completes once every entry that is known to be committed now has been applied. */
+    CompletableFuture<Void> awaitReplay() {
+        return awaitApplied(division.getRaftLog().getLastCommittedIndex());
+    }
+
+    /** Unlike the applied index, this is never a commit marker, whose own commit a follower learns late. */
+    long getLastCommandIndex() {
+        return stateMachine.getLastCommandIndex();
     }
 
     /** Commits {@code command} if this replica leads. */

@@ -191,7 +191,7 @@ final class RatisStateMachine extends BaseStateMachine {
         if (originEpochMs == 0) {
             originEpochMs = epochMs;
         }
-        Message reply = delegate.applyCommand(entry.getTerm(), monotonicMs, epochMs, command)
+        Message reply = delegate.applyCommand(entry.getIndex(), entry.getTerm(), monotonicMs, epochMs, command)
                 .map(Message::valueOf)
                 .orElse(Message.EMPTY);
         lastCommandIndex = entry.getIndex();
@@ -218,7 +218,7 @@ final class RatisStateMachine extends BaseStateMachine {
         ByteBuffer payload = ByteBuffer.wrap(snapshot);
         checkFormatVersion(payload, "the snapshot", info.getIndex());
         originEpochMs = payload.getLong();
-        delegate.restoreSnapshot(readRemainingBytes(payload));
+        delegate.restoreSnapshot(info.getIndex(), readRemainingBytes(payload));
         lastCommandIndex = info.getIndex();
         setLastAppliedTermIndex(info.getTermIndex());
         completeIndexWaiters();

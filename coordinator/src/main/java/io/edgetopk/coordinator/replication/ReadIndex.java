@@ -11,8 +11,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Linearizable reads without a log entry: the read index of Ongaro's dissertation, section 6.4, driven by the replica
  * that serves the read. Ratis has its own, but it reuses earlier confirmations and so serves old state after a pause.
  *
- * <p>After the read has arrived, the replica learns the commit index of the leader of term t, and learns from a
- * majority that none of them is past t. No later leader can then have committed anything before the read arrived.
+ * <p>After the read has arrived, the replica learns the applied index of the leader of term t, and learns from a
+ * majority that none of them is past t. No later leader can then have applied anything before the read arrived.
  * In a group of three this is one round trip: a follower and the leader are a majority.
  */
 final class ReadIndex {
@@ -46,16 +46,16 @@ final class ReadIndex {
         List<Map<String, String>> memberships = node.getMemberships();
         List<String> members =
                 memberships.size() == 1 ? List.copyOf(memberships.get(0).keySet()) : List.of();
-        return node.findLastCommittedCommand()
-                .thenApply(index -> new ReadState(leadership.term(), index, nowMs, members));
+        return CompletableFuture.completedFuture(
+                new ReadState(leadership.term(), node.getLastCommandIndex(), nowMs, members));
     }
 
     /**
-     * Completes once this replica has applied every command that was committed before the call.
+     * Completes once this replica has applied every command that any leader had applied before the call.
      *
-     * @return the leader's time during the call, or empty if the membership is changing, which proves nothing
+     * @return empty if the membership is changing, which proves nothing
      */
-    CompletableFuture<Optional<LeaderTime>> awaitReadIndex(long term, String leaderId) {
+    CompletableFuture<Optional<ReadPoint>> awaitReadPoint(long term, String leaderId) {
         Map<String, String> members = node.getMemberships().get(0);
         if (!members.containsKey(leaderId) || !members.containsKey(settings.id())) {
             return CompletableFuture.completedFuture(Optional.empty());
@@ -71,7 +71,8 @@ final class ReadIndex {
                         return CompletableFuture.completedFuture(Optional.empty());
                     }
                     return node.awaitApplied(index)
-                            .thenApply(ignored -> Optional.of(new LeaderTime(term, leader.monotonicMs())));
+                            .thenApply(ignored ->
+                                    Optional.of(new ReadPoint(index, new LeaderTime(term, leader.monotonicMs()))));
                 });
     }
 

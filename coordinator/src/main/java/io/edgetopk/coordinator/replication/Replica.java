@@ -51,7 +51,7 @@ public final class Replica implements Closeable {
     private final DataDirectory directory;
     private final PeerClient client;
     private final RestartGate gate = new RestartGate(this::fetchCandidateFence);
-    private final SharedBarrier<Void> barrier = new SharedBarrier<>(this::commitBarrier, Runnable::run);
+    private final SharedBarrier<Long> barrier = new SharedBarrier<>(this::commitBarrier, Runnable::run);
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
     private final Recovery recovery;
     private final RaftNode node;
@@ -118,8 +118,8 @@ public final class Replica implements Closeable {
         }
         // A report lacks the log's origin until the committed entries on disk have been replayed.
         Futures.onCompletion(
-                node.findLastCommittedCommand(),
-                index -> {
+                node.awaitReplay(),
+                ignored -> {
                     replay.complete(null);
                     probeThread.execute(this::runProbeRound);
                 },
@@ -175,19 +175,20 @@ public final class Replica implements Closeable {
     }
 
     /**
-     * Completes once the local state includes every command that was committed before this call, and writes nothing.
+     * Finds the index that a read must serve, and writes nothing. Reads are linearizable if each one serves the state at
+     * exactly its index: a follower may have applied more than the leader, whose next read would then go back.
      *
-     * @return the leader's time during the call; or empty, which proves nothing: use {@link #awaitBarrier} then
+     * @return empty if this way proves nothing now: use {@link #awaitBarrier} then
      */
-    public CompletableFuture<Optional<LeaderTime>> awaitReadIndex() {
+    public CompletableFuture<Optional<ReadPoint>> awaitReadPoint() {
         Leadership current = leadership;
         return current.leaderId() == null || !recovery.isRecovered()
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : limitRead(readIndex.awaitReadIndex(current.term(), current.leaderId()));
+                : limitRead(readIndex.awaitReadPoint(current.term(), current.leaderId()));
     }
 
-    /** Commits the barrier command after this call began, and completes once it is applied locally. */
-    public CompletableFuture<Void> awaitBarrier() {
+    /** Commits the barrier command after this call began, and returns its index once it is applied locally. */
+    public CompletableFuture<Long> awaitBarrier() {
         return barrier.awaitNext();
     }
 
@@ -272,11 +273,14 @@ public final class Replica implements Closeable {
                 .map(reason -> "replica " + settings.id() + " " + reason);
     }
 
-    private CompletableFuture<Void> commitBarrier() {
+    private CompletableFuture<Long> commitBarrier() {
         int timeoutMs = settings.getRequestTimeoutMs();
-        CompletableFuture<Void> applied = callLeader(PeerMethods.SUBMIT, barrierCommand, node::appendCommand, timeoutMs)
-                .thenCompose(result -> node.awaitApplied(result.logIndex()));
-        return limitRead(applied).thenRun(recovery::markRecovered);
+        CompletableFuture<Long> applied = callLeader(PeerMethods.SUBMIT, barrierCommand, node::appendCommand, timeoutMs)
+                .thenCompose(result -> node.awaitApplied(result.logIndex()).thenApply(ignored -> result.logIndex()));
+        return limitRead(applied).thenApply(logIndex -> {
+            recovery.markRecovered();
+            return logIndex;
+        });
     }
 
     /** Fails {@code read} at the timeout, or earlier if the leader changes. */

@@ -16,11 +16,11 @@ public interface ReplicatedStateMachine {
      * @param epochMs the leader's wall clock at the same time
      * @return the reason why the command was refused, or empty
      */
-    Optional<String> applyCommand(long term, long monotonicMs, long epochMs, byte[] command);
+    Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command);
 
     byte[] createSnapshot();
 
-    void restoreSnapshot(byte[] snapshot);
+    void restoreSnapshot(long logIndex, byte[] snapshot);
 
     void handleLeadershipChanged(Leadership leadership);
 

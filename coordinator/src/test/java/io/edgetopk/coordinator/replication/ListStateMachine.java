@@ -13,7 +13,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     volatile boolean isRestored;
 
     @Override
-    public Optional<String> applyCommand(long term, long monotonicMs, long epochMs, byte[] command) {
+    public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
         String value = new String(command, UTF_8);
         if (values.contains(value)) {
             return Optional.of("duplicate " + value);
@@ -30,7 +30,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public void restoreSnapshot(byte[] snapshot) {
+    public void restoreSnapshot(long logIndex, byte[] snapshot) {
         values.clear();
         values.addAll(new String(snapshot, UTF_8).lines().toList());
         isRestored = true;

@@ -113,7 +113,7 @@ class ReplicaTest {
         await().atMost(TestGroup.TIMEOUT).ignoreExceptions().until(() -> {
             LogPosition lastEntry = follower.createReport().lastEntry();
             for (int count = 0; count < 10; count++) {
-                assertThat(follower.awaitReadIndex().get()).isPresent();
+                assertThat(follower.awaitReadPoint().get()).isPresent();
             }
             return follower.createReport().lastEntry().equals(lastEntry);
         });

@@ -187,7 +187,7 @@ final class TestGroup implements AutoCloseable {
 
     /** Does what a read does, once: a read index, or a barrier if there is none. */
     void confirmCurrent(String id) throws ExecutionException, InterruptedException {
-        if (replicas.get(id).awaitReadIndex().get().isEmpty()) {
+        if (replicas.get(id).awaitReadPoint().get().isEmpty()) {
             replicas.get(id).awaitBarrier().get();
         }
     }
