@@ -8,6 +8,8 @@ import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 
 /** Runs the {@link PrimaryProtocol} over the links to the site's mirrors, on the writer thread. */
@@ -15,6 +17,7 @@ final class PrimaryDriver implements Committer {
     private final PrimaryProtocol protocol;
     private final List<LinkInbox> inboxes;
     private final MirrorApi api;
+    private final CompletableFuture<Void> superseded = new CompletableFuture<>();
 
     /** {@code inboxes} has the events of each mirror's link, in the order of the protocol's addresses. */
     PrimaryDriver(PrimaryProtocol protocol, List<LinkInbox> inboxes, MirrorApi api) {
@@ -37,6 +40,11 @@ final class PrimaryDriver implements Committer {
         return Optional.empty();
     }
 
+    /** Completes when a later process of the site has started. This one must then leave the coordinator to it. */
+    CompletionStage<Void> getSuperseded() {
+        return superseded;
+    }
+
     @Override
     public void handlePendingEvents() {
         for (int index = 0; index < inboxes.size(); index++) {
@@ -45,6 +53,9 @@ final class PrimaryDriver implements Committer {
         api.runSkipRequests(protocol);
         runUnchecked(() -> protocol.advance(SiteWriter.getNowMs()));
         api.setStatus(protocol.getStatus());
+        if (protocol.isSuperseded()) {
+            superseded.complete(null);
+        }
     }
 
     @Override

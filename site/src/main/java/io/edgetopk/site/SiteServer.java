@@ -17,6 +17,7 @@ import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.link.LinkClient;
 import io.edgetopk.transport.link.LinkCounters;
+import io.edgetopk.transport.link.PersistentLink;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
@@ -139,12 +140,12 @@ public final class SiteServer {
             mirrorClient.connectPersistently(address, mirrorInbox);
         }
         Replica replica = Replica.open(disk, settings.store(), storeThreads, System::gc);
-        try (var primary = new PrimaryProtocol(
-                siteId, formatMirrorAddresses(), replica, System.currentTimeMillis(), new SecureRandom())) {
+        try (var primary = new PrimaryProtocol(siteId, formatMirrorAddresses(), disk, replica, new SecureRandom())) {
             var driver = new PrimaryDriver(primary, inboxes, mirrorApi);
             Optional<SiteStore> store = driver.recoverStore(queue, wakeup, stopRequested::isDone);
             if (store.isPresent()) {
-                connectToCoordinators(client);
+                List<PersistentLink> links = connectToCoordinators(client);
+                var unused = driver.getSuperseded().thenRun(() -> links.forEach(PersistentLink::close));
                 runWriter(store.get(), driver, client);
             }
         }
@@ -154,8 +155,10 @@ public final class SiteServer {
         return settings.mirrors().stream().map(Addresses::format).toList();
     }
 
-    private void connectToCoordinators(LinkClient client) {
-        settings.coordinators().forEach(address -> client.connectPersistently(address, inbox));
+    private List<PersistentLink> connectToCoordinators(LinkClient client) {
+        return settings.coordinators().stream()
+                .map(address -> client.connectPersistently(address, inbox))
+                .toList();
     }
 
     private void runWriter(SiteStore store, Committer committer, LinkClient client) throws InterruptedException {

@@ -50,8 +50,7 @@ final class MirroredSite extends SimulatedSite {
         Replica replica = Replica.open(disk, drawSettings(), createBackgroundExecutor(process), () -> {});
         List<String> addresses =
                 mirrors.stream().map(mirror -> mirror.getNode().getId()).toList();
-        var protocol = new PrimaryProtocol(
-                getNode().getId(), addresses, replica, process.getClock().getEpochMs(), random);
+        var protocol = new PrimaryProtocol(getNode().getId(), addresses, disk, replica, random);
         new Driver(process, protocol).start();
     }
 

@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The site that a mirror's directory belongs to, and the highest epoch that the mirror has accepted. Both are in the
+ * The site that a directory belongs to, and the highest epoch that its process has chosen or accepted. Both are in the
  * name of one empty file, which can be renamed atomically even on a full disk.
  */
 final class EpochFile {
@@ -34,8 +34,8 @@ final class EpochFile {
             Matcher matcher = NAME.matcher(name);
             if (matcher.matches()) {
                 if (!matcher.group(2).equals(siteId)) {
-                    throw new IOException(
-                            "data directory " + disk + " mirrors site " + matcher.group(2) + ", not site " + siteId);
+                    throw new IOException("data directory " + disk + " belongs to site " + matcher.group(2)
+                            + ", not to site " + siteId);
                 }
                 epoch = Math.max(epoch, HexFormat.fromHexDigitsToLong(matcher.group(1)));
             }

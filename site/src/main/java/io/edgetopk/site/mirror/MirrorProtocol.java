@@ -13,7 +13,7 @@ import io.edgetopk.site.storage.ReplicaStore;
 import io.edgetopk.site.storage.ReplicatedLog.Point;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public final class MirrorProtocol implements Closeable {
     private final String siteId;
     private final Replica replica;
     private final EpochFile epochFile;
-    private final Set<Connection> awaitingHello = new HashSet<>();
+    private final Set<Connection> awaitingHello = new LinkedHashSet<>();
     private @Nullable Session session;
 
     /** {@code replica} must be open on {@code disk}, and stays open after {@link #close()}. */
@@ -102,16 +102,24 @@ public final class MirrorProtocol implements Closeable {
             throw TransferException.forUnexpected(message);
         }
         if (hello.epoch() >= epochFile.getEpoch()) {
-            if (session != null) {
-                session.connection.close("a newer connection of the site replaces it");
-                close();
-            }
+            closeOtherConnections();
             epochFile.raiseAndSync(hello.epoch());
             session = new Session(connection);
         } else {
             LOG.warn("Refused a site process with epoch={}, below epoch={}", hello.epoch(), epochFile.getEpoch());
         }
         connection.send(MessageCodec.encode(new State(epochFile.getEpoch(), replica.getEnd())));
+    }
+
+    /** The hello that a dead process left in flight could otherwise supersede its successor, if the clock went back. */
+    private void closeOtherConnections() throws IOException {
+        String reason = "another connection of the site replaces it";
+        awaitingHello.forEach(other -> other.close(reason));
+        awaitingHello.clear();
+        if (session != null) {
+            session.connection.close(reason);
+            close();
+        }
     }
 
     private void fail(Connection connection, TransferException failure) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.client.api.MirrorList.State;
 import io.edgetopk.site.mirror.Message.Ack;
+import io.edgetopk.site.storage.Disk;
 import io.edgetopk.site.storage.SiteStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,38 +23,36 @@ import org.slf4j.LoggerFactory;
  * <p>The driver keeps one connection to each mirror, which it names by its index. It calls {@link #advance} after any
  * other call, after anything else has used the store, and at {@link #getNextDeadlineMs()}.
  *
- * <p>The epoch fences off earlier processes of the site. While it recovers, a process raises its epoch above that of
- * any mirror; after that it never does.
+ * <p>The epoch fences off earlier processes of the site. While it recovers, a process raises its epoch above the
+ * one on its disk and that of any mirror; after that it never does.
  */
 public final class PrimaryProtocol implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryProtocol.class);
     private static final long HEARTBEAT_INTERVAL_MS = 1000;
 
     /** Makes it unlikely that two processes choose the same epoch. */
-    private static final long EPOCH_JITTER = 1 << 16;
+    private static final long EPOCH_JITTER = 1 << 24;
 
     private final String siteId;
     private final Replica replica;
     private final RandomGenerator random;
     private final List<MirrorPeer> peers;
+    private final EpochFile epochFile;
     private final Recovery recovery;
     private @Nullable Replication replication;
-    private long epoch;
+    private boolean isSuperseded;
     private long nextHeartbeatMs;
 
-    /**
-     * Takes ownership of {@code replica}.
-     *
-     * @param wallClockMs gives the first epoch. A wrong clock costs one reconnection.
-     */
-    public PrimaryProtocol(
-            String siteId, List<String> addresses, Replica replica, long wallClockMs, RandomGenerator random) {
+    /** Takes ownership of {@code replica}, which must be open on {@code disk}. */
+    public PrimaryProtocol(String siteId, List<String> addresses, Disk disk, Replica replica, RandomGenerator random)
+            throws IOException {
         this.siteId = siteId;
         this.replica = replica;
         this.random = random;
         peers = addresses.stream().map(MirrorPeer::new).toList();
         recovery = new Recovery(replica, peers);
-        epoch = wallClockMs * EPOCH_JITTER + random.nextLong(EPOCH_JITTER);
+        epochFile = EpochFile.open(disk, siteId);
+        raiseEpochAbove(epochFile.getEpoch());
     }
 
     /** {@code mirrorId} is the id in the peer's verified certificate. */
@@ -66,7 +65,7 @@ public final class PrimaryProtocol implements Closeable {
         } else if (isDuplicate) {
             peer.closeConnection(new TransferException("two addresses lead to a mirror with id=" + mirrorId));
         } else {
-            peer.send(new Message.Hello(epoch));
+            peer.send(new Message.Hello(epochFile.getEpoch()));
         }
     }
 
@@ -123,7 +122,7 @@ public final class PrimaryProtocol implements Closeable {
 
     /** Returns true if the caller may append a group to the store. */
     public boolean canAppend() {
-        return replication != null && replication.canAppend();
+        return replication != null && !isSuperseded && replication.canAppend();
     }
 
     /** Saves the appended group. Its callbacks are called when the local disk and one mirror have synced it. */
@@ -133,7 +132,15 @@ public final class PrimaryProtocol implements Closeable {
 
     /** Returns why batches must be refused instead of waiting for {@link #canAppend()}, if there is a reason. */
     public Optional<String> getRefusal() {
+        if (isSuperseded) {
+            return Optional.of("another process of site " + siteId + " has started: stop one, and restart the other");
+        }
         return replication == null ? Optional.of(recovery.describeProgress()) : replication.getRefusal();
+    }
+
+    /** Returns true, for good, once a mirror follows a later process of this site. */
+    public boolean isSuperseded() {
+        return isSuperseded;
     }
 
     /**
@@ -167,13 +174,18 @@ public final class PrimaryProtocol implements Closeable {
         }
     }
 
+    private void raiseEpochAbove(long epoch) throws IOException {
+        epochFile.raiseAndSync(epoch + 1 + random.nextLong(EPOCH_JITTER));
+    }
+
     private void handleState(MirrorPeer peer, Message.State state) throws IOException {
-        if (state.epoch() <= epoch) {
+        if (state.epoch() <= epochFile.getEpoch()) {
             peer.handleConsulted(state.end());
         } else if (replication != null) {
             peer.markSuperseded();
+            isSuperseded = true;
         } else {
-            epoch = state.epoch() + 1 + random.nextLong(EPOCH_JITTER);
+            raiseEpochAbove(state.epoch());
             for (MirrorPeer other : peers) {
                 other.closeConnection(new TransferException("the site reconnects with a higher epoch"));
             }

@@ -13,6 +13,14 @@ final class LoggedState implements ReplicaStore {
     private static final List<String> FILE_PREFIXES =
             List.of(Snapshot.PREFIX, WriteAheadLog.PREFIX, StoreState.COUNT_RUN_PREFIX, StoreState.SENDER_RUN_PREFIX);
 
+    /** Either limit makes a backlog. They keep a replica that always lags from creating many small files. */
+    private static final int BACKLOG_FRAME_COUNT = 256;
+
+    private static final int BACKLOG_BYTES = 64 << 10;
+
+    /** A received frame, at the offsets {@code [start, end)} of its message. */
+    private record Frame(int start, int end, ByteReader payload, boolean isSpill) {}
+
     private final StoreDirectory directory;
     private final StoreSettings settings;
     private final StoreState state;
@@ -116,21 +124,21 @@ final class LoggedState implements ReplicaStore {
 
     @Override
     public boolean appendFramesAndSync(byte[] frames) throws IOException {
-        for (int offset = 0; offset < frames.length; ) {
-            long position = log.getEndPosition();
-            ByteReader payload = Blocks.parseBlock(frames, offset, frames.length - offset, log.getTag(position));
-            if (payload == null) {
-                throw new IllegalArgumentException(
-                        "frames has no valid frame for log position=" + position + " at offset=" + offset);
-            }
-            int length = Blocks.getBlockLength(frames, offset, frames.length - offset);
-            if ((LogRecords.isSpill(payload) && !snapshotter.finishPending())
-                    || !log.tryAppend(Arrays.copyOfRange(frames, offset, offset + length), length)) {
+        List<Frame> parsed = parseFrames(frames);
+        for (int index = 0; index < parsed.size(); ) {
+            List<Frame> unit = selectWriteUnit(parsed.subList(index, parsed.size()));
+            byte[] bytes = Arrays.copyOfRange(
+                    frames, unit.get(0).start(), unit.get(unit.size() - 1).end());
+            if ((unit.get(0).isSpill() && !snapshotter.finishPending())
+                    || !(unit.size() == 1 ? log.tryAppend(bytes, bytes.length) : log.tryAppendSegment(bytes))) {
                 return false;
             }
             log.sync();
-            applyFrame(payload);
-            offset += length;
+            for (Frame frame : unit) {
+                applyFrame(frame.payload());
+            }
+            state.getCounts().seal(getWatermark()); // A replica has no cut, so nothing else empties the overflow map.
+            index += unit.size();
         }
         collectTasks();
         if (snapshotter.isDue()) {
@@ -190,6 +198,33 @@ final class LoggedState implements ReplicaStore {
         try (state) {
             log.close();
         }
+    }
+
+    private List<Frame> parseFrames(byte[] frames) throws IOException {
+        List<Frame> parsed = new ArrayList<>();
+        for (int offset = 0; offset < frames.length; ) {
+            long position = log.getEndPosition() + offset;
+            ByteReader payload = Blocks.parseBlock(frames, offset, frames.length - offset, log.getTag(position));
+            if (payload == null) {
+                throw new IllegalArgumentException(
+                        "frames has no valid frame for log position=" + position + " at offset=" + offset);
+            }
+            int end = offset + Blocks.getBlockLength(frames, offset, frames.length - offset);
+            parsed.add(new Frame(offset, end, payload, LogRecords.isSpill(payload)));
+            offset = end;
+        }
+        return parsed;
+    }
+
+    /**
+     * Returns the frames to save with the next sync. A replica that synced each frame could never catch up with a site
+     * that is limited by its own syncs, so a backlog is saved as one segment.
+     */
+    private static List<Frame> selectWriteUnit(List<Frame> frames) {
+        int count = (int) frames.stream().takeWhile(frame -> !frame.isSpill()).count();
+        boolean isBacklog = count >= BACKLOG_FRAME_COUNT
+                || (count > 2 && frames.get(count - 1).end() - frames.get(0).start() >= BACKLOG_BYTES);
+        return frames.subList(0, isBacklog ? count : 1);
     }
 
     private List<String> getUsedFileNames() {

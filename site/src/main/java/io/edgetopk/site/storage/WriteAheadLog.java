@@ -98,7 +98,7 @@ final class WriteAheadLog implements Closeable {
         sync();
         try {
             if (endPosition - segmentStarts.last() >= segmentBytes) {
-                startSegment();
+                switchToSegment(disk.createFile(getSegmentName(endPosition)));
             }
             directory.writeFile(lastSegment, endPosition - segmentStarts.last(), frame, length);
             endPosition += length;
@@ -112,6 +112,30 @@ final class WriteAheadLog implements Closeable {
             }
             return false;
         }
+    }
+
+    /**
+     * Appends many frames as a new segment, which gets its name only when it is synced, so none of them can be torn.
+     * Returns false, with the log unchanged, if the disk does not take them.
+     */
+    boolean tryAppendSegment(byte[] frames) throws IOException {
+        sync();
+        String name = getSegmentName(endPosition);
+        String temporaryName = name + BlockFileWriter.TEMPORARY_SUFFIX;
+        try (DiskFile segment = disk.createFile(temporaryName)) {
+            directory.writeFile(segment, 0, frames, frames.length);
+            segment.sync();
+        } catch (IOException e) {
+            LOGGER.debug("cannot write the log at position={}", endPosition, e);
+            disk.deleteFile(temporaryName);
+            return false;
+        }
+        disk.renameFile(temporaryName, name);
+        switchToSegment(disk.openFile(name));
+        endPosition += frames.length;
+        syncedPosition = endPosition;
+        commitMark.update(syncedPosition);
+        return true;
     }
 
     void sync() {
@@ -175,8 +199,7 @@ final class WriteAheadLog implements Closeable {
         }
     }
 
-    private void startSegment() throws IOException {
-        DiskFile segment = disk.createFile(getSegmentName(endPosition));
+    private void switchToSegment(DiskFile segment) {
         try {
             lastSegment.close();
             lastSegment = segment;

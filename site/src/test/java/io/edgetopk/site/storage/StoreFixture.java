@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** A store on a {@link MemoryDisk}, whose background tasks run only when the test says so. */
-final class StoreFixture {
+public final class StoreFixture {
     static final StoreSettings DEFAULT_SETTINGS =
             StoreSettings.forMemoryLimit(StoreSettings.DEFAULT_MEMORY_LIMIT_BYTES);
 
@@ -33,11 +33,11 @@ final class StoreFixture {
         this(settings, 1);
     }
 
-    static StoreSettings createSettings(int maxKeysInMemory, long minSnapshotLogBytes, long senderBytes) {
+    public static StoreSettings createSettings(int maxKeysInMemory, long minSnapshotLogBytes, long senderBytes) {
         return new StoreSettings(DEFAULT_SETTINGS.tableBytes(), maxKeysInMemory, minSnapshotLogBytes, senderBytes);
     }
 
-    static EventBatch createBatch(List<String> keys) {
+    public static EventBatch createBatch(List<String> keys) {
         var batch = new EventBatch();
         batch.reset(String.join("", keys).getBytes(UTF_8));
         int offset = 0;
@@ -48,7 +48,7 @@ final class StoreFixture {
         return batch;
     }
 
-    static List<String> createKeys(String prefix, int count) {
+    public static List<String> createKeys(String prefix, int count) {
         return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
     }
 

@@ -1,0 +1,111 @@
+package io.edgetopk.site.mirror;
+
+import io.edgetopk.site.storage.Disk;
+import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.site.storage.StoreSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/** A disk, and the process that runs protocol {@code P} on it. Background tasks run only when the test says so. */
+final class Machine<P> {
+    interface Starter<P> {
+        P start(Disk disk, Replica replica) throws IOException;
+    }
+
+    interface Action<P> {
+        void run(P protocol) throws IOException;
+    }
+
+    private final StoreSettings settings;
+    private final Starter<P> starter;
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private boolean isDiskLimited;
+    private boolean hasScheduledCrash;
+
+    MemoryDisk disk = new MemoryDisk();
+    UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
+
+    /** Null while the process is down. */
+    P protocol;
+
+    Machine(StoreSettings settings, Starter<P> starter) {
+        this.settings = settings;
+        this.starter = starter;
+    }
+
+    void startIfDown() {
+        if (protocol == null) {
+            runOrExit(unused -> {
+                Disk decorated = diskDecorator.apply(disk);
+                protocol = starter.start(decorated, Replica.open(decorated, settings, tasks::add, () -> {}));
+            });
+        }
+    }
+
+    void runIfUp(Action<P> action) {
+        if (protocol != null) {
+            runOrExit(action);
+        }
+    }
+
+    boolean runNextTask() {
+        Runnable task = tasks.poll();
+        if (task != null) {
+            task.run();
+        }
+        return task != null;
+    }
+
+    void scheduleCrash(int operationCount) {
+        hasScheduledCrash = true;
+        disk.crashAfterOperations(operationCount);
+    }
+
+    boolean hasScheduledCrash() {
+        return hasScheduledCrash;
+    }
+
+    void killProcess() {
+        replaceDisk(disk.killProcess());
+    }
+
+    void losePower(RandomGenerator random) {
+        replaceDisk(disk.losePower(random));
+    }
+
+    /** Ends the process too. */
+    void replaceDisk(MemoryDisk nextDisk) {
+        disk = nextDisk;
+        protocol = null;
+        hasScheduledCrash = false;
+        tasks.clear();
+    }
+
+    void limitDisk(long freeBytes) {
+        isDiskLimited = true;
+        disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    }
+
+    void removeDiskLimit() {
+        isDiskLimited = false;
+        disk.setCapacityBytes(Long.MAX_VALUE);
+    }
+
+    /** A process may exit only if it crashes, or if its disk is full. */
+    private void runOrExit(Action<P> action) {
+        try {
+            action.run(protocol);
+        } catch (MemoryDisk.CrashException e) {
+            killProcess();
+        } catch (IOException | UncheckedIOException e) {
+            if (!isDiskLimited) {
+                throw new AssertionError("the process failed", e);
+            }
+            killProcess();
+        }
+    }
+}
