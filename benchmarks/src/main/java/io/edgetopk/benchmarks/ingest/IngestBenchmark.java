@@ -1,8 +1,5 @@
 package io.edgetopk.benchmarks.ingest;
 
-import io.edgetopk.client.ClientOptions;
-import io.edgetopk.client.TopKReader;
-import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.stream.Workload;
 import java.io.File;
 import java.io.IOException;
@@ -25,7 +22,6 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         description = "Measure the CPU cost and latency of durable ingest on Zipf 0.9 keys of about 64 bytes.")
 public final class IngestBenchmark implements Callable<Integer> {
-    private static final int ANSWER_TIMEOUT_SECONDS = 60;
     private static final double SPILL_POLL_SECONDS = 0.2;
     private static final String HTTP_THREAD = "http-";
     /** The serial collector runs on this thread. */
@@ -86,7 +82,7 @@ public final class IngestBenchmark implements Callable<Integer> {
                     "--single-use=" + singleUsePercent + " must be in 0..99, and positive with --until-keys");
         }
         Workload workload = IngestLoad.createWorkload(seed, keyCount);
-        try (var site = new SiteProcess(launcher, parentDirectory, basePort, workload.getK())) {
+        try (var site = new SiteProcess(launcher, parentDirectory, basePort, workload.getK(), 0)) {
             var load = new IngestLoad(site.getSiteUrl(), workload, singleUsePercent);
             // Without skewed counts first, the ranking would be a tie of all keys, which no real stream has.
             load.runPhase(new Scenario(BodyForm.KEYS, 4000, 4, 0), 2);
@@ -106,7 +102,7 @@ public final class IngestBenchmark implements Callable<Integer> {
             if (targetKeyCount > 0) {
                 load.sendColdKey();
             }
-            load.checkRanking(waitForAnswer(site, load.getSentEventCount()));
+            load.checkRanking(site.waitForAnswer(load.getSentEventCount()));
             System.out.println(
                     "\nThe top " + workload.getK() + " of " + load.getSentEventCount() + " events is exact.");
         }
@@ -133,7 +129,7 @@ public final class IngestBenchmark implements Callable<Integer> {
 
     private static void measureRestart(SiteProcess site, IngestLoad load) throws IOException, InterruptedException {
         long fileBytes = site.listDataFiles().stream().mapToLong(File::length).sum();
-        long killNanos = site.killAndRestart();
+        long killNanos = site.killAndRestart(/* deletesData= */ false);
         load.sendOneBatch();
         System.out.printf(
                 Locale.ROOT,
@@ -168,17 +164,5 @@ public final class IngestBenchmark implements Callable<Integer> {
                 (double) (site.getDiskWrittenBytes() - startDiskBytes) / totals.eventCount(),
                 site.getPeakResidentBytes() / 1_000_000,
                 totals.retryCount());
-    }
-
-    private static TopK waitForAnswer(SiteProcess site, long watermark) throws IOException, InterruptedException {
-        var reader = new TopKReader(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault());
-        for (int second = 0; second < ANSWER_TIMEOUT_SECONDS; second++) {
-            TopK answer = reader.getTopK();
-            if (answer.sites().get(0).watermark() == watermark) {
-                return answer;
-            }
-            Thread.sleep(1000);
-        }
-        throw new IOException("no answer reached watermark=" + watermark + " in " + ANSWER_TIMEOUT_SECONDS + " s");
     }
 }

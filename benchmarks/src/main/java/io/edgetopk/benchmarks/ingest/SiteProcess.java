@@ -3,7 +3,10 @@ package io.edgetopk.benchmarks.ingest;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.TopK;
 import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
 
 /** One site and one coordinator in a temporary directory, and the site's use of resources. Linux only. */
 final class SiteProcess implements AutoCloseable {
+    private static final int ANSWER_TIMEOUT_SECONDS = 60;
     private static final int POLL_INTERVAL_MS = 20;
 
     private final Path directory;
@@ -24,13 +28,15 @@ final class SiteProcess implements AutoCloseable {
     private final JsonNode manifest;
     private ProcessHandle site;
 
-    SiteProcess(Path launcher, Path parentDirectory, int basePort, int k) throws IOException, InterruptedException {
+    SiteProcess(Path launcher, Path parentDirectory, int basePort, int k, int mirrorCount)
+            throws IOException, InterruptedException {
         directory = Files.createTempDirectory(parentDirectory, "edgetopk-ingest");
         var command = new ProcessBuilder(
                 launcher.toString(),
                 "cluster",
                 "--sites=1",
                 "--coordinators=1",
+                "--mirrors=" + mirrorCount,
                 "--k=" + k,
                 "--base-port=" + basePort,
                 "--data-dir=" + directory);
@@ -58,16 +64,37 @@ final class SiteProcess implements AutoCloseable {
         return URI.create(manifest.at("/coordinators/0/url").asText());
     }
 
+    TopK waitForAnswer(long watermark) throws IOException, InterruptedException {
+        var reader = new TopKReader(List.of(getCoordinatorUrl()), ClientOptions.createDefault());
+        for (int second = 0; second < ANSWER_TIMEOUT_SECONDS; second++) {
+            TopK answer = reader.getTopK();
+            if (answer.sites().get(0).watermark() == watermark) {
+                return answer;
+            }
+            Thread.sleep(1000);
+        }
+        throw new IOException("no answer reached watermark=" + watermark + " in " + ANSWER_TIMEOUT_SECONDS + " s");
+    }
+
+    List<ProcessHandle> listMirrors() {
+        return manifest.path("mirrors").findValues("pid").stream()
+                .map(pid -> ProcessHandle.of(pid.asLong()).orElseThrow())
+                .toList();
+    }
+
     long getPid() {
         return site.pid();
     }
 
     /** Kills the site and starts it again. Returns when it is ready, with the {@link System#nanoTime()} of the kill. */
-    long killAndRestart() throws IOException, InterruptedException {
+    long killAndRestart(boolean deletesData) throws IOException, InterruptedException {
         long killNanos = System.nanoTime();
         site.destroyForcibly();
         while (site.isAlive()) { // onExit polls a process that is not a child only every few hundred milliseconds.
             Thread.sleep(POLL_INTERVAL_MS);
+        }
+        if (deletesData) {
+            deleteRecursively(getDataDirectory());
         }
         site = new ProcessBuilder(Json.MAPPER.treeToValue(manifest.at("/sites/0/command"), String[].class))
                 .redirectErrorStream(true)
@@ -85,7 +112,7 @@ final class SiteProcess implements AutoCloseable {
 
     /** Returns the files in the site's data directory. */
     List<File> listDataFiles() {
-        return List.of(requireNonNull(new File(manifest.at("/sites/0/data_dir").asText()).listFiles()));
+        return List.of(requireNonNull(getDataDirectory().toFile().listFiles()));
     }
 
     /** Returns the user and system time of all of the site's threads. */
@@ -146,6 +173,10 @@ final class SiteProcess implements AutoCloseable {
         } finally {
             connection.disconnect();
         }
+    }
+
+    private Path getDataDirectory() {
+        return Path.of(manifest.at("/sites/0/data_dir").asText());
     }
 
     private long readProcField(String fileName, String field) throws IOException {

@@ -1,0 +1,152 @@
+package io.edgetopk.benchmarks.ingest;
+
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.api.MirrorList;
+import io.edgetopk.workload.stream.Workload;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Measures what mirrors cost a real site, how fast a paused one catches up, and how long a rebuild takes. */
+@Command(
+        name = "benchmarks/mirrors",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Measure ack latency and CPU with 0, 1 and 2 mirrors. All processes share one disk.")
+public final class MirrorBenchmark implements Callable<Integer> {
+    private static final double WARMUP_SECONDS = 4;
+    private static final double POLL_SECONDS = 0.25;
+    private static final double CATCH_UP_TIMEOUT_SECONDS = 60;
+
+    @Parameters(
+            paramLabel = "FORM:BATCH:CONNECTIONS[:RATE]",
+            defaultValue = "keys:4000:8,keys:1000:16:200000",
+            split = ",",
+            description = "Scenarios, as for benchmarks/ingest. The last is repeated with a paused mirror.")
+    private List<Scenario> scenarios;
+
+    @Option(names = "--mirrors", defaultValue = "0,1,2", split = ",", description = "Mirror counts, run in order.")
+    private List<Integer> mirrorCounts;
+
+    @Option(names = "--launcher", defaultValue = "${sys:edgetopk.home}/bin/edgetopk", description = "Version to run.")
+    private Path launcher;
+
+    @Option(names = "--dir", defaultValue = "${sys:java.io.tmpdir}", description = "A directory on the disk to use.")
+    private Path parentDirectory;
+
+    @Option(names = "--base-port", defaultValue = "7000", description = "As for 'edgetopk cluster'.")
+    private int basePort;
+
+    @Option(names = "--keys", defaultValue = "5000000", description = "Distinct keys, all sent before measuring.")
+    private int keyCount;
+
+    @Option(names = "--seconds", defaultValue = "10", description = "Measured time of each scenario.")
+    private double seconds;
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new MirrorBenchmark())
+                .registerConverter(Scenario.class, Scenario::parse)
+                .execute(args));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Workload workload = IngestLoad.createWorkload(1, keyCount);
+        System.out.println("| mirrors | scenario | events/s | site cores | cores of all mirrors | p50 ms | p99 ms"
+                + " | p99.9 ms | retries |\n" + "|---".repeat(9) + "|");
+        for (int mirrorCount : mirrorCounts) {
+            try (var site = new SiteProcess(launcher, parentDirectory, basePort, workload.getK(), mirrorCount)) {
+                var load = new IngestLoad(site.getSiteUrl(), workload, 0);
+                load.sendEveryKey();
+                for (Scenario scenario : scenarios) {
+                    load.runPhase(scenario, WARMUP_SECONDS);
+                    measureScenario(Integer.toString(mirrorCount), site, load, scenario);
+                }
+                if (mirrorCount == 2) {
+                    measurePausedMirror(site, load, scenarios.get(scenarios.size() - 1));
+                    measureRebuild(site, load);
+                }
+                load.checkRanking(site.waitForAnswer(load.getSentEventCount()));
+            }
+        }
+        return 0;
+    }
+
+    private void measureScenario(String label, SiteProcess site, IngestLoad load, Scenario scenario)
+            throws InterruptedException, ExecutionException {
+        double startSiteSeconds = site.getCpuSeconds();
+        double startMirrorSeconds = getMirrorCpuSeconds(site);
+        IngestLoad.Totals totals = load.runPhase(scenario, seconds);
+        Histogram latency = totals.latencyMicros();
+        System.out.printf(
+                Locale.ROOT,
+                "| %s | %s | %,.0f | %.3f | %.3f | %.1f | %.1f | %.1f | %d |%n",
+                label,
+                scenario,
+                totals.eventCount() / totals.seconds(),
+                (site.getCpuSeconds() - startSiteSeconds) / totals.seconds(),
+                (getMirrorCpuSeconds(site) - startMirrorSeconds) / totals.seconds(),
+                latency.getValueAtPercentile(50) / 1e3,
+                latency.getValueAtPercentile(99) / 1e3,
+                latency.getValueAtPercentile(99.9) / 1e3,
+                totals.retryCount());
+    }
+
+    private void measurePausedMirror(SiteProcess site, IngestLoad load, Scenario scenario)
+            throws IOException, InterruptedException, ExecutionException {
+        ProcessHandle mirror = site.listMirrors().get(0);
+        sendSignal(mirror, "STOP");
+        try {
+            measureScenario("2, one paused", site, load, scenario);
+        } finally {
+            sendSignal(mirror, "CONT");
+        }
+        var client = new AdminClient(List.of(site.getSiteUrl()), ClientOptions.createDefault());
+        long startNanos = System.nanoTime();
+        MirrorList.State state;
+        do {
+            load.runPhase(scenario, POLL_SECONDS);
+            state = client.get("/v1/mirrors", MirrorList.class).mirrors().get(0).state();
+        } while (state != MirrorList.State.IN_SYNC && getSecondsSince(startNanos) < CATCH_UP_TIMEOUT_SECONDS);
+        System.out.printf(
+                Locale.ROOT, "%nThe resumed mirror is %s after %.1f s.%n", state, getSecondsSince(startNanos));
+    }
+
+    private static void measureRebuild(SiteProcess site, IngestLoad load) throws IOException, InterruptedException {
+        long killNanos = site.killAndRestart(/* deletesData= */ true);
+        load.sendOneBatch();
+        System.out.printf(
+                Locale.ROOT,
+                "SIGKILL and disk loss to first ack: %.1f s, with %,d MB of files and a peak RSS of %,d MB.%n%n",
+                getSecondsSince(killNanos),
+                site.listDataFiles().stream().mapToLong(File::length).sum() / 1_000_000,
+                site.getPeakResidentBytes() / 1_000_000);
+    }
+
+    private static double getMirrorCpuSeconds(SiteProcess site) {
+        return site.listMirrors().stream()
+                .mapToDouble(SiteProcess::getCpuSeconds)
+                .sum();
+    }
+
+    private static double getSecondsSince(long startNanos) {
+        return (System.nanoTime() - startNanos) * 1e-9;
+    }
+
+    private static void sendSignal(ProcessHandle process, String signal) throws IOException, InterruptedException {
+        String command = "kill -s " + signal + " " + process.pid();
+        if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
+            throw new IOException("'" + command + "' failed");
+        }
+    }
+}
