@@ -26,6 +26,7 @@
         <include>LICENSE</include>
         <include>conf/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
       </includes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
