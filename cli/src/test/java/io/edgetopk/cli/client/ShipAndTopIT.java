@@ -1,0 +1,115 @@
+package io.edgetopk.cli.client;
+
+import static io.edgetopk.cli.client.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.cli.process.ProgramRun;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.TopK;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShipAndTopIT {
+    @TempDir
+    private Path directory;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = new TestCluster(directory, 1, 1, 0);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void countsEachLineOnceAcrossKillsOfTheShipperAndTheSite() throws Exception {
+        var expected = new HashMap<String, Integer>();
+        try (BufferedWriter writer = Files.newBufferedWriter(directory.resolve("keys"))) {
+            for (int i = 0; i < 1_000_000; i++) {
+                String key = "/a/key/of/about/sixty-four/bytes/that/fills/many/batches/" + i % 97;
+                writer.write(key + "\n");
+                expected.merge(key, 1, Integer::sum);
+            }
+        }
+        for (int round = 0; round < 4; round++) {
+            long watermark = cluster.getWatermark("s1");
+            try (ProgramRun ship = startShip("keys")) {
+                awaitCondition()
+                        .pollInterval(Duration.ofMillis(2))
+                        .until(() -> cluster.getWatermark("s1") > watermark
+                                || !ship.getProcess().isAlive());
+                if (round == 1) {
+                    cluster.killNode("s1");
+                    cluster.restartNode("s1");
+                }
+            }
+        }
+        try (ProgramRun ship = startShip("keys")) {
+            assertThat(ship.waitForSuccess()).contains("lines that were shipped to this site before");
+        }
+        cluster.assertCounts(expected);
+    }
+
+    @Test
+    void followsAJsonLogAndPrintsHostileKeysAsText() throws Exception {
+        Files.writeString(directory.resolve("log"), """
+                {"host": "=cmd", "uri": "/é,\\"\\u001b[2J\\u200b"}
+                not JSON
+                """);
+        String key = "=cmd/é,\"\033[2J\u200b";
+        try (ProgramRun ship = startShip("--follow", "--format", "JSON", "--key-field", "host,uri", "log")) {
+            cluster.assertCounts(Map.of(key, 1));
+            try (ProgramRun second = startShip("--follow", "log")) {
+                assertThat(second.waitForError()).contains("another process is shipping");
+            }
+            ship.getProcess().destroy();
+            ship.waitForExit();
+            assertThat(ship.readStdout())
+                    .isEqualTo("2 lines read: 1 counted, 1 rejected\n  1 rejected: not a single valid JSON object\n");
+            assertThat(ship.readStderr()).contains("log:2: rejected");
+        }
+        assertThat(runTop("table")).endsWith("    1      1  =cmd/é,\"\\x1B[2J\\u{200B}\n");
+        assertThat(runTop("csv")).contains("\n1,\"'=cmd/é,\"\"\\x1B[2J\\u{200B}\",1,1,");
+        String json = runTop("json");
+        assertThat(json).matches("\\p{Print}+\n");
+        assertThat(Json.MAPPER.readValue(json, TopK.class).ranking()).containsExactly(new TopK.Entry(1, key, 1, 1));
+    }
+
+    @Test
+    void watchesAcrossARestartOfTheCoordinator() throws Exception {
+        try (ProgramRun top = ProgramRun.startEdgetopk(directory, "top", "--watch", "--url", cluster.getUrl("c1"))) {
+            top.waitForStdout("No events yet.");
+            cluster.killNode("c1");
+            top.waitForStdout("DISCONNECTED");
+            cluster.restartNode("c1");
+            cluster.addEvents("s1", Map.of("/after", 3));
+            top.waitForStdout("3  /after");
+        }
+    }
+
+    private String runTop(String output) throws IOException, InterruptedException {
+        return ProgramRun.runEdgetopk(
+                directory, "top", "--url", cluster.getUrl("c1"), "--output", output, "--retry-timeout", "1m");
+    }
+
+    private ProgramRun startShip(Object... arguments) throws IOException {
+        Stream<Object> options =
+                Stream.of("ship", "--url", cluster.getUrl("s1"), "--state-dir", "state", "--retry-timeout", "2m");
+        return ProgramRun.startEdgetopk(
+                directory, Stream.concat(options, Stream.of(arguments)).toArray());
+    }
+}

@@ -1,0 +1,86 @@
+package io.edgetopk.cli.terminal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.client.api.TopK;
+import java.io.IOException;
+import java.io.StringReader;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jline.utils.AttributedString;
+import org.jline.utils.NonBlocking;
+import org.junit.jupiter.api.Test;
+
+class RankingViewTest {
+    private final RankingView view = new RankingView();
+
+    @Test
+    void showsRatesMovementBoundsAndWarnings() {
+        view.setAnswer(createAnswer(0, "/a", "/b", "/c"));
+        view.setAnswer(createAnswer(2, "/b", "/a", "/\033[2J" + "長".repeat(40)));
+        assertThat(renderText(60, 9))
+                .containsExactly(
+                        "edgetopk  DEGRADED   10,000 events at 1 site, 5.00k/s",
+                        "version 2 as of 1970-01-01T00:00:02Z",
+                        "Recent events may be missing from stale sites (s1).",
+                        "",
+                        " RANK  MOVE  COUNT      RATE/S  KEY",
+                        "    1    ↑1  3,000       1.05k  /b",
+                        "    2    ↓1  2,900 ±1      950  /a",
+                        "    3   new  2,800 ±2           /\\x1B[2J長長長長長長長長長…",
+                        "1-3 of 3   q quit   / search   ↑↓ PgUp PgDn scroll");
+    }
+
+    @Test
+    void scrollsAndSearches() throws IOException {
+        view.setAnswer(createAnswer(0, "/a", "/b", "/q1", "/q2", "/z"));
+        view.render(60, 8);
+        view.handleKey(Keys.readKey(NonBlocking.nonBlocking("test", new StringReader("\033[6~")), 0));
+        assertThat(renderText(60, 8)).last().asString().startsWith("3-4 of 5");
+        "/Qq\177\r".chars().forEach(key -> assertThat(view.handleKey(key)).isTrue());
+        assertThat(renderText(60, 8)).last().asString().startsWith("1-2 of 2   search: Q");
+        assertThat(view.handleKey('q')).isFalse();
+    }
+
+    @Test
+    void fitsEveryTerminalSize() {
+        view.setAnswer(createAnswer(0, "長".repeat(50), "/b"));
+        view.setConnectionError("cannot connect");
+        for (int width = 1; width < 70; width++) {
+            for (int height = 1; height < 12; height++) {
+                List<AttributedString> lines = view.render(width, height);
+                assertThat(lines).hasSize(height);
+                assertThat(lines.stream()
+                                .mapToInt(AttributedString::columnLength)
+                                .max()
+                                .orElseThrow())
+                        .isLessThanOrEqualTo(width);
+            }
+        }
+    }
+
+    private List<String> renderText(int width, int height) {
+        return view.render(width, height).stream()
+                .map(line -> line.toString().stripTrailing())
+                .toList();
+    }
+
+    private static TopK createAnswer(long second, String... keys) {
+        long count = 1000 + 1000 * second;
+        List<TopK.Entry> ranking = IntStream.range(0, keys.length)
+                .mapToObj(i -> new TopK.Entry(i + 1, keys[i], count - 101L * i, count - 99L * i))
+                .toList();
+        var site = new TopK.Site("s1", 1, 5000 * second, true, false, TopK.SiteState.ACTIVE, 3000);
+        return new TopK(
+                second,
+                5,
+                TopK.Status.DEGRADED,
+                Instant.ofEpochSecond(second),
+                List.of(),
+                null,
+                ranking,
+                List.of(site),
+                List.of());
+    }
+}

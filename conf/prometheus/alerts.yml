@@ -1,0 +1,120 @@
+# Alert rules for one edgetopk cluster. docs/monitoring.md says what to do about each.
+groups:
+  - name: edgetopk-answer
+    rules:
+      # A follower that is cut off keeps its old state, so the answer's alerts read the leader only.
+      - record: instance:edgetopk_serving_leader
+        expr: edgetopk_raft_leader == 1 and edgetopk_raft_available == 1
+
+      - alert: EdgetopkNoLeader
+        expr: count(up{job="edgetopk-coordinator"}) unless count(instance:edgetopk_serving_leader)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads, so no ranking can be read.
+
+      - alert: EdgetopkNoAnswer
+        expr: count(edgetopk_answer_version == 0 and on (instance) instance:edgetopk_serving_leader)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has published nothing. It waits for init, or for the sites of a rebuild.
+
+      - alert: EdgetopkRankingBlocked
+        expr: count(edgetopk_answer_status{status="blocked"} == 1 and on (instance) instance:edgetopk_serving_leader)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The ranking cannot be proved at newer watermarks.
+
+      - alert: EdgetopkSiteStale
+        expr: max by (site) (edgetopk_answer_site_stale == 1 and on (instance) instance:edgetopk_serving_leader)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Recent events of site {{ $labels.site }} may be missing from the ranking.
+
+      - alert: EdgetopkSiteLogLost
+        expr: max(edgetopk_sites{state="log_lost"} > 0 and on (instance) instance:edgetopk_serving_leader)
+        labels: {severity: critical}
+        annotations:
+          summary: "Sites that returned with an empty or rolled-back log, and refuse events: {{ $value }}."
+
+      - alert: EdgetopkWanCostHigh
+        expr: |
+          sum(rate(edgetopk_wan_bytes_sent_total[5m]) + rate(edgetopk_wan_bytes_received_total[5m]))
+            / max(edgetopk_sites{state="active"} > 0) > 8000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The mean site sends and receives {{ $value | humanize }}B/s. Traffic may have no skew.
+
+  - name: edgetopk-nodes
+    rules:
+      - alert: EdgetopkNodeDown
+        expr: up{job=~"edgetopk-(coordinator|site|mirror)"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+
+      - alert: EdgetopkReplicaUnavailable
+        expr: edgetopk_raft_available == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.instance }} has not caught up, or knows no leader.
+
+      - alert: EdgetopkFrequentElections
+        expr: max(delta(edgetopk_raft_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: There were more than 5 elections in 15 minutes.
+
+      - alert: EdgetopkCertificateExpiring
+        expr: edgetopk_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires in less than 30 days.
+
+  - name: edgetopk-ingest
+    rules:
+      - alert: EdgetopkSiteRefusingEvents
+        expr: edgetopk_site_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Site {{ $labels.instance }} refuses events. Its /v1/status gives the reason.
+
+      - alert: EdgetopkSiteDiskFull
+        expr: edgetopk_site_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Site {{ $labels.instance }} cannot write to its data directory.
+
+      - alert: EdgetopkSiteOverloaded
+        expr: sum by (instance) (rate(edgetopk_http_responses_total{job="edgetopk-site", status="429"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Site {{ $labels.instance }} has answered 429 for 10 minutes.
+
+      - alert: EdgetopkRecordsRejected
+        expr: rate(edgetopk_site_rejected_records_total[5m]) > 0.01 * clamp_min(deriv(edgetopk_site_watermark[5m]), 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Site {{ $labels.instance }} rejects more than 1% of its records.
+
+      - alert: EdgetopkEventsExpired
+        expr: increase(edgetopk_site_expired_events_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Site {{ $labels.instance }} skipped events whose source offsets were too old to judge.
+
+      - alert: EdgetopkMirrorBehind
+        expr: edgetopk_site_mirror_in_sync == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Mirror {{ $labels.mirror }} of site {{ $labels.instance }} is not in sync.

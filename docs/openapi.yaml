@@ -1,0 +1,505 @@
+openapi: 3.1.0
+info:
+  title: edgetopk
+  version: "1"
+  description: >-
+    The HTTP APIs of sites, coordinators and mirrors. An operation's tags name the servers that have it. A server without
+    tokens needs none; an admin token has every scope. Clients should ignore fields that they do not know.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - {url: "http://127.0.0.1:7000", description: The first coordinator of `edgetopk cluster`}
+  - {url: "http://127.0.0.1:7100", description: Its first site}
+tags:
+  - {name: site, description: Saves and counts events. See ingest-api.md.}
+  - {name: coordinator, description: Any replica. See read-api.md.}
+  - {name: mirror, description: Holds a copy of a site's log.}
+
+paths:
+  /v1/events:
+    post:
+      operationId: saveEvents
+      tags: [site]
+      summary: Save a batch of events, whole or not at all
+      security: [{ingestToken: []}]
+      parameters:
+        - name: Producer-Id
+          in: header
+          description: With Producer-Sequence, makes a retried batch count once.
+          schema: {type: string, minLength: 1, maxLength: 256}
+        - name: Producer-Sequence
+          in: header
+          description: 1, 2, 3 and so on, one request at a time for each producer.
+          schema: {type: integer, format: int64, minimum: 1}
+        - {name: Content-Encoding, in: header, schema: {enum: [gzip]}}
+        - name: key_field
+          in: query
+          description: The top-level JSON field that holds the key.
+          schema: {type: string, default: key}
+        - name: format
+          in: query
+          description: With `combined`, the line or field is a common or combined access-log line.
+          schema: {enum: [keys, combined], default: keys}
+        - name: key_part
+          in: query
+          description: The part of an access-log line that is the key.
+          schema: {enum: [target, path, host-path], default: target}
+        - {name: source_field, in: query, description: The JSON field that identifies a stream., schema: {type: string}}
+        - {name: offset_field, in: query, description: The JSON field with the record's offset., schema: {type: string}}
+        - {name: length_field, in: query, description: The JSON field with the record's length., schema: {type: string}}
+      requestBody:
+        required: true
+        description: At most 32 MiB after decoding. A key is 1 to 8,192 bytes of UTF-8 without a line feed.
+        content:
+          text/plain:
+            schema: {type: string, description: One record a line.}
+            example: "/a\n/b\n/a\n"
+          application/x-ndjson:
+            schema: {type: string, description: One JSON object a line.}
+            example: "{\"key\": \"/a\"}\n{\"key\": \"/b\"}\n"
+          application/json:
+            schema: {type: [array, object], items: {type: object}}
+            example: [{key: /a}, {key: /b}]
+      responses:
+        "200":
+          description: The batch is on disk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestAck"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409":
+          description: "`sequence_gap`, `sequence_conflict` or `sequence_too_old`. Nothing is saved."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "413":
+          description: The body has more than 32 MiB.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "415":
+          description: Another Content-Type or Content-Encoding.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/topk:
+    get:
+      operationId: getTopK
+      tags: [coordinator]
+      summary: Get the ranking
+      security: [{readToken: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Ranking"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/topk/reachable:
+    get:
+      operationId: getReachableTopK
+      tags: [coordinator]
+      summary: Get the ranking over the reachable sites only
+      security: [{readToken: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Ranking"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/topk/stream:
+    get:
+      operationId: streamTopK
+      tags: [coordinator]
+      summary: Stream new versions as server-sent events
+      security: [{readToken: []}]
+      parameters:
+        - name: Last-Event-ID
+          in: header
+          description: Only versions above this one are sent.
+          schema: {type: integer, format: int64}
+      responses:
+        "200":
+          description: Each event has the version as its id, and a TopK as its data. A comment comes every second.
+          content: {text/event-stream: {schema: {type: string}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [site, coordinator, mirror]
+      summary: Get the node's own view of its state
+      description: A site also takes the ingest token.
+      security: [{readToken: []}, {ingestToken: []}]
+      responses:
+        "200":
+          description: The form depends on the kind of node.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/SiteStatus"
+                  - $ref: "#/components/schemas/CoordinatorStatus"
+                  - $ref: "#/components/schemas/MirrorStatus"
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/mirrors:
+    get:
+      operationId: listMirrors
+      tags: [site]
+      summary: List the site's mirrors
+      security: [{readToken: []}]
+      responses:
+        "200":
+          description: The list is empty for a site without mirrors.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MirrorList"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /v1/admin/init:
+    post:
+      operationId: initializeCluster
+      tags: [coordinator]
+      summary: Form a new cluster, or rebuild one that lost every coordinator disk
+      security: [{adminToken: []}]
+      requestBody:
+        description: Absent for a new cluster.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [cluster_id, sites]
+              properties:
+                cluster_id: {$ref: "#/components/schemas/HexId"}
+                sites: {type: array, items: {type: string}, minItems: 1}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/admin/sites/{id}/retire:
+    post:
+      operationId: retireSite
+      tags: [coordinator]
+      summary: Keep an unreachable site's counts, and stop treating it as a fault
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/SiteId"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/admin/sites/{id}/reset:
+    post:
+      operationId: resetSite
+      tags: [coordinator]
+      summary: Give up the events of a site whose log is lost
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/SiteId"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/admin/replicas:
+    post:
+      operationId: setReplicas
+      tags: [coordinator]
+      summary: Change the Raft membership
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [replicas]
+              properties:
+                replicas:
+                  type: object
+                  description: The Raft HOST:PORT of every replica of the new membership, by id.
+                  additionalProperties: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/admin/force-recovery:
+    post:
+      operationId: forceRecovery
+      tags: [coordinator]
+      summary: Let this replica vote without hearing from the peers that are down
+      security: [{adminToken: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/admin/mirrors/skip:
+    post:
+      operationId: skipMirrors
+      tags: [site]
+      summary: Let a starting site go on without the mirrors that do not answer
+      security: [{adminToken: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [site, coordinator, mirror]
+      summary: Get the Prometheus metrics
+      security: [{readToken: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      tags: [site, coordinator, mirror]
+      summary: Check that the process serves HTTP
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [site, coordinator, mirror]
+      summary: Check that the node can do its job
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+components:
+  securitySchemes:
+    ingestToken: {type: http, scheme: bearer}
+    readToken: {type: http, scheme: bearer}
+    adminToken: {type: http, scheme: bearer}
+
+  parameters:
+    SiteId: {name: id, in: path, required: true, schema: {type: string}, example: s1}
+
+  responses:
+    Text:
+      description: Success.
+      content: {text/plain: {schema: {type: string}}}
+    Ranking:
+      description: The current version.
+      content: {application/json: {schema: {$ref: "#/components/schemas/TopK"}}}
+    Done:
+      description: The command took effect.
+      content: {application/json: {schema: {type: object, required: [message], properties: {message: {type: string}}}}}
+    Refused:
+      description: The command does not apply. Nothing changed.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    OutcomeUnknown:
+      description: The command may or may not have taken effect.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    BadRequest:
+      description: A parameter, a header or the body is invalid. Nothing changed.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Unauthorized:
+      description: The token is missing or unknown.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Forbidden:
+      description: The token has another scope.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    RetryLater:
+      description: Send the same request again, to this site or to any coordinator.
+      headers:
+        Retry-After: {description: Seconds., required: true, schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Count: {type: integer, format: int64, minimum: 0}
+    HexId: {type: string, pattern: "^[0-9a-f]{16}$"}
+
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, description: A stable identifier.}
+        message: {type: string}
+        rejected: {$ref: "#/components/schemas/Count"}
+        errors: {$ref: "#/components/schemas/RecordErrors"}
+
+    RecordErrors:
+      type: array
+      description: The first invalid records.
+      items:
+        type: object
+        required: [line, cause]
+        properties:
+          line: {type: integer, minimum: 1}
+          cause: {type: string}
+
+    IngestAck:
+      type: object
+      description: The batch holds the positions first..watermark of the site's log.
+      required: [site, first, watermark, duplicate, rejected]
+      properties:
+        site: {type: string}
+        first: {$ref: "#/components/schemas/Count"}
+        watermark: {$ref: "#/components/schemas/Count"}
+        duplicate: {type: boolean, description: An earlier request saved this producer sequence.}
+        rejected: {$ref: "#/components/schemas/Count", description: Invalid records.}
+        repeated: {$ref: "#/components/schemas/Count", description: Records whose source offset was counted before.}
+        expired: {$ref: "#/components/schemas/Count", description: Records whose source offset is too old to judge.}
+        errors: {$ref: "#/components/schemas/RecordErrors"}
+
+    TopK:
+      type: object
+      description: The exact, ordered top k over the events up to the sites' watermarks.
+      required: [version, k, status, as_of, blocked_by, ranking, sites, excluded_sites]
+      properties:
+        version: {$ref: "#/components/schemas/Count", description: Only increases.}
+        k: {type: integer, minimum: 1}
+        status: {enum: [live, degraded, blocked]}
+        as_of: {type: string, format: date-time}
+        blocked_by: {type: array, items: {type: string}}
+        blocked_reason: {enum: [unreachable_sites, resolving, state_limit]}
+        ranking:
+          type: array
+          description: By count descending, then by key in unsigned UTF-8 byte order.
+          items:
+            type: object
+            required: [rank, key, count_min, count_max]
+            properties:
+              rank: {type: integer, minimum: 1}
+              key: {type: string, minLength: 1}
+              count_min: {$ref: "#/components/schemas/Count"}
+              count_max: {$ref: "#/components/schemas/Count"}
+        sites:
+          type: array
+          items:
+            type: object
+            required: [id, generation, watermark, stale, reachable, state, lag_ms]
+            properties:
+              id: {type: string}
+              generation: {type: integer, minimum: 1}
+              watermark: {$ref: "#/components/schemas/Count"}
+              stale: {type: boolean, description: The watermark may omit events acknowledged more than 2 s ago.}
+              reachable: {type: boolean}
+              state: {enum: [active, log_lost, retired]}
+              lag_ms: {type: integer, format: int64, minimum: -1, description: -1 if it is unknown.}
+        excluded_sites: {type: array, items: {type: string}, description: Empty except in the reachable ranking.}
+
+    WanCounters:
+      type: object
+      description: Since the process started. Bytes include TLS.
+      required: [messages_sent, messages_received, bytes_sent, bytes_received]
+      properties:
+        messages_sent: {$ref: "#/components/schemas/Count"}
+        messages_received: {$ref: "#/components/schemas/Count"}
+        bytes_sent: {$ref: "#/components/schemas/Count"}
+        bytes_received: {$ref: "#/components/schemas/Count"}
+
+    SiteStatus:
+      type: object
+      required: [site, log_id, watermark, ready, wan]
+      properties:
+        site: {type: string}
+        log_id: {$ref: "#/components/schemas/HexId"}
+        cluster_id: {$ref: "#/components/schemas/HexId"}
+        watermark: {$ref: "#/components/schemas/Count"}
+        ready: {type: boolean}
+        not_ready_reason: {type: string}
+        leader: {type: string}
+        relayed: {type: boolean}
+        coordinator_refusal: {type: string}
+        wan: {$ref: "#/components/schemas/WanCounters"}
+
+    CoordinatorStatus:
+      type: object
+      required: [id, role, term, applied_index, wan, statistics, replicas]
+      properties:
+        id: {type: string}
+        role: {enum: [leader, follower, recovering]}
+        term: {type: integer, format: int64}
+        leader: {type: string}
+        cluster_id: {$ref: "#/components/schemas/HexId"}
+        version: {$ref: "#/components/schemas/Count"}
+        applied_index: {type: integer, format: int64}
+        not_ready_reason: {type: string}
+        wan: {$ref: "#/components/schemas/WanCounters"}
+        statistics:
+          type: object
+          required: [tick_ms, tracked_entries, watched_keys, rounds, plans]
+          properties:
+            tick_ms: {$ref: "#/components/schemas/Count"}
+            tracked_entries: {$ref: "#/components/schemas/Count"}
+            watched_keys: {$ref: "#/components/schemas/Count"}
+            rounds: {$ref: "#/components/schemas/Count"}
+            plans: {$ref: "#/components/schemas/Count"}
+        replicas:
+          type: array
+          items:
+            type: object
+            required: [id, address, role]
+            properties:
+              id: {type: string}
+              address: {type: string, description: HOST:PORT of the Raft listener.}
+              role: {enum: [leader, follower, recovering, unreachable]}
+              term: {type: integer, format: int64}
+              last_log_index: {type: integer, format: int64}
+              http_port: {type: integer}
+              site_links: {$ref: "#/components/schemas/Count"}
+              wan: {$ref: "#/components/schemas/WanCounters"}
+
+    MirrorStatus:
+      type: object
+      required: [mirror, site, watermark, connected, copying]
+      properties:
+        mirror: {type: string}
+        site: {type: string}
+        log_id: {$ref: "#/components/schemas/HexId"}
+        watermark: {$ref: "#/components/schemas/Count"}
+        connected: {type: boolean}
+        copying: {type: boolean}
+
+    MirrorList:
+      type: object
+      required: [mirrors]
+      properties:
+        mirrors:
+          type: array
+          items:
+            type: object
+            required: [address, state, lag_bytes]
+            properties:
+              address: {type: string}
+              id: {type: string}
+              state:
+                enum: [disconnected, connected, consulted, restoring_site, copying, catching_up, in_sync, conflict, superseded]
+              lag_bytes: {$ref: "#/components/schemas/Count"}
+              problem: {type: string}
