@@ -5,6 +5,7 @@ import io.edgetopk.cli.load.LoadCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +88,7 @@ public final class Main {
                 .setHelpSectionMap(helpSections)
                 // Unlike System.out, this writer does not depend on the locale, and reports a closed pipe.
                 .setOut(new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8))
+                .registerConverter(URI.class, Main::parseUrl)
                 .registerConverter(Duration.class, new DurationConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
@@ -108,6 +110,13 @@ public final class Main {
                 .findFirst()
                 .<List<Class<?>>>map(List::of)
                 .orElse(COMMANDS);
+    }
+
+    private static URI parseUrl(String text) {
+        if (!text.matches("(?i)https?://.+")) {
+            throw new CommandLine.TypeConversionException("'" + text + "' must start with http:// or https://");
+        }
+        return URI.create(text);
     }
 
     /** Reads the version from the manifest of the runnable jar. */

@@ -12,15 +12,21 @@ import java.util.List;
 public final class SiteClient {
     private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
+    private final URI url;
     private final Endpoints endpoints;
 
     /** Creates a client of the site at the base URL {@code url}, such as {@code https://edge1:7100}. */
     public SiteClient(URI url, ClientOptions options) {
-        endpoints = new Endpoints(List.of(url), options, DEFAULT_REQUEST_TIMEOUT);
+        this.url = url;
+        this.endpoints = new Endpoints(List.of(url), options, DEFAULT_REQUEST_TIMEOUT);
     }
 
     public SiteStatus getStatus() throws IOException {
-        return endpoints.get("/v1/status", SiteStatus.class);
+        SiteStatus status = endpoints.get("/v1/status", SiteStatus.class);
+        if (status.logId() == null) {
+            throw new IOException(url + " is not a site: its status has no log_id");
+        }
+        return status;
     }
 
     /**

@@ -51,6 +51,11 @@ public final class FakeSite implements AutoCloseable {
     /** Acts like a new site at the same URL. */
     public synchronized void replaceLog() {
         logId = UUID.randomUUID().toString();
+        rollBackLog();
+    }
+
+    /** Loses all events, but keeps the log's identity. */
+    public synchronized void rollBackLog() {
         keys.clear();
         latestBatches.clear();
     }

@@ -23,21 +23,28 @@ final class BatchSender implements BatchQueue.Handler<Checkpoint> {
     private final SiteClient site;
     private final @Nullable StateFile stateFile;
     private final ShipStatistics statistics;
+    private final Consumer<String> noticeListener;
     private StateFile.State state;
     private boolean isNew = true;
     private boolean hasSavedBody;
 
     /** {@code stateFile} is null for a source that cannot be read again. */
-    BatchSender(SiteClient site, String source, @Nullable StateFile stateFile, ShipStatistics statistics) {
+    BatchSender(
+            SiteClient site,
+            String source,
+            @Nullable StateFile stateFile,
+            ShipStatistics statistics,
+            Consumer<String> noticeListener) {
         this.site = site;
         this.stateFile = stateFile;
         this.statistics = statistics;
-        this.state = new StateFile.State(source, "ship-" + UUID.randomUUID(), 0, Checkpoint.EMPTY);
+        this.noticeListener = noticeListener;
+        this.state = new StateFile.State(source, createProducerId(), 0, Checkpoint.EMPTY);
     }
 
     /** Completes the batch that an earlier run left pending. Returns its checkpoint, or null if there was no run. */
     @Nullable
-    Checkpoint recover(Consumer<String> noticeListener) throws IOException {
+    Checkpoint recover() throws IOException {
         StateFile.Content content = stateFile == null ? null : stateFile.load();
         if (content == null) {
             return null;
@@ -89,12 +96,23 @@ final class BatchSender implements BatchQueue.Handler<Checkpoint> {
         try {
             return site.send(state.producerId(), state.sequence(), body);
         } catch (ApiException e) {
-            if (e.getStatusCode() == 409 && stateFile != null) {
+            if (e.getStatusCode() != 409 || stateFile == null) {
+                throw e;
+            } else if (!e.getErrorCode().equals("sequence_gap")) {
+                throw new IOException(stateFile.getPath() + " is behind the site's log: it was restored or copied", e);
+            } else if (!site.getStatus().logId().equals(stateFile.getLogId())) {
                 throw new IOException(
-                        stateFile.getPath() + " does not match the site's log: one of them was replaced or restored",
-                        e);
+                        "the site has a new, empty log; the next run sends it the file from the start", e);
             }
-            throw e;
         }
+        // The site lacks the preceding batch, so it cannot have this one.
+        noticeListener.accept(state.source() + ": the site's log was rolled back, and lost lines that it had counted");
+        state = new StateFile.State(state.source(), createProducerId(), 1, state.checkpoint());
+        save(body);
+        return site.send(state.producerId(), state.sequence(), body);
+    }
+
+    private static String createProducerId() {
+        return "ship-" + UUID.randomUUID();
     }
 }

@@ -64,7 +64,7 @@ public final class Shipper {
     public void shipStream(String name, InputStream input) throws IOException {
         site.getStatus(); // Fails on a wrong URL or token before any input is consumed.
         progress = Optional::empty;
-        try (LinePipeline pipeline = createPipeline(new BatchSender(site, name, null, statistics))) {
+        try (LinePipeline pipeline = createPipeline(createSender(name, null))) {
             var reader = new LineReader(InputDecoder.decode(input), ReadPosition.START);
             shipToEnd(name, reader, pipeline, position -> Checkpoint.EMPTY);
         }
@@ -84,8 +84,8 @@ public final class Shipper {
         }
         try (LogFile file = LogFile.open(status);
                 StateFile stateFile = lockState(path)) {
-            var sender = new BatchSender(site, path.toString(), stateFile, statistics);
-            Checkpoint saved = Objects.requireNonNullElse(sender.recover(settings.noticeListener()), Checkpoint.EMPTY);
+            var sender = createSender(path.toString(), stateFile);
+            Checkpoint saved = Objects.requireNonNullElse(sender.recover(), Checkpoint.EMPTY);
             ReadPosition start = again ? ReadPosition.START : findResumePosition(file, saved.live(), givenPath);
             // For a later run that follows this path.
             long horizonNs = start.hasContent() ? saved.horizonNs() : status.modifiedNs() - 1;
@@ -145,8 +145,8 @@ public final class Shipper {
 
     private Path followFile(Path path) throws IOException, InterruptedException {
         try (StateFile stateFile = lockState(path)) {
-            var sender = new BatchSender(site, path.toString(), stateFile, statistics);
-            Checkpoint saved = sender.recover(settings.noticeListener());
+            var sender = createSender(path.toString(), stateFile);
+            Checkpoint saved = sender.recover();
             try (LinePipeline pipeline = createPipeline(sender);
                     var follower = new FileFollower(
                             path, saved, pipeline, settings.rotationWait(), settings.noticeListener())) {
@@ -218,6 +218,10 @@ public final class Shipper {
             }
         }
         pipeline.finish();
+    }
+
+    private BatchSender createSender(String source, @Nullable StateFile stateFile) {
+        return new BatchSender(site, source, stateFile, statistics, settings.noticeListener());
     }
 
     private LinePipeline createPipeline(BatchSender sender) {

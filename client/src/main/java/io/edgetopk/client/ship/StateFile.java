@@ -31,6 +31,7 @@ final class StateFile implements Closeable {
     private static final byte[] HEADER = "edgetopk ship state, version 1\n".getBytes(UTF_8);
 
     private final Path path;
+    private final String logId;
     private final FileChannel lockChannel;
 
     /**
@@ -45,7 +46,8 @@ final class StateFile implements Closeable {
     @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
     record Content(State state, byte[] pendingBody) {}
 
-    private StateFile(Path path, FileChannel lockChannel) {
+    private StateFile(Path path, String logId, FileChannel lockChannel) {
+        this.logId = logId;
         this.path = path;
         this.lockChannel = lockChannel;
     }
@@ -63,7 +65,11 @@ final class StateFile implements Closeable {
             channel.close();
             throw new IOException("another process is shipping " + source + " to this site");
         }
-        return new StateFile(stateDirectory.resolve(name + ".state"), channel);
+        return new StateFile(stateDirectory.resolve(name + ".state"), logId, channel);
+    }
+
+    String getLogId() {
+        return logId;
     }
 
     Path getPath() {

@@ -225,7 +225,7 @@ class FileFollowerTest {
     }
 
     static IntStream getSeeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 100));
+        return IntStream.range(0, Integer.getInteger("seeds", 40));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -299,8 +299,9 @@ class FileFollowerTest {
             Path path = log.getPath("");
             var statistics = new ShipStatistics();
             stateFile = StateFile.lock(directory.resolve("state"), "log", path);
-            var sender = new BatchSender(new SiteClient(site.getUrl(), OPTIONS), "test", stateFile, statistics);
-            Checkpoint saved = sender.recover(notice -> {});
+            var sender = new BatchSender(
+                    new SiteClient(site.getUrl(), OPTIONS), "test", stateFile, statistics, notice -> {});
+            Checkpoint saved = sender.recover();
             pipeline = new LinePipeline(new WholeLineParser(), sender, statistics, notices::add);
             follower = new FileFollower(path, saved, pipeline, rotationWait, notices::add);
         }

@@ -114,6 +114,16 @@ class ShipperTest {
     }
 
     @Test
+    void continuesWithAWarningAfterTheSiteLostAcknowledgedLines() throws IOException {
+        createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
+        site.rollBackLog();
+        createShipper(site).shipFile(Files.writeString(file, "a\nb\n"), false);
+        createShipper(site).shipFile(Files.writeString(file, "a\nb\nc\n"), false);
+        assertThat(site.getKeys()).containsExactly("b", "c");
+        assertThat(notices).singleElement().asString().contains("rolled back");
+    }
+
+    @Test
     void repeatsARunThatRejectedEveryLine() throws IOException {
         parserFactory = () -> new AccessLogParser(AccessLogParser.KeyPart.TARGET);
         createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
