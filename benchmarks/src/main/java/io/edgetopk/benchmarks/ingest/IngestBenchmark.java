@@ -84,8 +84,6 @@ public final class IngestBenchmark implements Callable<Integer> {
         Workload workload = IngestLoad.createWorkload(seed, keyCount);
         try (var site = new SiteProcess(launcher, parentDirectory, basePort, workload.getK(), 0)) {
             var load = new IngestLoad(site.getSiteUrl(), workload, singleUsePercent);
-            // Without skewed counts first, the ranking would be a tie of all keys, which no real stream has.
-            load.runPhase(new Scenario(BodyForm.KEYS, 4000, 4, 0), 2);
             load.sendEveryKey();
             System.out.println("site pid " + site.getPid() + "\n");
             System.out.println(

@@ -70,7 +70,9 @@ final class IngestLoad {
         return (int) (index * 2_654_435_761L % workload.getKeyIdLimit());
     }
 
-    void sendEveryKey() throws IOException {
+    void sendEveryKey() throws IOException, InterruptedException, ExecutionException {
+        // Without skewed counts first, the ranking would be a tie of all keys, which no real stream has.
+        runPhase(new Scenario(BodyForm.KEYS, 4000, 4, 0), 2);
         int[] keyIds = new int[CHUNK_SIZE];
         try (var producer = new ProducerConnection(site, BodyForm.KEYS, workload.getKeyFormat())) {
             for (int start = 0; start < workload.getKeyIdLimit(); start += CHUNK_SIZE) {
