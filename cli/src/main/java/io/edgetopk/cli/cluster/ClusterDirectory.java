@@ -20,6 +20,11 @@ import java.util.stream.IntStream;
  * by the node's id, {@code logs/} and {@code tls/}.
  */
 public final class ClusterDirectory implements AutoCloseable {
+    private static final String LINK_OPTION = "--link-kbit";
+
+    /** Pacing new keys to a wide-area link would only delay the answer on loopback. */
+    private static final String LOOPBACK_KILOBITS_PER_SECOND = "8000";
+
     private final ClusterSettings settings;
     private final Path root;
     private final ClusterCertificates certificates;
@@ -83,6 +88,9 @@ public final class ClusterDirectory implements AutoCloseable {
             var arguments = new ArrayList<>(List.of("--coordinators", coordinators));
             for (int mirrorIndex = 0; mirrorIndex < layout.mirrorCount(); mirrorIndex++) {
                 arguments.addAll(List.of("--mirror", toAddress(layout.getMirrorLinkPort(index, mirrorIndex))));
+            }
+            if (settings.siteArguments().stream().noneMatch(argument -> argument.startsWith(LINK_OPTION))) {
+                arguments.addAll(List.of(LINK_OPTION, LOOPBACK_KILOBITS_PER_SECOND));
             }
             arguments.addAll(settings.siteArguments());
             return createSpec(prefix, getSiteId(index), layout.getSitePort(index), arguments);

@@ -7,8 +7,10 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A site's complete statement about its counts at one watermark. Immutable. It states that:
@@ -44,6 +46,10 @@ public record Certificate(
 
     /** The guard of an unwatched key is the planned border divided by this. */
     public static final int LOCAL_GUARD_DIVISOR = 8;
+
+    public Certificate {
+        entries = EntryList.copyOf(entries);
+    }
 
     public long getPlannedBorder() {
         return Share.multiply(limits.borderShare(), watermark);
@@ -92,20 +98,7 @@ public record Certificate(
 
     /** Returns the index of the entry with {@code handle}, or -1. */
     public int findIndex(int handle) {
-        int low = 0;
-        int high = handle == Rule.NO_PREDECESSOR ? -1 : entries.size() - 1;
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            int found = entries.get(middle).handle();
-            if (found == handle) {
-                return middle;
-            } else if (found < handle) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return -1;
+        return EntryList.copyOf(entries).findIndex(handle);
     }
 
     public Map<Key, Integer> indexByKey() {
@@ -180,29 +173,21 @@ public record Certificate(
     }
 
     /**
-     * Returns the certificate that a report describes.
+     * Returns the certificate that a report describes. The diff has every count that {@link #isCountDue}.
      *
      * @throws MalformedDataException if the diff does not fit this certificate
      */
     public Certificate apply(CertificateDiff diff) {
         long newWatermark = diff.watermark();
         checkRange("raisedBorder", diff.raisedBorder(), 0, newWatermark);
-        List<Entry> anchored = new ArrayList<>(entries);
-        for (CertificateDiff.ExactCount exact : diff.exactCounts()) {
-            long count = checkRange("count", exact.count(), 0, newWatermark);
-            anchored.set(exact.index(), entries.get(exact.index()).withAnchor(newWatermark, count));
-        }
-        List<Entry> updated = new ArrayList<>(entries.size() + diff.addedKeys().size());
-        List<Integer> evicted = diff.evictedIndexes();
-        for (int index = 0, evictedCount = 0; index < anchored.size(); index++) {
-            Entry entry = anchored.get(index);
-            if (evictedCount < evicted.size() && evicted.get(evictedCount) == index) {
-                evictedCount++;
-            } else if (entry.isReported()) {
-                updated.add(entry);
-            } else {
-                throw new MalformedDataException("the report has no count for handle=" + entry.handle());
-            }
+        diff.exactCounts().forEach(exact -> checkRange("count", exact.count(), 0, newWatermark));
+        List<Entry> updated = EntryList.copyOf(entries).withAnchors(newWatermark, diff.exactCounts());
+        if (!diff.evictedIndexes().isEmpty() || !diff.addedKeys().isEmpty()) {
+            updated = new ArrayList<>(updated);
+            Set<Integer> evictedHandles = new HashSet<>();
+            diff.evictedIndexes()
+                    .forEach(index -> evictedHandles.add(entries.get(index).handle()));
+            updated.removeIf(entry -> evictedHandles.contains(entry.handle()));
         }
         int handle = nextHandle;
         Map<Key, Integer> indexes = diff.addedKeys().isEmpty() ? new HashMap<>() : indexByKey();

@@ -19,6 +19,11 @@ public record Verdict(int k, List<Bounds> candidates, boolean borderProved, Set<
         return borderProved && unprovedKeys.isEmpty();
     }
 
+    /** Returns the estimated count at rank k, or 0 if there are fewer keys. */
+    public long getKthEstimate() {
+        return candidates.size() < k ? 0 : candidates.get(k - 1).estimate();
+    }
+
     /** Returns the exact top-k in order if {@link #isProved()}, and otherwise the best estimate of it. */
     public List<Bounds> getRanking() {
         return candidates.subList(0, Math.min(k, candidates.size()));

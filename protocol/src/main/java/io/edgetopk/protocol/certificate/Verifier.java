@@ -72,7 +72,9 @@ public final class Verifier {
 
     private static void addCertificate(Certificate certificate, Map<Key, Total> totals, Map<Pair, Long> extraLeads) {
         long border = certificate.getBorder();
-        for (Entry entry : certificate.entries()) {
+        List<Entry> entries = certificate.entries();
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
             Total total = totals.computeIfAbsent(entry.key(), Total::new);
             long estimate = certificate.getEstimate(entry);
             long upper = certificate.getUpperBound(entry);
@@ -82,7 +84,7 @@ public final class Verifier {
 
             int predecessorIndex = certificate.findIndex(entry.rule().predecessor());
             if (predecessorIndex >= 0) {
-                Entry predecessor = certificate.entries().get(predecessorIndex);
+                Entry predecessor = entries.get(predecessorIndex);
                 long leadByRule =
                         certificate.getEstimate(predecessor) - estimate - certificate.getSlack(predecessor, entry);
                 long leadByGuards = certificate.getLowerBound(predecessor) - upper;

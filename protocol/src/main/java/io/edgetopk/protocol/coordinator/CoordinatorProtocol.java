@@ -184,7 +184,7 @@ public final class CoordinatorProtocol {
     private Output runStep(long nowMs, Consumer<Output> step) {
         Output output = Output.create();
         if (leader != null) {
-            leader.startTickIfDue(nowMs, output);
+            leader.beginStep(nowMs, output);
         }
         step.accept(output);
         finishStep(nowMs, output);

@@ -11,13 +11,12 @@ import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.Situation;
 import io.edgetopk.protocol.planner.Targets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +49,7 @@ final class Leader {
     private final Planner planner = new Planner();
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
-    /** The link of each {@link Open} that is not committed yet, in log order. */
-    private final Deque<SiteLink> openingLinks = new ArrayDeque<>();
+    private final OpeningLinks openingLinks = new OpeningLinks();
 
     /** The sites whose report for this tick, or whose reply in this round, has not arrived. */
     private final Set<String> awaitedSites = new HashSet<>();
@@ -63,6 +61,11 @@ final class Leader {
     private long roundDeadlineMs;
     private long proposeAtMs;
     private long nextScanMs;
+    private long proposedAtMs;
+
+    /** When the last committed batch was proposed, until the next step shows how long it took to process. */
+    private OptionalLong processedBatchStartMs = OptionalLong.empty();
+
     private long roundCount;
     private long planCount;
 
@@ -85,7 +88,7 @@ final class Leader {
     }
 
     long getNextDeadlineMs() {
-        long deadlineMs = Math.min(nextScanMs, schedule.getNextTickMs());
+        long deadlineMs = processedBatchStartMs.orElse(Math.min(nextScanMs, schedule.getNextTickMs()));
         return Math.min(deadlineMs, queue.hasBatchInFlight() ? queue.getRetryAtMs() : getProposalTimeMs());
     }
 
@@ -153,6 +156,7 @@ final class Leader {
         if (committed == null) {
             return;
         }
+        processedBatchStartMs = OptionalLong.of(proposedAtMs);
         if (targets == null) {
             reachability.inherit(state.sites.values(), nowMs);
             targets = planner.update(createSituation(nowMs)).targets();
@@ -166,7 +170,10 @@ final class Leader {
         sessions.values().forEach(Session::handleCommitted);
         for (Update update : committed) {
             if (update instanceof Open) {
-                completeOpen(openingLinks.removeFirst(), targets, nowMs, output);
+                SiteLink link = openingLinks.removeFirst();
+                if (link != null) {
+                    completeOpen(link, targets, nowMs, output);
+                }
             }
         }
         // Within a round, the planner runs when the replies are committed or overdue.
@@ -193,6 +200,7 @@ final class Leader {
         queue.retryIfDue(nowMs, output);
         if (!queue.hasBatchInFlight() && nowMs >= getProposalTimeMs()) {
             queue.proposeNextBatch(output);
+            proposedAtMs = nowMs;
             proposeAtMs = queue.size() > 0 ? nowMs : Long.MAX_VALUE;
         }
     }
@@ -226,7 +234,13 @@ final class Leader {
     }
 
     /** The caller runs this before each event, so that a report is never compared with a tick that has passed. */
-    void startTickIfDue(long nowMs, Output output) {
+    void beginStep(long nowMs, Output output) {
+        processedBatchStartMs.ifPresent(startMs -> schedule.addCommitSample(nowMs - startMs));
+        processedBatchStartMs = OptionalLong.empty();
+        startTickIfDue(nowMs, output);
+    }
+
+    private void startTickIfDue(long nowMs, Output output) {
         if (nowMs < schedule.getNextTickMs()) {
             return;
         }
@@ -272,7 +286,7 @@ final class Leader {
     }
 
     private void completeOpen(SiteLink link, Targets currentTargets, long nowMs, Output output) {
-        if (state.clusterId == 0 || !link.equals(links.get(link.id())) || isRepeated(link)) {
+        if (state.clusterId == 0 || !link.equals(links.get(link.id()))) {
             return;
         }
         SiteRecord site = state.sites.get(link.siteId());
@@ -290,13 +304,6 @@ final class Leader {
             sessions.put(site.id, session);
             awaitSite(session, nowMs);
         }
-    }
-
-    /** Returns true if a later {@link Open} names the same log, and so decides its session. */
-    private boolean isRepeated(SiteLink link) {
-        return openingLinks.stream()
-                .anyMatch(later -> later.siteId().equals(link.siteId())
-                        && later.hello().logId() == link.hello().logId());
     }
 
     private Situation createSituation(long nowMs) {

@@ -12,10 +12,18 @@ final class TickSchedule {
     private static final int MIN_TICK_MS = 1000;
     private static final int MAX_TICK_MS = 1500;
     private static final int TICK_STEP_MS = 250;
-    private static final int MARGIN_MS = 150;
+    private static final int MIN_MARGIN_MS = 150;
+
+    /** The margin allows for this many commits, at the time that they take now. */
+    private static final double COMMITS_PER_PROOF = 2;
+
+    private static final double COMMIT_SMOOTHING = 0.2;
 
     /** The tick grows only with this much to spare, because each change costs one message a site. */
     private static final int HYSTERESIS_MS = 50;
+
+    /** The tick grows only after it has been too short for this many ticks in a row. */
+    private static final int GROWTH_DELAY_TICKS = 15;
 
     /** Publication waits for no longer a round trip than this. Later reports are published when they arrive. */
     private static final long MAX_AWAITED_ROUND_TRIP_MS = 300;
@@ -24,6 +32,8 @@ final class TickSchedule {
 
     private long currentTickMs;
     private int tickMs = MIN_TICK_MS;
+    private int shortTickCount;
+    private double commitMs;
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
     TickSchedule(long nowMs) {
@@ -55,16 +65,27 @@ final class TickSchedule {
     /** Sets the length of the tick that has just started from the longest round trip of any site. */
     void adaptTo(long longestRoundTripMs) {
         roundTripMs = longestRoundTripMs;
-        long availableMs = Publication.MAX_FRESH_AGE_MS - MARGIN_MS - 3 * roundTripMs;
+        double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
+        double availableMs = Publication.MAX_FRESH_AGE_MS - marginMs - 3 * roundTripMs;
         while (tickMs > MIN_TICK_MS && tickMs > availableMs) {
             tickMs -= TICK_STEP_MS;
         }
-        while (tickMs < MAX_TICK_MS && tickMs + TICK_STEP_MS + HYSTERESIS_MS <= availableMs) {
+        shortTickCount = canGrowWithin(availableMs) ? shortTickCount + 1 : 0;
+        while (shortTickCount >= GROWTH_DELAY_TICKS && canGrowWithin(availableMs)) {
             tickMs += TICK_STEP_MS;
         }
     }
 
+    /** Records how long a batch took from its proposal until it was verified and the planner had run. */
+    void addCommitSample(long durationMs) {
+        commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
+    }
+
     Schedule createMessage(long nowMs) {
         return new Schedule(nowMs, getNextTickMs(), tickMs);
+    }
+
+    private boolean canGrowWithin(double availableMs) {
+        return tickMs < MAX_TICK_MS && tickMs + TICK_STEP_MS + HYSTERESIS_MS <= availableMs;
     }
 }

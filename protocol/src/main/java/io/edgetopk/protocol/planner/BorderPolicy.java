@@ -77,8 +77,7 @@ final class BorderPolicy {
         double eventCount = certificates.stream()
                 .mapToDouble(certificate -> (double) certificate.watermark())
                 .sum();
-        long share =
-                Share.divide(ratio * verdict.candidates().get(verdict.k() - 1).estimate(), eventCount);
+        long share = Share.divide(ratio * chooseBorderLimit(situation), eventCount);
         boolean shareClose = share > 0.8 * current.borderShare() && share < 1.25 * current.borderShare();
         boolean capacityClose = current.capacity() <= capacity && current.capacity() > 0.5 * capacity;
         // The spare capacity lets sites join without a plan for all the others.
@@ -87,6 +86,20 @@ final class BorderPolicy {
                 shareClose ? current.borderShare() : share,
                 capacityClose ? current.capacity() : roundedCapacity,
                 holdCut);
+    }
+
+    /**
+     * Returns the count that the borders of the reachable sites must stay below: their own k-th count, or what the lost
+     * sites' borders leave of the overall one. If that is almost nothing, flooding the links is not worth it.
+     */
+    private static long chooseBorderLimit(Situation situation) {
+        long reachableLimit = situation.reachableVerdict().getKthEstimate();
+        long overallLimit = situation.verdict().getKthEstimate()
+                - situation.sites().stream()
+                        .filter(site -> !site.reachable())
+                        .mapToLong(site -> site.certificate().getBorder())
+                        .sum();
+        return overallLimit < reachableLimit / 16 ? reachableLimit : Math.min(reachableLimit, overallLimit);
     }
 
     /** Allows for the longest keys if fewer than k keys have filled a site. */
