@@ -13,6 +13,7 @@ import io.edgetopk.protocol.message.Message.Report;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -239,6 +240,18 @@ class ProtocolScenarioTest {
         assertCurrentRanking(cluster, "0000-" + "padding".repeat(6), "0001-" + "padding".repeat(6));
         assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
         assertThat(limited.coordinator.getStatistics().trackedEntries()).isLessThanOrEqualTo(600);
+    }
+
+    @Test
+    void abandonsFlatCutOnceLaterCutIsProvable() {
+        for (int index = 0; index < 40_000; index++) {
+            first.add(new UUID(index, new Random(index).nextLong()).toString(), 1);
+        }
+        cluster.runFor(6000);
+        assertThat(cluster.getAnswer().blockedReason()).isEqualTo(BlockedReason.RESOLVING);
+        addEverywhere(Map.of("a", 3000L, "b", 2000L));
+        cluster.runFor(3000);
+        assertCurrentRanking(cluster, "a", "b");
     }
 
     @Test

@@ -19,6 +19,17 @@ public record CertificateDiff(
     /** A new anchor for the entry at {@code index}. */
     public record ExactCount(int index, long count) {}
 
+    /** Returns the diff that leaves {@code certificate} as it is. */
+    public static CertificateDiff createEmpty(Certificate certificate) {
+        return new CertificateDiff(
+                certificate.watermark(),
+                certificate.eventsPerTick(),
+                certificate.raisedBorder(),
+                List.of(),
+                List.of(),
+                List.of());
+    }
+
     public CertificateDiff withAddedKeys(List<KeyCount> keys) {
         return new CertificateDiff(watermark, eventsPerTick, raisedBorder, evictedIndexes, exactCounts, keys);
     }

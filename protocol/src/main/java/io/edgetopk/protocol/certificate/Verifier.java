@@ -63,7 +63,10 @@ public final class Verifier {
             }
         }
         // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
-        boolean borderProved = borderSum == 0 || (candidates.size() >= k && borderSum < candidates.get(k - 1).lower);
+        boolean borderProved = borderSum == 0 || (candidates.size() >= k && borderSum < candidates.get(k - 1).estimate);
+        if (borderProved && borderSum > 0 && borderSum >= candidates.get(k - 1).lower) {
+            unproved.add(candidates.get(k - 1).key);
+        }
         List<Verdict.Bounds> bounds = candidates.stream()
                 .map(total -> new Verdict.Bounds(total.key, total.estimate, total.lower, total.upper))
                 .toList();

@@ -40,10 +40,7 @@ final class BorderPolicy {
      */
     boolean prefersLowerBorder(Situation situation, Limits limits, double newKeyCount) {
         int k = situation.verdict().k();
-        boolean falling = situation.getReachableCertificates().stream()
-                .anyMatch(certificate -> !certificate.isFull()
-                        && certificate.getBorder() > Share.multiply(limits.borderShare(), certificate.watermark()));
-        if (falling) {
+        if (isBorderFalling(situation, limits)) {
             return newKeyCount > MAX_NEW_KEYS + k;
         } else if (newKeyCount <= MAX_NEW_KEYS + 4 * k || ratio <= MIN_RATIO) {
             return false;
@@ -66,9 +63,10 @@ final class BorderPolicy {
             ratioChangedAtMs = nowMs;
         }
         int capacity = getCapacity(situation);
-        // A full site cannot finish the resolution, but later events may make the order provable.
-        boolean holdCut =
-                nowMs - provedAtMs > HOLD_DELAY_MS && certificates.stream().noneMatch(Certificate::isFull);
+        boolean anyFull = certificates.stream().anyMatch(Certificate::isFull);
+        // A cut that needs more keys than the sites can hold or have sent is not worth keeping: a later one may need
+        // none.
+        boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS && !anyFull && !isBorderFalling(situation, current);
         if (certificates.isEmpty() && !current.equals(Limits.NONE)) {
             return current;
         } else if (verdict.candidates().size() < verdict.k()) {
@@ -80,12 +78,12 @@ final class BorderPolicy {
         long share = Share.divide(ratio * chooseBorderLimit(situation), eventCount);
         boolean shareClose = share > 0.8 * current.borderShare() && share < 1.25 * current.borderShare();
         boolean capacityClose = current.capacity() <= capacity && current.capacity() > 0.5 * capacity;
-        // The spare capacity lets sites join without a plan for all the others.
-        int roundedCapacity = capacity < 20 * verdict.k() ? capacity : capacity * 3 / 4;
+        // Until it is needed, spare capacity lets sites join without a plan for all the others.
+        int spareCapacity = capacityClose ? current.capacity() : capacity * 3 / 4;
+        boolean capacityNeeded = capacity < 20 * verdict.k()
+                || certificates.stream().anyMatch(certificate -> certificate.getWeight() > spareCapacity / 2);
         return new Limits(
-                shareClose ? current.borderShare() : share,
-                capacityClose ? current.capacity() : roundedCapacity,
-                holdCut);
+                shareClose ? current.borderShare() : share, capacityNeeded ? capacity : spareCapacity, holdCut);
     }
 
     /**
@@ -100,6 +98,13 @@ final class BorderPolicy {
                         .mapToLong(site -> site.certificate().getBorder())
                         .sum();
         return overallLimit < reachableLimit / 16 ? reachableLimit : Math.min(reachableLimit, overallLimit);
+    }
+
+    /** Returns true if a site is still sending the keys above the border of {@code limits}. */
+    private static boolean isBorderFalling(Situation situation, Limits limits) {
+        return situation.getReachableCertificates().stream()
+                .anyMatch(certificate -> !certificate.isFull()
+                        && certificate.getBorder() > Share.multiply(limits.borderShare(), certificate.watermark()));
     }
 
     /** Allows for the longest keys if fewer than k keys have filled a site. */

@@ -14,6 +14,9 @@ final class CertificateStream {
     /** Covers the reports that an election or a TCP timeout can lose. After a longer gap the site sends all keys. */
     private static final int HISTORY_LENGTH = 32;
 
+    /** Large certificates shorten the history, which bounds its memory to about 40 MB. */
+    private static final int MAX_HISTORY_ENTRIES = 1_000_000;
+
     private final Deque<Certificate> history = new ArrayDeque<>();
     private StreamId id;
     private long sequence;
@@ -33,7 +36,12 @@ final class CertificateStream {
     void append(Certificate certificate) {
         sequence++;
         history.addLast(certificate);
-        if (history.size() > HISTORY_LENGTH) {
+        while (history.size() > HISTORY_LENGTH
+                || (history.size() > 1
+                        && history.stream()
+                                        .mapToLong(old -> old.entries().size())
+                                        .sum()
+                                > MAX_HISTORY_ENTRIES)) {
             history.removeFirst();
         }
     }

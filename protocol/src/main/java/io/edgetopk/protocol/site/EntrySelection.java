@@ -14,9 +14,11 @@ import java.util.Map;
  * Which keys a site tracks at a cut: the watch list, and then the largest keys above the border for as long as the
  * capacity and the link's byte budget last. The border is raised to cover whatever is omitted.
  *
+ * @param counts the exact count of each of the draft's entries
  * @param retained the indexes of the draft's entries that stay
  */
-record EntrySelection(BitSet retained, List<KeyCount> addedKeys, long raisedBorder) {
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, long raisedBorder) {
     /** A key stays tracked until it falls to this fraction of the border, so that it is not sent repeatedly. */
     private static final double EVICTION_FRACTION = 0.8;
 
@@ -26,12 +28,13 @@ record EntrySelection(BitSet retained, List<KeyCount> addedKeys, long raisedBord
      * Selects the entries of the next certificate.
      *
      * @param draft the previous certificate, advanced to the cut's watermark
-     * @param counts the exact count of each of its entries
+     *
      * @param byteBudget keys are added while this is positive
      */
-    static EntrySelection select(Certificate draft, long[] counts, Cut cut, long byteBudget) {
+    static EntrySelection select(Certificate draft, Cut cut, long byteBudget) {
         List<Entry> entries = draft.entries();
         BitSet retained = new BitSet(entries.size());
+        long[] counts = new long[entries.size()];
         int capacity = draft.limits().capacity();
         for (int index = 0; index < entries.size(); index++) {
             if (entries.get(index).isWatched()) {
@@ -49,8 +52,11 @@ record EntrySelection(BitSet retained, List<KeyCount> addedKeys, long raisedBord
         long remainingBytes = byteBudget;
         for (KeyCount candidate : cut.findLargest(border, (int) (entries.size() + maxAddedCount + 1))) {
             Integer index = indexes.get(candidate.key());
-            if (index != null && retained.get(index)) {
-                continue;
+            if (index != null) {
+                counts[index] = candidate.count();
+                if (retained.get(index)) {
+                    continue;
+                }
             }
             int weight = Limits.getWeight(candidate.key());
             if (weight > capacity || (index == null && remainingBytes <= 0)) {
@@ -66,6 +72,12 @@ record EntrySelection(BitSet retained, List<KeyCount> addedKeys, long raisedBord
             }
         }
 
+        for (int index = 0; index < counts.length; index++) {
+            if (counts[index] == 0) {
+                counts[index] = cut.getCount(entries.get(index).key());
+            }
+        }
+
         // The border covers the remaining entries, so each of them may stay or go.
         for (int index = retained.nextClearBit(0); index < entries.size(); index = retained.nextClearBit(index + 1)) {
             int weight = Limits.getWeight(entries.get(index).key());
@@ -74,6 +86,6 @@ record EntrySelection(BitSet retained, List<KeyCount> addedKeys, long raisedBord
                 retained.set(index);
             }
         }
-        return new EntrySelection(retained, added, raisedBorder);
+        return new EntrySelection(counts, retained, added, raisedBorder);
     }
 }

@@ -17,6 +17,9 @@ final class Reporter {
     /** A tick that runs at most this late reports its nominal time, which is cheaper and still a lower bound. */
     private static final long TICK_TOLERANCE_MS = 50;
 
+    /** Checking the entries takes the thread that ingests, so a site with very many checks them less often. */
+    private static final int ENTRIES_PER_MS = 80;
+
     private final SiteLog log;
     private final CertificateStream stream;
     private final TickTimeCoder timeCoder;
@@ -74,9 +77,10 @@ final class Reporter {
     private Report createReport(boolean isTick, long leaderTimeMs, long nowMs) {
         long byteBudget = pacer.refillBudget(nowMs);
         Certificate draft = stream.getLatest().adopt(pendingPlans);
-        Report.Kind kind = isTick ? Report.Kind.HELD_CUT : Report.Kind.REPLY;
         long eventsPerTick = draft.eventsPerTick();
-        if (cut == null || (isTick && !draft.limits().holdCut() && byteBudget > 0)) {
+        Report.Kind kind = isTick ? Report.Kind.HELD_CUT : Report.Kind.REPLY;
+        boolean maySeal = !draft.limits().holdCut() && byteBudget > 0 && nowMs >= sealedAtMs + getMinIntervalMs(draft);
+        if (cut == null || (isTick && maySeal)) {
             boolean firstCut = cut == null;
             cut = log.sealCut();
             if (!firstCut) {
@@ -86,15 +90,26 @@ final class Reporter {
             sealedAtMs = nowMs;
             kind = Report.Kind.NEW_CUT;
         }
-        CertificateDiff diff = SiteMonitor.computeDiff(draft, cut, eventsPerTick, byteBudget);
+        boolean unchanged = kind == Report.Kind.HELD_CUT && pendingPlans.isEmpty();
+        CertificateDiff diff = unchanged
+                ? CertificateDiff.createEmpty(draft)
+                : SiteMonitor.computeDiff(draft, cut, eventsPerTick, byteBudget);
         Certificate next = draft.apply(diff);
         stream.append(next);
         byte[] encodedDiff = DiffCodec.encode(draft, diff);
         pacer.consume(encodedDiff.length);
-        continueAtMs = next.raisedBorder() > 0 && !next.isFull() ? pacer.getRefilledAtMs() : Long.MAX_VALUE;
-
+        if (!unchanged) {
+            boolean keysWaiting = next.raisedBorder() > 0 && !next.isFull();
+            continueAtMs = keysWaiting
+                    ? Math.max(pacer.getRefilledAtMs(), nowMs + 2 * getMinIntervalMs(next))
+                    : Long.MAX_VALUE;
+        }
         Report report = new Report(kind, pendingPlans.size(), isTick ? timeCoder.encode(leaderTimeMs) : 0, encodedDiff);
         pendingPlans.clear();
         return report;
+    }
+
+    private static long getMinIntervalMs(Certificate certificate) {
+        return certificate.entries().size() / ENTRIES_PER_MS;
     }
 }

@@ -20,12 +20,8 @@ public final class SiteMonitor {
      */
     public static CertificateDiff computeDiff(Certificate base, Cut cut, long eventsPerTick, long byteBudget) {
         Certificate draft = base.advanceTo(cut.getWatermark(), eventsPerTick);
-        List<Entry> entries = draft.entries();
-        long[] counts = new long[entries.size()];
-        for (int index = 0; index < counts.length; index++) {
-            counts[index] = cut.getCount(entries.get(index).key());
-        }
-        EntrySelection selection = EntrySelection.select(draft, counts, cut, byteBudget);
+        EntrySelection selection = EntrySelection.select(draft, cut, byteBudget);
+        long[] counts = selection.counts();
         BitSet violations = findViolations(draft, counts, selection.retained());
 
         List<Integer> evicted = new ArrayList<>();
