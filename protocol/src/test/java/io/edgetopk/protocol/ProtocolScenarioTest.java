@@ -9,6 +9,7 @@ import io.edgetopk.protocol.coordinator.Answer.Status;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,17 @@ class ProtocolScenarioTest {
         }
         cluster.runFor(4000);
         assertThat(cluster.getAnswer().sites().get(2).watermark()).isEqualTo(last.getWatermark());
+    }
+
+    @Test
+    void sitesProbeTheirLinksAfterReplicaRestart() {
+        cluster.sent.clear();
+        cluster.commit(Commands.barrierAfterRestart());
+        cluster.runFor(100);
+        // One request to each site, and one probe on each site's only link.
+        assertThat(cluster.sent)
+                .filteredOn(sent -> sent.message() instanceof Probe)
+                .hasSize(6);
     }
 
     @Test

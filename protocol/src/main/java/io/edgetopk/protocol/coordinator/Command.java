@@ -5,8 +5,8 @@ import java.util.List;
 
 /** An entry of the replicated log. */
 sealed interface Command {
-    /** Changes nothing but the stale flags that have expired. */
-    record Barrier() implements Command {}
+    /** Changes nothing but the stale flags that have expired. A replica's first one is {@code afterRestart}. */
+    record Barrier(boolean afterRestart) implements Command {}
 
     record Initialize(long clusterId, List<String> roster) implements Command {}
 

@@ -54,8 +54,9 @@ final class CommandCodec {
         } else if (command instanceof Reset reset) {
             writer.writeEnum(CommandType.RESET);
             writer.writeString(reset.siteId());
-        } else {
+        } else if (command instanceof Barrier barrier) {
             writer.writeEnum(CommandType.BARRIER);
+            writer.writeBoolean(barrier.afterRestart());
         }
         return writer.toByteArray();
     }
@@ -64,7 +65,7 @@ final class CommandCodec {
         BitReader reader = new BitReader(bytes);
         reader.readInt("log entry format version", FORMAT_VERSION, FORMAT_VERSION);
         return switch (reader.readEnum(CommandType.class)) {
-            case BARRIER -> new Barrier();
+            case BARRIER -> new Barrier(reader.readBoolean());
             case BATCH ->
                 new Batch(
                         reader.readUnsigned(),

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.certificate.Verdict;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.Update;
+import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
@@ -145,6 +146,8 @@ final class Leader {
     void handleCommitted(Command command, ReplicatedState.Result result, long nowMs, Output output) {
         if (command instanceof Command.Initialize && result.error() == null) {
             openAllLinks();
+        } else if (command instanceof Command.Barrier barrier && barrier.afterRestart()) {
+            sessions.values().forEach(session -> session.getLink().send(new Probe(), output));
         } else if (command instanceof Command.Reset reset && result.error() == null) {
             // Sites reconnect, which discards whatever the old generation has in flight.
             endSession(reset.siteId());

@@ -88,6 +88,9 @@ public sealed interface Message {
     /** Replica to site: this replica does not lead {@code term}. */
     record FollowerNotice(long term) implements Message {}
 
-    /** Site to replica, only while it cannot report: makes TCP detect a link that was dropped silently. */
+    /**
+     * Site to replica: makes TCP detect a link that was dropped silently. A site probes while it cannot report, and
+     * when the leader sends it this message.
+     */
     record Probe() implements Message {}
 }

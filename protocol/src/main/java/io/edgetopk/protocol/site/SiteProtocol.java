@@ -102,7 +102,7 @@ public final class SiteProtocol {
         }
         if (nowMs >= nextProbeMs) {
             nextProbeMs = nowMs + PROBE_INTERVAL_MS;
-            linkIds.forEach(linkId -> send(linkId, new Probe(), output));
+            sendProbes(output);
         }
         if (leader != null && leader.reporter() != null) {
             long linkId = leader.linkId();
@@ -158,6 +158,8 @@ public final class SiteProtocol {
             handleRefusal(linkId, received.reason(), nowMs);
         } else if (message instanceof FollowerNotice notice) {
             handleFollowerNotice(linkId, notice.term(), nowMs);
+        } else if (message instanceof Probe) {
+            sendProbes(output);
         } else if (!(message instanceof PlanUpdate || message instanceof Schedule)) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
         } else if (reporter != null && message instanceof PlanUpdate update) {
@@ -234,6 +236,10 @@ public final class SiteProtocol {
             leader = null;
             searchForLeader(nowMs);
         }
+    }
+
+    private void sendProbes(Output output) {
+        linkIds.forEach(linkId -> send(linkId, new Probe(), output));
     }
 
     private Hello createHello() {
