@@ -82,8 +82,8 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     @Override
-    public byte[] createSnapshot() {
-        return callAndWait(protocol::createSnapshot);
+    public Supplier<byte[]> captureSnapshot() {
+        return callAndWait(protocol::captureSnapshot);
     }
 
     @Override

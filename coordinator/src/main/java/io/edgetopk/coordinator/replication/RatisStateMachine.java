@@ -1,15 +1,17 @@
 package io.edgetopk.coordinator.replication;
 
-import java.io.File;
+import io.edgetopk.coordinator.replication.SnapshotStore.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.io.MD5Hash;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -17,21 +19,19 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
+import org.apache.ratis.util.ConcurrentUtils;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Adapts a {@link ReplicatedStateMachine} to Ratis, and owns the entry format and the snapshot files.
+ * Adapts a {@link ReplicatedStateMachine} to Ratis, and owns the formats of entries and snapshots.
  *
  * <p>An entry is a format version (1 byte), the leader's monotonic and wall clocks (8 bytes each) and the command. A
  * snapshot is the format version, the {@link #getOriginEpochMs origin} (8 bytes) and the delegate's bytes.
@@ -45,14 +45,19 @@ final class RatisStateMachine extends BaseStateMachine {
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
     /** Bounds the time that a restart spends on replaying the log. */
-    private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private static final Logger SNAPSHOT_LOG = LoggerFactory.getLogger(SnapshotStore.class);
+
+    private final SnapshotStore storage = new SnapshotStore();
+    private final ExecutorService snapshotThread =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("snapshot", true));
     private final NavigableMap<Long, CompletableFuture<Void>> indexWaiters = new ConcurrentSkipListMap<>();
     private final ReplicatedStateMachine delegate;
     private final long snapshotThresholdBytes;
     private final Runnable onRoleChanged;
     private final Runnable requestSnapshot;
+    private Future<?> pendingSnapshot = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
     private long applyNanosSinceSnapshot;
     private volatile long lastCommandIndex = -1;
@@ -101,7 +106,7 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
-        loadSnapshot(storage.loadLatestSnapshot());
+        storage.readLatest().ifPresent(this::restoreSnapshot);
     }
 
     @Override
@@ -116,7 +121,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
-        loadSnapshot(storage.loadLatestSnapshot());
+        storage.readLatest().ifPresent(this::restoreSnapshot);
         isPaused = false;
     }
 
@@ -138,21 +143,13 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public long takeSnapshot() throws IOException {
-        TermIndex lastApplied = getLastAppliedTermIndex();
-        byte[] state = delegate.createSnapshot();
-        byte[] snapshot = ByteBuffer.allocate(SNAPSHOT_HEADER_BYTES + state.length)
-                .put(FORMAT_VERSION)
-                .putLong(originEpochMs)
-                .put(state)
-                .array();
-        File file = storage.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
-        try (var output = new AtomicFileOutputStream(file)) {
-            output.write(snapshot);
-        }
-        MD5Hash digest = computeDigest(snapshot);
-        MD5FileUtil.saveMD5File(file, digest);
-        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), lastApplied));
-        return lastApplied.getIndex();
+        return storage.publishStaged();
+    }
+
+    @Override
+    public void close() throws IOException {
+        ConcurrentUtils.shutdownAndWait(snapshotThread);
+        super.close();
     }
 
     @Override
@@ -200,27 +197,41 @@ final class RatisStateMachine extends BaseStateMachine {
 
         bytesSinceSnapshot += command.length + ENTRY_OVERHEAD_BYTES;
         applyNanosSinceSnapshot += System.nanoTime() - startNanos;
-        if (bytesSinceSnapshot > snapshotThresholdBytes || applyNanosSinceSnapshot > MAX_REPLAY_NANOS) {
+        boolean isSnapshotDue =
+                bytesSinceSnapshot > snapshotThresholdBytes || applyNanosSinceSnapshot > MAX_REPLAY_NANOS;
+        if (isSnapshotDue && pendingSnapshot.isDone()) {
             bytesSinceSnapshot = 0;
             applyNanosSinceSnapshot = 0;
-            requestSnapshot.run();
+            Supplier<byte[]> state = delegate.captureSnapshot();
+            pendingSnapshot = snapshotThread.submit(() -> writeSnapshot(TermIndex.valueOf(entry), state));
         }
         return reply;
     }
 
-    private void loadSnapshot(@Nullable SingleFileSnapshotInfo info) throws IOException {
-        if (info == null) {
-            return;
+    private void writeSnapshot(TermIndex lastEntry, Supplier<byte[]> capturedState) {
+        try {
+            byte[] state = capturedState.get();
+            ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_HEADER_BYTES + state.length)
+                    .put(FORMAT_VERSION)
+                    .putLong(originEpochMs)
+                    .put(state);
+            storage.stageAndSync(new Snapshot(lastEntry, content.array()));
+            requestSnapshot.run();
+        } catch (IOException e) {
+            SNAPSHOT_LOG.error("Cannot write a snapshot, so the log is not purged: {}", e.toString());
+        } catch (RuntimeException | Error e) {
+            delegate.handleFatalError(e);
         }
-        File file = info.getFile().getPath().toFile();
-        byte[] snapshot = Files.readAllBytes(file.toPath());
-        MD5FileUtil.verifySavedMD5(file, computeDigest(snapshot));
-        ByteBuffer payload = ByteBuffer.wrap(snapshot);
-        checkFormatVersion(payload, "the snapshot", info.getIndex());
+    }
+
+    private void restoreSnapshot(Snapshot snapshot) {
+        long logIndex = snapshot.lastEntry().getIndex();
+        ByteBuffer payload = ByteBuffer.wrap(snapshot.content());
+        checkFormatVersion(payload, "the snapshot", logIndex);
         originEpochMs = payload.getLong();
-        delegate.restoreSnapshot(info.getIndex(), readRemainingBytes(payload));
-        lastCommandIndex = info.getIndex();
-        setLastAppliedTermIndex(info.getTermIndex());
+        delegate.restoreSnapshot(logIndex, readRemainingBytes(payload));
+        lastCommandIndex = logIndex;
+        setLastAppliedTermIndex(snapshot.lastEntry());
         completeIndexWaiters();
     }
 
@@ -243,9 +254,5 @@ final class RatisStateMachine extends BaseStateMachine {
         var bytes = new byte[payload.remaining()];
         payload.get(bytes);
         return bytes;
-    }
-
-    private static MD5Hash computeDigest(byte[] snapshot) {
-        return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(snapshot));
     }
 }

@@ -1,11 +1,12 @@
 package io.edgetopk.coordinator.replication;
 
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The deterministic state that a {@link Replica} replicates.
  *
- * <p>{@link #applyCommand}, {@link #createSnapshot} and {@link #restoreSnapshot} are never called concurrently with
+ * <p>{@link #applyCommand}, {@link #captureSnapshot} and {@link #restoreSnapshot} are never called concurrently with
  * each other. The two notifications may arrive on any thread and must not block.
  */
 public interface ReplicatedStateMachine {
@@ -18,7 +19,8 @@ public interface ReplicatedStateMachine {
      */
     Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command);
 
-    byte[] createSnapshot();
+    /** Fixes the current state. The result encodes it later, on another thread, while commands are applied. */
+    Supplier<byte[]> captureSnapshot();
 
     void restoreSnapshot(long logIndex, byte[] snapshot);
 

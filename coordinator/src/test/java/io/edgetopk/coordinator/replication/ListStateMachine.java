@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
 /** Appends each command to a list, refuses one that is already in it, and ignores the empty barrier command. */
 final class ListStateMachine implements ReplicatedStateMachine {
@@ -25,8 +26,9 @@ final class ListStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public byte[] createSnapshot() {
-        return String.join("\n", values).getBytes(UTF_8);
+    public Supplier<byte[]> captureSnapshot() {
+        List<String> captured = List.copyOf(values);
+        return () -> String.join("\n", captured).getBytes(UTF_8);
     }
 
     @Override

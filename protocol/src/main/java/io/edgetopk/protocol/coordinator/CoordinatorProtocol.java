@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,7 +169,12 @@ public final class CoordinatorProtocol {
     }
 
     public byte[] createSnapshot() {
-        return SnapshotCodec.encode(state);
+        return captureSnapshot().get();
+    }
+
+    /** Fixes a snapshot of the current state, and leaves most of its encoding to one call of the result on any thread. */
+    public Supplier<byte[]> captureSnapshot() {
+        return SnapshotCodec.startEncoding(state);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The format of a snapshot of {@link ReplicatedState}. Each tracked key is stored once, in a table. */
 final class SnapshotCodec {
@@ -22,7 +24,8 @@ final class SnapshotCodec {
 
     private SnapshotCodec() {}
 
-    static byte[] encode(ReplicatedState state) {
+    /** Encodes the mutable state now. The certificates are immutable and most of the work, so the result adds them. */
+    static Supplier<byte[]> startEncoding(ReplicatedState state) {
         BitWriter writer = new BitWriter();
         writer.writeUnsigned(FORMAT_VERSION);
         writer.writeLong(state.clusterId);
@@ -30,16 +33,15 @@ final class SnapshotCodec {
         writer.writeLong(state.monotonicMs);
         writer.writeUnsigned(state.batchNumber);
         CommandCodec.writeSettings(writer, state.settings);
-
-        Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
-        for (SiteRecord site : state.sites.values()) {
-            site.certificate.entries().forEach(entry -> keyIndexes.putIfAbsent(entry.key(), keyIndexes.size()));
-        }
-        writer.writeList(keyIndexes.keySet(), writer::writeKey);
-        writer.writeList(state.sites.values(), site -> writeSite(writer, site, keyIndexes));
+        writer.writeList(state.sites.values(), site -> writeSite(writer, site));
         writePublication(writer, state.publication);
         writePublication(writer, state.reachablePublication);
-        return writer.toByteArray();
+        List<Certificate> certificates =
+                state.sites.values().stream().map(site -> site.certificate).toList();
+        return () -> {
+            writeCertificates(writer, certificates);
+            return writer.toByteArray();
+        };
     }
 
     static ReplicatedState decode(byte[] bytes) {
@@ -52,37 +54,49 @@ final class SnapshotCodec {
         state.batchNumber = reader.readUnsigned();
         state.settings = CommandCodec.readSettings(reader);
 
-        List<Key> keys = reader.readList(reader::readKey);
-        reader.readList(() -> readSite(reader, keys)).forEach(site -> state.sites.put(site.id, site));
+        reader.readList(() -> readSite(reader)).forEach(site -> state.sites.put(site.id, site));
         readPublication(reader, state.publication);
         readPublication(reader, state.reachablePublication);
+        List<Key> keys = reader.readList(reader::readKey);
+        for (SiteRecord site : state.sites.values()) {
+            site.certificate = CertificateCodec.readCertificate(
+                    reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)));
+        }
         reader.checkEnd();
         state.verifyScopes();
         return state;
     }
 
-    private static void writeSite(BitWriter writer, SiteRecord site, Map<Key, Integer> keyIndexes) {
+    private static void writeCertificates(BitWriter writer, List<Certificate> certificates) {
+        Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
+        for (Certificate certificate : certificates) {
+            certificate.entries().forEach(entry -> keyIndexes.putIfAbsent(entry.key(), keyIndexes.size()));
+        }
+        writer.writeList(keyIndexes.keySet(), writer::writeKey);
+        for (Certificate certificate : certificates) {
+            CertificateCodec.writeCertificate(
+                    writer, certificate, key -> writer.writeUnsigned(Objects.requireNonNull(keyIndexes.get(key))));
+        }
+    }
+
+    private static void writeSite(BitWriter writer, SiteRecord site) {
         writer.writeString(site.id);
         writer.writeUnsigned(site.generation);
         writer.writeLong(site.logId);
         MessageCodec.writeStreamId(writer, site.streamId);
         writer.writeUnsigned(site.sequence);
-        CertificateCodec.writeCertificate(
-                writer, site.certificate, key -> writer.writeUnsigned(Objects.requireNonNull(keyIndexes.get(key))));
         writer.writeLong(site.sealedAtMs);
         writer.writeEnum(site.state);
         writer.writeBoolean(site.reachable);
         writer.writeBoolean(site.awaited);
     }
 
-    private static SiteRecord readSite(BitReader reader, List<Key> keys) {
+    private static SiteRecord readSite(BitReader reader) {
         SiteRecord site = new SiteRecord(reader.readString());
         site.generation = reader.readInt("generation");
         site.logId = reader.readLong();
         site.streamId = MessageCodec.readStreamId(reader);
         site.sequence = reader.readUnsigned();
-        site.certificate = CertificateCodec.readCertificate(
-                reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)));
         site.sealedAtMs = reader.readLong();
         site.state = reader.readEnum(SiteState.class);
         site.reachable = reader.readBoolean();

@@ -1,0 +1,91 @@
+package io.edgetopk.coordinator.replication;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot files. Ratis takes a snapshot on the thread that applies entries, so the slow part, {@link #stageAndSync},
+ * runs before that on another thread, and {@link #publishStaged} only renames the file.
+ */
+final class SnapshotStore extends SimpleStateMachineStorage {
+    /** A snapshot's content, and the last entry that it covers. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Snapshot(TermIndex lastEntry, byte[] content) {}
+
+    private record Staged(TermIndex lastEntry, MD5Hash digest) {}
+
+    /** Outside the snapshot directory, which Ratis replaces when it installs the leader's snapshot. */
+    private @Nullable Path stagingFile;
+
+    private @Nullable Staged staged;
+
+    @Override
+    public void init(RaftStorage storage) throws IOException {
+        super.init(storage);
+        stagingFile = storage.getStorageDir().getRoot().toPath().resolve("snapshot.staged");
+    }
+
+    /** Reads the latest snapshot, and throws if its checksum is wrong. */
+    Optional<Snapshot> readLatest() throws IOException {
+        SingleFileSnapshotInfo info = loadLatestSnapshot();
+        if (info == null) {
+            return Optional.empty();
+        }
+        Path file = info.getFile().getPath();
+        byte[] content = Files.readAllBytes(file);
+        MD5FileUtil.verifySavedMD5(file.toFile(), computeDigest(content));
+        return Optional.of(new Snapshot(info.getTermIndex(), content));
+    }
+
+    synchronized void stageAndSync(Snapshot snapshot) throws IOException {
+        staged = null;
+        syncPath(Files.write(Objects.requireNonNull(stagingFile), snapshot.content()));
+        staged = new Staged(snapshot.lastEntry(), computeDigest(snapshot.content()));
+    }
+
+    /** Makes the staged snapshot the latest, unless there is a newer one, and returns its index or -1. */
+    synchronized long publishStaged() throws IOException {
+        Staged candidate = staged;
+        staged = null;
+        SnapshotInfo latest = getLatestSnapshot();
+        if (candidate == null
+                || (latest != null && latest.getIndex() >= candidate.lastEntry().getIndex())) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        TermIndex lastEntry = candidate.lastEntry();
+        File file = getSnapshotFile(lastEntry.getTerm(), lastEntry.getIndex());
+        // The checksum comes first, so that a crash leaves no snapshot without one.
+        MD5FileUtil.saveMD5File(file, candidate.digest());
+        Files.move(Objects.requireNonNull(stagingFile), file.toPath(), StandardCopyOption.ATOMIC_MOVE);
+        syncPath(file.getParentFile().toPath());
+        updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), candidate.digest()), lastEntry));
+        return lastEntry.getIndex();
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static MD5Hash computeDigest(byte[] content) {
+        return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
+    }
+}
