@@ -9,6 +9,8 @@ import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.Ledger;
@@ -127,8 +129,14 @@ final class World implements ClusterObserver {
 
     @Override
     public void handleFrameSent(Host sender, long linkId, byte[] frame) {
-        trace(() -> sender.getName() + " sends " + frame.length + " B on link " + linkId + ": "
-                + MessageCodec.decode(frame).toString().replaceAll("\\[B@\\p{XDigit}+", "..."));
+        trace(() -> sender.getName() + " sends " + frame.length + " B on link " + linkId + ": " + describe(frame));
+    }
+
+    private static String describe(byte[] frame) {
+        Message message = MessageCodec.decode(frame);
+        return message instanceof Message.PlanUpdate update
+                ? PlanCodec.decode(update.plan()).toString()
+                : message.toString().replaceAll("\\[B@\\p{XDigit}+", "...");
     }
 
     @Override
