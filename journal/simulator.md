@@ -34,6 +34,8 @@ skip tests.
 | A published watermark that no cut ever had; wrong counts; missing stale flags | about 2% | A replica that was elected again opened a new session on a link that still carried reports of the old one, and decoded them against the wrong base. The site now confirms each session before its reports count |
 | A site stayed stale after `sites reset` | about 3% | A refused site sent nothing, so it did not notice that its link had been dropped silently. It now keeps probing |
 | Failover took longer than 3 s | 12 in 12,000 | A replica had lost power, so the sites' idle links to it were half-open, and it was elected before their next keepalive probe, 120 s later. This is a limit of the design. Runs with such a link now have a deadline of their own; before, runs with silently dropped links had none. The first guess for it, two user timeouts, was wrong: a paused leader's kernel keeps acknowledging reports, so a site whose other links are all dead waits for the probe |
+| `blocked` with every site reachable | 1 in 15,000 | The guard of the k-th key reached below the sum of the borders. The planner took that for high borders, and never narrowed the guard |
+| `state_limit` below the limit | 1 in 15,000 | The sites' capacity was raised only if it could double |
 | Endless urgent rounds for one key, with a held cut | 1 in 2,500 | Seen with the first planner only, and not diagnosed. It has not recurred with the look-ahead planner |
 
 Both of the first two appeared in the first 300 seeds, after the scripted fault scenarios had passed.
@@ -51,4 +53,4 @@ The first run of `plant-bugs` missed 4 of 18 in 1,000 seeds, which showed gaps i
 | Seal times kept across leaders | Clock origins were days apart, so a time from another machine always looked stale | Three machines in four start within 5 s of each other |
 | A retried batch applied twice | Proposals reached the log in order, where a repetition is harmless | Proposals can be delayed by up to 6 s |
 | No sync after recovery | It needs a kill between a write and its sync, and then a power loss inside the next recovery | A crashing disk now keeps crashing, in recoveries too |
-| Order rules ignored | The planner uses them only between steady keys that are close | A stream of that shape |
+| Order rules ignored | The planner uses them only between steady keys that are close | A stream of that shape did not help: order rules appeared in 5 of its 35 runs, and the planner removes them before keys meet. A check that every committed certificate is true did |

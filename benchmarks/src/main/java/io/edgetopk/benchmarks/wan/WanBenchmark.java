@@ -47,6 +47,9 @@ public final class WanBenchmark implements Callable<Integer> {
     @Option(names = "--sites", description = "Overrides the number of sites.")
     private @Nullable Integer siteCount;
 
+    @Option(names = "--rate", description = "Overrides the mean events per second of a site.")
+    private @Nullable Integer eventsPerSecond;
+
     @Option(names = "--seconds", description = "Overrides the simulated duration of the measurement.")
     private @Nullable Integer durationSeconds;
 
@@ -93,6 +96,9 @@ public final class WanBenchmark implements Callable<Integer> {
             for (Scenario scenario : scenarios) {
                 if (siteCount != null) {
                     scenario.traffic.siteCount = checkAtLeast("--sites", siteCount, scenario.lostSiteCount + 1);
+                }
+                if (eventsPerSecond != null) {
+                    scenario.traffic.meanEventsPerSecond = checkAtLeast("--rate", eventsPerSecond, 1);
                 }
                 if (durationSeconds != null) {
                     scenario.durationSeconds = checkAtLeast("--seconds", durationSeconds, 10);

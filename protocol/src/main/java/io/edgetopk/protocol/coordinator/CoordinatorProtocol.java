@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message;
@@ -150,6 +151,11 @@ public final class CoordinatorProtocol {
         return awaited.isEmpty()
                 ? "the first ranking is not proved yet"
                 : "these sites of the roster have not reported yet: " + String.join(", ", awaited);
+    }
+
+    /** Returns the committed certificate of a registered site. */
+    public Optional<Certificate> getCertificate(String siteId) {
+        return Optional.ofNullable(state.sites.get(siteId)).map(site -> site.certificate);
     }
 
     public OptionalLong getClusterId() {

@@ -3,8 +3,11 @@ package io.edgetopk.simulator.check;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.simulator.cluster.ReplicatedLog;
 import io.edgetopk.simulator.core.Scheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,19 +27,27 @@ public final class AnswerChecker {
     private final ExactRanking mainRanking;
     private final ExactRanking reachableRanking;
     private final List<Answers> answersByIndex = new ArrayList<>();
+    private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
     private @Nullable Answer latest;
     private @Nullable Answer latestReachable;
     private long checkedCount;
+    private long term;
+    private long expiryMs;
 
     /** {@code ledgers} is by site id, and {@code keys} by key id. */
     public AnswerChecker(Map<String, Ledger> ledgers, List<Key> keys) {
         this.ledgers = ledgers;
         this.mainRanking = new ExactRanking(ledgers, keys);
         this.reachableRanking = new ExactRanking(ledgers, keys);
+        Map<Key, Integer> keyIds = new HashMap<>();
+        keys.forEach(key -> keyIds.put(key, keyIds.size()));
+        ledgers.forEach(
+                (siteId, ledger) -> certificates.put(siteId, new TrueCertificates(siteId, ledger, keys, keyIds)));
     }
 
-    /** Checks {@code protocol} after the entry at {@code index}, which the leader took at {@code stampedAtUs}. */
-    public void checkEntry(CoordinatorProtocol protocol, long index, long stampedAtUs) {
+    /** Checks {@code protocol} after it has applied {@code entry}, which is at {@code index}. */
+    public void checkEntry(CoordinatorProtocol protocol, long index, ReplicatedLog.Entry entry) {
+        long stampedAtUs = entry.stampedAtUs();
         var answers = new Answers(protocol.getAnswer(), protocol.getReachableAnswer());
         if (index < answersByIndex.size()) {
             Answers expected = answersByIndex.get(Math.toIntExact(index));
@@ -46,6 +57,14 @@ public final class AnswerChecker {
             }
             return;
         }
+        if (index > 0 && entry.stamp().term() == term && entry.stamp().monotonicMs() < expiryMs) {
+            // Until they expire, the previous answers are served without a new entry.
+            Answers previous = answersByIndex.get(answersByIndex.size() - 1);
+            previous.main().ifPresent(answer -> checkStaleFlags(answer, stampedAtUs));
+            previous.reachable().ifPresent(answer -> checkStaleFlags(answer, stampedAtUs));
+        }
+        term = entry.stamp().term();
+        expiryMs = protocol.getAnswerExpiryMs();
         answersByIndex.add(answers);
         answers.main().ifPresent(answer -> {
             if (isNewVersion(latest, answer)) {
@@ -64,6 +83,7 @@ public final class AnswerChecker {
             }
             checkStaleFlags(answer, stampedAtUs);
         });
+        certificates.forEach((siteId, check) -> protocol.getCertificate(siteId).ifPresent(check::check));
     }
 
     /** Starts again at index 0, after the loss of every coordinator disk. Versions must still increase. */

@@ -6,10 +6,10 @@ import static io.edgetopk.simulator.faults.Draws.drawElement;
 import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
 
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
-import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.simulator.check.AnswerChecker;
@@ -124,7 +124,7 @@ final class World implements ClusterObserver {
                     + entry.stamp().term() + ": "
                     + protocol.getAnswer().map(World::summarize).orElse("no answer"));
         }
-        checker.checkEntry(protocol, index, entry.stampedAtUs());
+        checker.checkEntry(protocol, index, entry);
     }
 
     @Override

@@ -1,0 +1,82 @@
+package io.edgetopk.simulator.check;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Entry;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The premise of every proof: each committed certificate of one site is true of that site's events.
+ *
+ * <p>A false certificate gives a wrong ranking only if two keys also change order within its error, which the planner
+ * makes rare. This check fails at once.
+ */
+final class TrueCertificates {
+    private final String siteId;
+    private final Ledger ledger;
+    private final List<Key> keys;
+    private final Map<Key, Integer> keyIds;
+    private Certificate checked = Certificate.EMPTY;
+
+    TrueCertificates(String siteId, Ledger ledger, List<Key> keys, Map<Key, Integer> keyIds) {
+        this.siteId = siteId;
+        this.ledger = ledger;
+        this.keys = keys;
+        this.keyIds = keyIds;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // It only saves the work of checking an immutable value twice.
+    void check(Certificate certificate) {
+        if (certificate == checked) {
+            return;
+        }
+        checked = certificate;
+        var counts = new long[keys.size()];
+        ledger.getKeyIds(ledger.findBatch(certificate.watermark()).getBranchId())
+                .subList(0, Math.toIntExact(certificate.watermark()))
+                .forEach(keyId -> counts[keyId]++);
+        var tracked = new boolean[keys.size()];
+        for (Entry entry : certificate.entries()) {
+            tracked[getKeyId(entry)] = true;
+            checkEntry(certificate, entry, counts);
+        }
+        for (int keyId = 0; keyId < counts.length; keyId++) {
+            if (!tracked[keyId] && counts[keyId] > certificate.getBorder()) {
+                throw createViolation("untracked key=" + keys.get(keyId) + " has count=" + counts[keyId]
+                        + ", above border=" + certificate.getBorder());
+            }
+        }
+    }
+
+    private void checkEntry(Certificate certificate, Entry entry, long[] counts) {
+        long count = counts[getKeyId(entry)];
+        if (count < certificate.getLowerBound(entry) || count > certificate.getUpperBound(entry)) {
+            throw createViolation(entry + " has count=" + count + ", outside its guard");
+        }
+        int predecessorIndex = certificate.findIndex(entry.rule().predecessor());
+        if (predecessorIndex >= 0) {
+            Entry predecessor = certificate.entries().get(predecessorIndex);
+            long lead = counts[getKeyId(predecessor)] - count;
+            long certifiedLead = certificate.getEstimate(predecessor)
+                    - certificate.getEstimate(entry)
+                    - certificate.getSlack(predecessor, entry);
+            if (lead < certifiedLead) {
+                throw createViolation(entry + " trails its predecessor by " + lead + ", certified " + certifiedLead);
+            }
+        }
+    }
+
+    private int getKeyId(Entry entry) {
+        Integer keyId = keyIds.get(entry.key());
+        if (keyId == null) {
+            throw createViolation("key=" + entry.key() + " was never sent to any site");
+        }
+        return keyId;
+    }
+
+    private PromiseViolation createViolation(String description) {
+        return new PromiseViolation(
+                "P2 certificate: site=" + siteId + " at watermark=" + checked.watermark() + ": " + description);
+    }
+}
