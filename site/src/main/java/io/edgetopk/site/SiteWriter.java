@@ -43,8 +43,8 @@ final class SiteWriter {
 
     void runUntilStopped() throws InterruptedException {
         while (!isStopping) {
-            runProtocol();
             committer.handlePendingEvents();
+            runProtocol();
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(queue::refuseWaiting);
             if (committer.canAppend() && queue.appendGroup(store)) {

@@ -12,6 +12,7 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -35,14 +36,8 @@ public final class IngestBenchmark implements Callable<Integer> {
             description = "Scenarios, run in order. RATE is in events/s; without it the site is saturated.")
     private List<Scenario> scenarios;
 
-    @Option(names = "--launcher", defaultValue = "${sys:edgetopk.home}/bin/edgetopk", description = "Version to run.")
-    private Path launcher;
-
-    @Option(names = "--dir", defaultValue = "${sys:java.io.tmpdir}", description = "A directory on the disk to use.")
-    private Path parentDirectory;
-
-    @Option(names = "--base-port", defaultValue = "7000", description = "As for 'edgetopk cluster'.")
-    private int basePort;
+    @Mixin
+    private LaunchOptions launchOptions;
 
     @Option(names = "--keys", defaultValue = "5000000", description = "Distinct keys, all sent before measuring.")
     private int keyCount;
@@ -82,7 +77,7 @@ public final class IngestBenchmark implements Callable<Integer> {
                     "--single-use=" + singleUsePercent + " must be in 0..99, and positive with --until-keys");
         }
         Workload workload = IngestLoad.createWorkload(seed, keyCount);
-        try (var site = new SiteProcess(launcher, parentDirectory, basePort, workload.getK(), 0)) {
+        try (var site = launchOptions.startSite(workload.getK(), 0)) {
             var load = new IngestLoad(site.getSiteUrl(), workload, singleUsePercent);
             load.sendEveryKey();
             System.out.println("site pid " + site.getPid() + "\n");
@@ -110,7 +105,7 @@ public final class IngestBenchmark implements Callable<Integer> {
                     Locale.ROOT,
                     "%s: %,.0f events/CPU-s%n",
                     valkeyExecutable.getFileName(),
-                    ValkeyPeer.measureRate(valkeyExecutable, parentDirectory, workload, seconds));
+                    ValkeyPeer.measureRate(valkeyExecutable, launchOptions.getParentDirectory(), workload, seconds));
         }
         return 0;
     }

@@ -6,7 +6,6 @@ import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.workload.stream.Workload;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -14,10 +13,11 @@ import java.util.concurrent.ExecutionException;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Measures what mirrors cost a real site, how fast a paused one catches up, and how long a rebuild takes. */
+/** Measures what mirrors cost a real site, how fast they catch up, and how long a rebuild takes. */
 @Command(
         name = "benchmarks/mirrors",
         mixinStandardHelpOptions = true,
@@ -38,14 +38,8 @@ public final class MirrorBenchmark implements Callable<Integer> {
     @Option(names = "--mirrors", defaultValue = "0,1,2", split = ",", description = "Mirror counts, run in order.")
     private List<Integer> mirrorCounts;
 
-    @Option(names = "--launcher", defaultValue = "${sys:edgetopk.home}/bin/edgetopk", description = "Version to run.")
-    private Path launcher;
-
-    @Option(names = "--dir", defaultValue = "${sys:java.io.tmpdir}", description = "A directory on the disk to use.")
-    private Path parentDirectory;
-
-    @Option(names = "--base-port", defaultValue = "7000", description = "As for 'edgetopk cluster'.")
-    private int basePort;
+    @Mixin
+    private LaunchOptions launchOptions;
 
     @Option(names = "--keys", defaultValue = "5000000", description = "Distinct keys, all sent before measuring.")
     private int keyCount;
@@ -65,7 +59,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
         System.out.println("| mirrors | scenario | events/s | site cores | cores of all mirrors | p50 ms | p99 ms"
                 + " | p99.9 ms | retries |\n" + "|---".repeat(9) + "|");
         for (int mirrorCount : mirrorCounts) {
-            try (var site = new SiteProcess(launcher, parentDirectory, basePort, workload.getK(), mirrorCount)) {
+            try (var site = launchOptions.startSite(workload.getK(), mirrorCount)) {
                 var load = new IngestLoad(site.getSiteUrl(), workload, 0);
                 load.sendEveryKey();
                 for (Scenario scenario : scenarios) {
@@ -73,7 +67,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
                     measureScenario(Integer.toString(mirrorCount), site, load, scenario);
                 }
                 if (mirrorCount == 2) {
-                    measurePausedMirror(site, load, scenarios.get(scenarios.size() - 1));
+                    measureMirrorFaults(site, load, scenarios.get(scenarios.size() - 1));
                     measureRebuild(site, load);
                 }
                 load.checkRanking(site.waitForAnswer(load.getSentEventCount()));
@@ -102,7 +96,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
                 totals.retryCount());
     }
 
-    private void measurePausedMirror(SiteProcess site, IngestLoad load, Scenario scenario)
+    private void measureMirrorFaults(SiteProcess site, IngestLoad load, Scenario scenario)
             throws IOException, InterruptedException, ExecutionException {
         ProcessHandle mirror = site.listMirrors().get(0);
         sendSignal(mirror, "STOP");
@@ -111,15 +105,30 @@ public final class MirrorBenchmark implements Callable<Integer> {
         } finally {
             sendSignal(mirror, "CONT");
         }
+        System.out.println();
+        measureCatchUp("resumed", site, load, scenario);
+        site.replaceFirstMirror();
+        measureCatchUp("emptied", site, load, scenario);
+    }
+
+    private static void measureCatchUp(String label, SiteProcess site, IngestLoad load, Scenario scenario)
+            throws IOException, InterruptedException, ExecutionException {
         var client = new AdminClient(List.of(site.getSiteUrl()), ClientOptions.createDefault());
         long startNanos = System.nanoTime();
+        long maxLatencyMicros = 0;
         MirrorList.State state;
         do {
-            load.runPhase(scenario, POLL_SECONDS);
+            Histogram latency = load.runPhase(scenario, POLL_SECONDS).latencyMicros();
+            maxLatencyMicros = Math.max(maxLatencyMicros, latency.getMaxValue());
             state = client.get("/v1/mirrors", MirrorList.class).mirrors().get(0).state();
         } while (state != MirrorList.State.IN_SYNC && getSecondsSince(startNanos) < CATCH_UP_TIMEOUT_SECONDS);
         System.out.printf(
-                Locale.ROOT, "%nThe resumed mirror is %s after %.1f s.%n", state, getSecondsSince(startNanos));
+                Locale.ROOT,
+                "The %s mirror is %s after %.1f s. The slowest ack took %d ms.%n",
+                label,
+                state,
+                getSecondsSince(startNanos),
+                maxLatencyMicros / 1000);
     }
 
     private static void measureRebuild(SiteProcess site, IngestLoad load) throws IOException, InterruptedException {

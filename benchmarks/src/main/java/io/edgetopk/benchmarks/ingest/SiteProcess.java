@@ -14,6 +14,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ final class SiteProcess implements AutoCloseable {
     private final Path directory;
     private final Process cluster;
     private final JsonNode manifest;
+    private final List<ProcessHandle> mirrors = new ArrayList<>();
     private ProcessHandle site;
 
     SiteProcess(Path launcher, Path parentDirectory, int basePort, int k, int mirrorCount)
@@ -53,7 +55,10 @@ final class SiteProcess implements AutoCloseable {
         }
         manifest = Json.MAPPER.readTree(manifestFile.toFile());
         site = ProcessHandle.of(manifest.at("/sites/0/pid").asLong()).orElseThrow();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> site.destroyForcibly()));
+        for (JsonNode mirror : manifest.path("mirrors")) {
+            mirrors.add(ProcessHandle.of(mirror.path("pid").asLong()).orElseThrow());
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(this::killNodes));
     }
 
     URI getSiteUrl() {
@@ -77,9 +82,12 @@ final class SiteProcess implements AutoCloseable {
     }
 
     List<ProcessHandle> listMirrors() {
-        return manifest.path("mirrors").findValues("pid").stream()
-                .map(pid -> ProcessHandle.of(pid.asLong()).orElseThrow())
-                .toList();
+        return List.copyOf(mirrors);
+    }
+
+    /** Kills the first mirror, and starts it again on an empty directory. */
+    void replaceFirstMirror() throws IOException, InterruptedException {
+        mirrors.set(0, restartNode(mirrors.get(0), manifest.at("/mirrors/0"), /* deletesData= */ true));
     }
 
     long getPid() {
@@ -89,18 +97,7 @@ final class SiteProcess implements AutoCloseable {
     /** Kills the site and starts it again. Returns when it is ready, with the {@link System#nanoTime()} of the kill. */
     long killAndRestart(boolean deletesData) throws IOException, InterruptedException {
         long killNanos = System.nanoTime();
-        site.destroyForcibly();
-        while (site.isAlive()) { // onExit polls a process that is not a child only every few hundred milliseconds.
-            Thread.sleep(POLL_INTERVAL_MS);
-        }
-        if (deletesData) {
-            deleteRecursively(getDataDirectory());
-        }
-        site = new ProcessBuilder(Json.MAPPER.treeToValue(manifest.at("/sites/0/command"), String[].class))
-                .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("restart.log").toFile())
-                .start()
-                .toHandle();
+        site = restartNode(site, manifest.at("/sites/0"), deletesData);
         while (!isReady()) {
             if (!site.isAlive()) {
                 throw new IOException("the site exited: " + Files.readString(directory.resolve("restart.log")));
@@ -112,7 +109,7 @@ final class SiteProcess implements AutoCloseable {
 
     /** Returns the files in the site's data directory. */
     List<File> listDataFiles() {
-        return List.of(requireNonNull(getDataDirectory().toFile().listFiles()));
+        return List.of(requireNonNull(new File(manifest.at("/sites/0/data_dir").asText()).listFiles()));
     }
 
     /** Returns the user and system time of all of the site's threads. */
@@ -148,7 +145,7 @@ final class SiteProcess implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        site.destroyForcibly();
+        killNodes();
         cluster.destroy();
         cluster.onExit().join();
         site.onExit().join();
@@ -175,8 +172,25 @@ final class SiteProcess implements AutoCloseable {
         }
     }
 
-    private Path getDataDirectory() {
-        return Path.of(manifest.at("/sites/0/data_dir").asText());
+    private ProcessHandle restartNode(ProcessHandle process, JsonNode node, boolean deletesData)
+            throws IOException, InterruptedException {
+        process.destroyForcibly();
+        while (process.isAlive()) { // onExit polls a process that is not a child only every few hundred milliseconds.
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+        if (deletesData) {
+            deleteRecursively(Path.of(node.path("data_dir").asText()));
+        }
+        return new ProcessBuilder(Json.MAPPER.treeToValue(node.path("command"), String[].class))
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("restart.log").toFile())
+                .start()
+                .toHandle();
+    }
+
+    private void killNodes() {
+        site.destroyForcibly();
+        mirrors.forEach(ProcessHandle::destroyForcibly);
     }
 
     private long readProcField(String fileName, String field) throws IOException {

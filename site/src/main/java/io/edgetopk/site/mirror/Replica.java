@@ -73,16 +73,15 @@ public final class Replica implements Closeable {
     /** Replaces the log with the staged copy, if that is intact, ends at {@code expectedEnd} and contains the log. */
     void installCopy(Point expectedEnd) throws IOException, TransferException {
         Optional<Point> currentEnd = getEnd();
-        closeStore();
-        garbageCollector.run();
+        releaseStore();
         try {
-            verifyCopy(expectedEnd, currentEnd);
+            openCopy(expectedEnd, currentEnd);
         } catch (TransferException e) {
-            reopenStore();
+            releaseStore();
+            openStore();
             throw e;
         }
         staging.installCopy();
-        reopenStore();
     }
 
     void maintain() throws IOException {
@@ -107,22 +106,22 @@ public final class Replica implements Closeable {
         }
     }
 
-    private void verifyCopy(Point expectedEnd, Optional<Point> currentEnd) throws TransferException {
-        try (ReplicaStore copy = ReplicaStore.open(staging.finishCopy(), settings, backgroundExecutor)) {
-            if (!copy.getEnd().equals(expectedEnd)) {
-                throw new TransferException("the copy ends at " + copy.getEnd() + ", expected " + expectedEnd);
-            }
-            if (currentEnd.isPresent() && !copy.containsPoint(currentEnd.get())) {
-                throw new TransferException("the copy does not contain the log that it would replace");
-            }
+    private void openCopy(Point expectedEnd, Optional<Point> currentEnd) throws TransferException {
+        try {
+            store = ReplicaStore.open(staging.finishCopy(), settings, backgroundExecutor);
         } catch (IOException e) {
             throw new TransferException("cannot open the copy", e);
         }
+        if (!store.getEnd().equals(expectedEnd)) {
+            throw new TransferException("the copy ends at " + store.getEnd() + ", expected " + expectedEnd);
+        } else if (!containsLog(currentEnd)) {
+            throw new TransferException("the copy does not contain the log that it would replace");
+        }
     }
 
-    private void reopenStore() throws IOException {
+    private void releaseStore() throws IOException {
+        closeStore();
         garbageCollector.run();
-        openStore();
     }
 
     private void openStore() throws IOException {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * the old files are gone, and deleted when the copy has its final names. {@link #recover} completes either step.
  */
 final class StagingArea implements Closeable {
-    private static final String PREFIX = "staged-";
     private static final String DELETE_MARKER = "install-delete";
     private static final String RENAME_MARKER = "install-rename";
 
@@ -23,14 +22,14 @@ final class StagingArea implements Closeable {
     private static final long SYNC_INTERVAL_BYTES = 16 << 20;
 
     private final Disk disk;
-    private final Disk stagedDisk;
+    private StagedDisk stagedDisk;
     private @Nullable DiskFile file;
     private String fileName = "";
     private long fileSize;
 
     StagingArea(Disk disk) {
         this.disk = disk;
-        stagedDisk = new PrefixedDisk(disk, PREFIX);
+        stagedDisk = new StagedDisk(disk);
     }
 
     /** Completes a committed replacement, and deletes any other copy. */
@@ -45,7 +44,7 @@ final class StagingArea implements Closeable {
         }
         if (disk.listFiles().contains(RENAME_MARKER)) {
             for (String name : stagedDisk.listFiles()) {
-                disk.renameFile(PREFIX + name, name);
+                disk.renameFile(StagedDisk.PREFIX + name, name);
             }
             disk.syncDirectory();
             deleteFiles(disk, List.of(RENAME_MARKER));
@@ -80,11 +79,15 @@ final class StagingArea implements Closeable {
         return stagedDisk;
     }
 
-    /** Replaces the store's files with the finished copy. No store may be open on either. */
+    /** Replaces the store's files with the finished copy. A store may be open on the copy, and stays usable. */
     void installCopy() throws IOException {
-        disk.syncDirectory();
-        disk.createFile(DELETE_MARKER).close();
-        recover();
+        StagedDisk finished = stagedDisk;
+        stagedDisk = new StagedDisk(disk);
+        finished.install(() -> {
+            disk.syncDirectory();
+            disk.createFile(DELETE_MARKER).close();
+            recover();
+        });
     }
 
     void discardCopy() throws IOException {
