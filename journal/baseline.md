@@ -54,3 +54,28 @@ With 5 million equally likely keys no version after the first event was proved, 
 sites filled their links for 30 s, the coordinators grew to 1.6 GB and used a core each, and the answer said `blocked`.
 `load` first showed a delay of 0 for this run, because it left out events that no answer counted; it now gives them a
 lower bound.
+
+## On an idle machine, against the refined protocol
+
+The same kind of machine with nothing else running, three runs of each commit in turn, 50 sites:
+
+```sh
+bin/edgetopk load --cluster D --workload mixed --flash-start 30s --rate 50000 --duration 70s --warmup 10s --batch-interval 100ms
+```
+
+That is 2.5 million events/s, and 4 million in the flash crowd. `50a7890` adds slopes, guards, local repair and
+look-ahead, and a faster count table. Every version of every run was right.
+
+| | `baseline` | `50a7890` |
+|---|---|---|
+| Messages, seconds 10-70 | 0.72, 0.72, 0.74 | 0.75, 0.74, 0.74 |
+| Bytes, seconds 10-70 | 2,485, 5,270, 2,291 | 321, 324, 325 |
+| Bytes, seconds 0-10 | 28,337, 29,610, 28,178 | 2,269, 2,467, 2,979 |
+| Bytes, seconds 60-70 (settled flash crowd) | 1,477, 2,107, 1,160 | 243, 236, 232 |
+| Delay max, seconds 10-70, ms | 1,740, 1,841, 1,790 | 1,610, 1,605, 1,589 |
+| Delay max, seconds 0-10, ms | 3,661, 3,109, 3,153 | 2,620, 2,190, 2,430 |
+| Ack p99, seconds 10-70, ms | 61, 55, 58 | 23, 23, 24 |
+| CPU-seconds of the whole machine | 916, 845, 945 | 735, 697, 753 |
+
+On the busy machine the refined protocol had given no fresh answer for the first 11 s and 23 s of two runs, and I took
+that for a cold-start defect of the protocol. These runs do not show it, so it needs a machine that is short of CPU.

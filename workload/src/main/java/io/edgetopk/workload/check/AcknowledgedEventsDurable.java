@@ -20,7 +20,7 @@ final class AcknowledgedEventsDurable {
         String problem = null;
         if (batch.first() < 1 || batch.watermark() - batch.first() + 1 != eventCount) {
             problem = "for a batch of " + eventCount + " events";
-        } else if (eventCount > 0 && !batches.getLog(batch.log()).add(batch)) {
+        } else if (eventCount > 0 && !batches.addBatch(batch)) {
             problem = "although an earlier batch holds some of them";
         }
         if (problem != null) {

@@ -49,7 +49,7 @@ final class AnswerDelay {
         for (int index = 1; index < freshAnswerTimesMs.size(); index++) {
             long endMs = freshAnswerTimesMs.get(index);
             if (endMs >= fromMs && endMs < toMs) {
-                longestGapMs = Math.max(longestGapMs, endMs - freshAnswerTimesMs.get(index - 1));
+                longestGapMs = Math.max(longestGapMs, endMs - getGapStartMs(index - 1));
             }
         }
         List<DelayStatistics> sites = new ArrayList<>();
@@ -92,7 +92,12 @@ final class AnswerDelay {
     }
 
     private long getOpenGapMs() {
-        return freshAnswerTimesMs.isEmpty() ? 0 : lastReadMs - freshAnswerTimesMs.get(freshAnswerTimesMs.size() - 1);
+        return freshAnswerTimesMs.isEmpty() ? 0 : lastReadMs - getGapStartMs(freshAnswerTimesMs.size() - 1);
+    }
+
+    /** The idle time before the first acknowledgement is no gap. */
+    private long getGapStartMs(int freshAnswerIndex) {
+        return Math.max(freshAnswerTimesMs.get(freshAnswerIndex), batches.getFirstAcknowledgementMs());
     }
 
     void check(long fromMs, long toMs, long maxDelayMs, Violations violations) {

@@ -24,6 +24,17 @@ final class BatchHistory {
     }
 
     private final Map<LogId, BatchLog> logs = new LinkedHashMap<>();
+    private long firstAcknowledgementMs = SavedBatch.NOT_ACKNOWLEDGED;
+
+    /** Returns false, and adds nothing, if {@code batch} overlaps another. */
+    boolean addBatch(SavedBatch batch) {
+        firstAcknowledgementMs = Math.min(firstAcknowledgementMs, batch.acknowledgedAtMs());
+        return getLog(batch.log()).add(batch);
+    }
+
+    long getFirstAcknowledgementMs() {
+        return firstAcknowledgementMs;
+    }
 
     BatchLog getLog(LogId id) {
         return logs.computeIfAbsent(id, BatchLog::new);

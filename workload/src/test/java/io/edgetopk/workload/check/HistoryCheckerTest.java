@@ -263,7 +263,7 @@ class HistoryCheckerTest {
         recordRead("r2", 0, 2150, empty);
 
         assertThat(checker.getDelayStatistics(0, 3000))
-                .isEqualTo(new DelayStatistics(2050, "s1", 1950, 2050, 3, 11, 2100));
+                .isEqualTo(new DelayStatistics(2050, "s1", 1950, 2050, 3, 11, 2050));
     }
 
     @ParameterizedTest
