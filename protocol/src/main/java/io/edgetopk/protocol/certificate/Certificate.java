@@ -118,9 +118,9 @@ public record Certificate(
         return weight;
     }
 
-    /** Returns true if the capacity may be what keeps the site from tracking another key. */
-    public boolean isFull() {
-        return getWeight() + Limits.MAX_KEY_WEIGHT > limits.capacity();
+    /** Returns true if {@code capacity} may be what keeps the site from tracking another key. */
+    public boolean fills(int capacity) {
+        return getWeight() + Limits.MAX_KEY_WEIGHT > capacity;
     }
 
     /** Returns a draft with the plans' rules. A draft states nothing until {@link #apply} completes it. */

@@ -10,12 +10,19 @@ import io.edgetopk.protocol.Key;
  * @param holdCut true if the site must keep its cut until a later plan releases it
  */
 public record Limits(long borderShare, int capacity, boolean holdCut) {
+    private static final int BYTES_PER_WEIGHT = 128;
+
     public static final int MAX_CAPACITY = 500_000;
-    public static final int MAX_KEY_WEIGHT = 1 + Key.MAX_LENGTH / 256;
+    public static final int MAX_KEY_WEIGHT = 1 + Key.MAX_LENGTH / BYTES_PER_WEIGHT;
     public static final Limits NONE = new Limits(0, 0, false);
+
+    /** Returns the most capacity that each of {@code siteCount} sites may have. */
+    public static int divideCapacity(int maxTrackedEntries, int siteCount) {
+        return Math.min(MAX_CAPACITY, maxTrackedEntries / Math.max(1, siteCount));
+    }
 
     /** Returns the capacity that {@code key} takes. A long key takes more, so that capacity bounds memory. */
     public static int getWeight(Key key) {
-        return 1 + key.getLength() / 256;
+        return 1 + key.getLength() / BYTES_PER_WEIGHT;
     }
 }

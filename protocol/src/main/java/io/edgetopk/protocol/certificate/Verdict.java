@@ -7,7 +7,7 @@ import java.util.Set;
 /**
  * What a set of certificates proves.
  *
- * @param candidates every tracked key that may have an event, by descending estimate
+ * @param candidates the tracked keys that are not far below rank k, by descending estimate
  * @param borderProved true if no untracked key can be in the ranking, provided that the k-th key is not unproved
  * @param unprovedKeys the keys whose bounds are too wide to prove the order
  */

@@ -39,10 +39,16 @@ public final class Verifier {
             borderSum = addExact(borderSum, certificate.getBorder());
             addCertificate(certificate, totals, extraLeads);
         }
-        List<Total> candidates = new ArrayList<>(totals.size());
+        // At least k keys reach the k-th largest lower bound, so a key far below it needs no further thought.
+        long[] lowerBounds = totals.values().stream()
+                .mapToLong(total -> total.lower)
+                .sorted()
+                .toArray();
+        long threshold = lowerBounds.length < k ? 0 : lowerBounds[lowerBounds.length - k] / 3;
+        List<Total> candidates = new ArrayList<>();
         for (Total total : totals.values()) {
             total.upper = addExact(total.upper, borderSum);
-            if (total.upper > 0) {
+            if (total.upper > threshold) {
                 candidates.add(total);
             }
         }

@@ -319,7 +319,7 @@ final class Leader {
                 all.verdict(),
                 state.getReachableScope().verdict(),
                 settings.exactCounts(),
-                settings.maxTrackedEntries(),
+                all.siteCapacity(),
                 nowMs);
     }
 

@@ -57,7 +57,7 @@ final class ReplicatedState {
 
     ReplicatedState() {
         settings = new CoordinatorSettings(1, false, 1);
-        allScope = Scope.verify(List.of(), settings);
+        allScope = Scope.verify(List.of(), settings, 0);
         reachableScope = allScope;
     }
 
@@ -113,10 +113,10 @@ final class ReplicatedState {
     }
 
     void verifyScopes() {
-        allScope = Scope.verify(List.copyOf(sites.values()), settings);
+        allScope = Scope.verify(List.copyOf(sites.values()), settings, sites.size());
         List<SiteRecord> reachable =
                 sites.values().stream().filter(site -> site.reachable).toList();
-        reachableScope = reachable.size() == sites.size() ? allScope : Scope.verify(reachable, settings);
+        reachableScope = reachable.size() == sites.size() ? allScope : Scope.verify(reachable, settings, sites.size());
         keyPool.retainCandidates(allScope.verdict());
     }
 

@@ -2,20 +2,24 @@ package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Verdict;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
 import java.util.List;
 
 /** A set of sites, all or only the reachable ones, with what their certificates prove. */
-record Scope(List<SiteRecord> sites, Verdict verdict) {
+record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
 
-    static Scope verify(List<SiteRecord> sites, CoordinatorSettings settings) {
+    static Scope verify(List<SiteRecord> sites, CoordinatorSettings settings, int registeredCount) {
         List<Certificate> certificates =
                 sites.stream().map(site -> site.certificate).toList();
-        return new Scope(sites, Verifier.verify(certificates, settings.k(), settings.exactCounts()));
+        return new Scope(
+                sites,
+                Verifier.verify(certificates, settings.k(), settings.exactCounts()),
+                Limits.divideCapacity(settings.maxTrackedEntries(), registeredCount));
     }
 
     Blockage explainBlockage() {
@@ -23,8 +27,9 @@ record Scope(List<SiteRecord> sites, Verdict verdict) {
                 sites.stream().filter(site -> isImprecise(site.certificate)).toList();
         List<SiteRecord> unreachable =
                 imprecise.stream().filter(site -> !site.reachable).toList();
-        List<SiteRecord> full =
-                imprecise.stream().filter(site -> site.certificate.isFull()).toList();
+        List<SiteRecord> full = imprecise.stream()
+                .filter(site -> site.certificate.fills(siteCapacity))
+                .toList();
         if (!unreachable.isEmpty()) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
         }

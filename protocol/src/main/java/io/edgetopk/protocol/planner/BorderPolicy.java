@@ -24,15 +24,13 @@ final class BorderPolicy {
     /** Before a k-th count is known, each site sends this many times k of its largest keys. */
     private static final int COLD_START_KEYS_PER_RANK = 3;
 
+    private static final int INITIAL_TOTAL_CAPACITY = 400_000;
+    private static final long CAPACITY_GROWTH_INTERVAL_MS = 2500;
+
     private double ratio = MAX_RATIO;
     private long ratioChangedAtMs;
+    private long capacityChangedAtMs = Long.MIN_VALUE / 2;
     private long provedAtMs = Long.MIN_VALUE;
-
-    static int getCapacity(Situation situation) {
-        return Math.min(
-                Limits.MAX_CAPACITY,
-                situation.maxTrackedEntries() / Math.max(1, situation.sites().size()));
-    }
 
     /**
      * Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders: those of
@@ -62,28 +60,45 @@ final class BorderPolicy {
             ratio *= 2;
             ratioChangedAtMs = nowMs;
         }
-        int capacity = getCapacity(situation);
-        boolean anyFull = certificates.stream().anyMatch(Certificate::isFull);
+        int maxCapacity = situation.maxSiteCapacity();
+        boolean anyFull = certificates.stream().anyMatch(certificate -> certificate.fills(maxCapacity));
         // A cut that needs more keys than the sites can hold or have sent is not worth keeping: a later one may need
         // none.
         boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS && !anyFull && !isBorderFalling(situation, current);
         if (certificates.isEmpty() && !current.equals(Limits.NONE)) {
             return current;
         } else if (verdict.candidates().size() < verdict.k()) {
-            return new Limits(0, Math.min(capacity, chooseColdStartCapacity(situation)), holdCut);
+            return new Limits(0, Math.min(maxCapacity, chooseColdStartCapacity(situation)), holdCut);
         }
         double eventCount = certificates.stream()
                 .mapToDouble(certificate -> (double) certificate.watermark())
                 .sum();
         long share = Share.divide(ratio * chooseBorderLimit(situation), eventCount);
         boolean shareClose = share > 0.8 * current.borderShare() && share < 1.25 * current.borderShare();
-        boolean capacityClose = current.capacity() <= capacity && current.capacity() > 0.5 * capacity;
-        // Until it is needed, spare capacity lets sites join without a plan for all the others.
-        int spareCapacity = capacityClose ? current.capacity() : capacity * 3 / 4;
-        boolean capacityNeeded = capacity < 20 * verdict.k()
-                || certificates.stream().anyMatch(certificate -> certificate.getWeight() > spareCapacity / 2);
-        return new Limits(
-                shareClose ? current.borderShare() : share, capacityNeeded ? capacity : spareCapacity, holdCut);
+        return new Limits(shareClose ? current.borderShare() : share, chooseCapacity(situation, current), holdCut);
+    }
+
+    /**
+     * Doubles the capacity step by step while a site needs it. Very young counts can be ranked only from nearly all
+     * keys, but a few ticks later from a few hundred, so sending all of them at once would just be slower.
+     */
+    private int chooseCapacity(Situation situation, Limits current) {
+        int maxWeight = situation.getReachableCertificates().stream()
+                .mapToInt(Certificate::getWeight)
+                .max()
+                .orElse(0);
+        int initial = Math.max(
+                16 * situation.verdict().k(),
+                INITIAL_TOTAL_CAPACITY / situation.sites().size());
+        int needed = Integer.highestOneBit(Math.max(initial, 3 * maxWeight));
+        int capacity = current.capacity();
+        boolean mayGrow =
+                capacity < initial / 2 || situation.nowMs() - capacityChangedAtMs >= CAPACITY_GROWTH_INTERVAL_MS;
+        if ((needed > capacity && mayGrow) || needed < capacity / 8) {
+            capacity = needed;
+            capacityChangedAtMs = situation.nowMs();
+        }
+        return Math.min(capacity, situation.maxSiteCapacity());
     }
 
     /**
@@ -103,7 +118,7 @@ final class BorderPolicy {
     /** Returns true if a site is still sending the keys above the border of {@code limits}. */
     private static boolean isBorderFalling(Situation situation, Limits limits) {
         return situation.getReachableCertificates().stream()
-                .anyMatch(certificate -> !certificate.isFull()
+                .anyMatch(certificate -> !certificate.fills(situation.maxSiteCapacity())
                         && certificate.getBorder() > Share.multiply(limits.borderShare(), certificate.watermark()));
     }
 

@@ -15,7 +15,7 @@ public record Situation(
         Verdict verdict,
         Verdict reachableVerdict,
         boolean exactCounts,
-        int maxTrackedEntries,
+        int maxSiteCapacity,
         long nowMs) {
 
     /** A site's latest certificate. */

@@ -6,6 +6,7 @@ import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Share;
 import io.edgetopk.protocol.certificate.Verdict;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -27,6 +28,9 @@ final class TrendTracker {
 
     Map<Key, Trend> update(Situation situation) {
         Map<Key, Trend> trends = new HashMap<>();
+        for (Verdict verdict : List.of(situation.verdict(), situation.reachableVerdict())) {
+            verdict.candidates().forEach(bounds -> trends.computeIfAbsent(bounds.key(), Trend::new));
+        }
         Trend borders = new Trend(Key.of("borders"));
         double eventsPerTick = 0;
         int siteCount = 0;
@@ -63,7 +67,10 @@ final class TrendTracker {
         borders.untracked += border;
         borders.untrackedVelocity += borderVelocity;
         for (Entry entry : certificate.entries()) {
-            Trend trend = trends.computeIfAbsent(entry.key(), Trend::new);
+            Trend trend = trends.get(entry.key());
+            if (trend == null) {
+                continue;
+            }
             double estimate = (double) certificate.getEstimate(entry);
             double deviation = certificate.getDeviation(entry);
             trend.estimate += estimate;
@@ -80,7 +87,10 @@ final class TrendTracker {
         long border = certificate.getBorder();
         borders.lostUpper += (double) border;
         for (Entry entry : certificate.entries()) {
-            Trend trend = trends.computeIfAbsent(entry.key(), Trend::new);
+            Trend trend = trends.get(entry.key());
+            if (trend == null) {
+                continue;
+            }
             trend.lostLower += (double) certificate.getLowerBound(entry);
             trend.lostUpper += (double) (certificate.getUpperBound(entry) - border);
         }

@@ -99,7 +99,8 @@ final class Reporter {
         byte[] encodedDiff = DiffCodec.encode(draft, diff);
         pacer.consume(encodedDiff.length);
         if (!unchanged) {
-            boolean keysWaiting = next.raisedBorder() > 0 && !next.isFull();
+            boolean keysWaiting =
+                    next.raisedBorder() > 0 && !next.fills(next.limits().capacity());
             continueAtMs = keysWaiting
                     ? Math.max(pacer.getRefilledAtMs(), nowMs + 2 * getMinIntervalMs(next))
                     : Long.MAX_VALUE;
