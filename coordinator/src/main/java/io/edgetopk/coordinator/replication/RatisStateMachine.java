@@ -121,6 +121,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
+        storage.syncInstalled();
         storage.readLatest().ifPresent(this::restoreSnapshot);
         isPaused = false;
     }

@@ -54,6 +54,18 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         return Optional.of(new Snapshot(info.getTermIndex(), content));
     }
 
+    /** Makes a snapshot durable that Ratis has received from the leader: Ratis only renames its directory into place. */
+    void syncInstalled() throws IOException {
+        SingleFileSnapshotInfo info = loadLatestSnapshot();
+        if (info != null) {
+            Path file = info.getFile().getPath();
+            Path directory = Objects.requireNonNull(file.getParent());
+            syncPath(file);
+            syncPath(directory);
+            syncPath(Objects.requireNonNull(directory.getParent()));
+        }
+    }
+
     synchronized void stageAndSync(Snapshot snapshot) throws IOException {
         staged = null;
         syncPath(Files.write(Objects.requireNonNull(stagingFile), snapshot.content()));
