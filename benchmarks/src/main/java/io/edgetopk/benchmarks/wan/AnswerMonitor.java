@@ -7,6 +7,7 @@ import io.edgetopk.protocol.coordinator.Answer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Checks one series of answers against the ground truth, and measures how long events take to appear in it. */
 public final class AnswerMonitor {
@@ -81,14 +82,17 @@ public final class AnswerMonitor {
         if (site.watermark() < watermarks[index]) {
             throw new IllegalStateException(site + " is behind the earlier watermark=" + watermarks[index]);
         }
+        Optional<ModelledLog.ModelledCut> found = logs.get(index).findCut(site.watermark());
         if (site.watermark() > watermarks[index]) {
-            ModelledLog.ModelledCut cut = logs.get(index).findCut(site.watermark());
+            ModelledLog.ModelledCut cut =
+                    found.orElseThrow(() -> new IllegalStateException(site + " is none of the site's recent cuts"));
             truth.setCounts(index, cut.counts);
             recordDelays(index, cut.sealedAtSeconds, nowSeconds);
             advanceCount += nowSeconds >= measurementStartSeconds ? 1 : 0;
             watermarks[index] = cut.watermark;
-            sealedAtSeconds[index] = cut.sealedAtSeconds;
         }
+        // A site without events seals the same watermark again.
+        found.ifPresent(cut -> sealedAtSeconds[index] = cut.sealedAtSeconds);
         double ageSeconds = stampSeconds - sealedAtSeconds[index];
         if (!site.stale() && ageSeconds > MAX_FRESH_AGE_SECONDS) {
             throw new IllegalStateException(site + " is not stale at ageSeconds=" + ageSeconds);

@@ -103,15 +103,14 @@ public final class ModelledLog implements SiteLog {
     }
 
     /** Returns the latest retained cut at {@code watermark}. */
-    ModelledCut findCut(long watermark) {
+    Optional<ModelledCut> findCut(long watermark) {
         for (var cuts = retainedCuts.descendingIterator(); cuts.hasNext(); ) {
             ModelledCut cut = cuts.next();
             if (cut.watermark == watermark) {
-                return cut;
+                return Optional.of(cut);
             }
         }
-        throw new IllegalStateException("watermark=" + watermark + " of siteIndex=" + site + " is none of its last "
-                + RETAINED_CUT_COUNT + " cuts");
+        return Optional.empty();
     }
 
     long getSearchCount() {

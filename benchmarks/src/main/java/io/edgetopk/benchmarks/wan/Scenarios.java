@@ -17,6 +17,11 @@ final class Scenarios {
         s.traffic.loadSigma = 0;
     };
     private static final Consumer<Scenario> YOUNG = s -> s.traffic.initialAgeSeconds = 0;
+
+    /** While counts are small, sites search far below their eventual borders, so more keys are modelled. */
+    private static final Consumer<Scenario> FROM_EMPTY =
+            YOUNG.andThen(measure(0, 120)).andThen(s -> s.traffic.modelledKeyCount = 20_000);
+
     private static final Consumer<Scenario> DRIFTING = s -> s.traffic.driftSigma = 0.5;
     private static final Consumer<Scenario> FLASH_CROWD = addKeys(ExtraKeys.FLASH_CROWD);
     private static final Consumer<Scenario> SLOW_LINKS = s -> s.minRoundTripMs = s.maxRoundTripMs = 300;
@@ -38,7 +43,8 @@ final class Scenarios {
             define("lost", "lost-40", DRIFTING, s -> s.lostSiteCount = 40),
             define("lost", "lost-8-young", DRIFTING, YOUNG, s -> s.lostSiteCount = 8),
             define("lost", "lost-1-flash-crowd", FLASH_CROWD, s -> s.lostSiteCount = 1),
-            define("shapes", "from-empty", YOUNG, measure(0, 120)),
+            define("shapes", "from-empty", FROM_EMPTY),
+            define("shapes", "from-empty-staggered", FROM_EMPTY, s -> s.traffic.startSpreadSeconds = 5),
             define("shapes", "zipf-0.6", s -> s.traffic.zipfExponent = 0.6, s -> s.traffic.modelledKeyCount = 12_000),
             define("shapes", "zipf-1.2", s -> s.traffic.zipfExponent = 1.2),
             define("shapes", "k-10", s -> s.traffic.k = 10),
@@ -58,7 +64,7 @@ final class Scenarios {
             define("flat", "flat-2000", flatten(2_000)),
             define("flat", "flat-20000", flatten(20_000)),
             define("large", "sites-4000", s -> s.traffic.siteCount = 4_000, measure(120, 180)),
-            define("large", "drifting-24h", DRIFTING, measure(120, 86_400)));
+            define("large", "drifting-24h", DRIFTING, s -> s.traffic.siteCount = 40, measure(120, 86_400)));
 
     private Scenarios() {}
 

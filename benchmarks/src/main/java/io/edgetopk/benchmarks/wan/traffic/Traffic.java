@@ -30,12 +30,14 @@ public final class Traffic {
         final long[] counts = new long[catalogue.getKeyCount()];
         double[] integrals = new double[catalogue.getKeyCount()];
         double seconds = -spec.initialAgeSeconds;
+        final double startSeconds;
         long watermark;
 
         Site(SplittableRandom random) {
             this.random = random;
             this.poisson = new PoissonSampler(random);
             this.load = new MeanRevertingWalk(spec.loadSigma, LOAD_TIME_CONSTANT_SECONDS, random);
+            this.startSeconds = seconds + spec.startSpreadSeconds * random.nextDouble();
         }
     }
 
@@ -86,6 +88,7 @@ public final class Traffic {
             }
         }
         double load = elapsedSeconds > LOAD_TIME_CONSTANT_SECONDS ? 1 : site.load.advance(elapsedSeconds, site.random);
+        load *= Math.min(1, Math.max(0, seconds - site.startSeconds) / elapsedSeconds);
         double[] integrals = popularity.integrateTo(seconds);
         double[] previousIntegrals = site.integrals;
         float[] rates = catalogue.getKeyRates(siteIndex);

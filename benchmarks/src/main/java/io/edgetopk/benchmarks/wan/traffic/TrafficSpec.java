@@ -43,6 +43,9 @@ public final class TrafficSpec {
     /** The age of the counts at time 0. */
     public double initialAgeSeconds = 3_600;
 
+    /** Each site gets its first event at a random time up to this long after the first site could. */
+    public double startSpreadSeconds = 0;
+
     public ExtraKeys extraKeys = ExtraKeys.NONE;
     public double extraKeysStartSeconds = 120;
     public double extraKeysDurationSeconds = 600;
