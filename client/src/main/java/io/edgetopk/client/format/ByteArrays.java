@@ -35,7 +35,7 @@ public final class ByteArrays {
     }
 
     /** Returns the index of the first line feed or non-ASCII byte, or {@code end} if there is none. */
-    static int findLineFeedOrNonAscii(byte[] bytes, int start, int end) {
+    public static int findLineFeedOrNonAscii(byte[] bytes, int start, int end) {
         return findMatch(bytes, start, end, '\n', HIGH_BITS);
     }
 

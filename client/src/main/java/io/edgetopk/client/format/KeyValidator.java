@@ -15,10 +15,9 @@ public final class KeyValidator {
 
     /** Returns null if {@code bytes[start..end)} is a valid key, otherwise the cause. */
     public @Nullable Rejection validateKey(byte[] bytes, int start, int end) {
-        if (start == end) {
-            return Rejection.EMPTY_KEY;
-        } else if (end - start > MAX_KEY_LENGTH) {
-            return Rejection.KEY_TOO_LONG;
+        Rejection lengthRejection = validateLength(end - start);
+        if (lengthRejection != null) {
+            return lengthRejection;
         }
         int checkStart = ByteArrays.findLineFeedOrNonAscii(bytes, start, end);
         if (checkStart == end) {
@@ -28,6 +27,14 @@ public final class KeyValidator {
         }
         int checkEnd = ByteArrays.findNonAsciiEnd(bytes, checkStart, end);
         return isUtf8(bytes, checkStart, checkEnd - checkStart) ? null : Rejection.KEY_NOT_UTF8;
+    }
+
+    /** Returns null if a key may have {@code length} bytes, otherwise the cause. */
+    public static @Nullable Rejection validateLength(int length) {
+        if (length == 0) {
+            return Rejection.EMPTY_KEY;
+        }
+        return length > MAX_KEY_LENGTH ? Rejection.KEY_TOO_LONG : null;
     }
 
     private boolean isUtf8(byte[] bytes, int offset, int length) {

@@ -46,16 +46,24 @@ final class BatchBuilder {
         batch.reset(body);
     }
 
-    /** Adds the event in {@code bytes[start..end)}, a key or an access-log line. Returns false if it is invalid. */
-    boolean addRecord(int line, byte[] bytes, int start, int end) {
+    /**
+     * Adds the event in {@code bytes[start..end)}, a key or an access-log line. Returns false if it is invalid.
+     *
+     * @param isAsciiLine true if the caller has seen neither a line feed nor a non-ASCII byte, which saves a scan
+     */
+    boolean addRecord(int line, byte[] bytes, int start, int end, boolean isAsciiLine) {
         Rejection rejection;
         if (accessLogParser == null) {
-            rejection = addKey(bytes, start, end);
+            rejection = addKey(bytes, start, end, isAsciiLine);
         } else {
             rejection = accessLogParser.parse(bytes, start, end);
             if (rejection == null) {
                 int keyStart = accessLogParser.getKeyOffset();
-                rejection = addKey(accessLogParser.getKeyBuffer(), keyStart, keyStart + accessLogParser.getKeyLength());
+                rejection = addKey(
+                        accessLogParser.getKeyBuffer(),
+                        keyStart,
+                        keyStart + accessLogParser.getKeyLength(),
+                        isAsciiLine);
             }
         }
         if (rejection != null) {
@@ -83,8 +91,9 @@ final class BatchBuilder {
         return errors;
     }
 
-    private @Nullable Rejection addKey(byte[] bytes, int start, int end) {
-        Rejection rejection = validator.validateKey(bytes, start, end);
+    private @Nullable Rejection addKey(byte[] bytes, int start, int end, boolean isAsciiLine) {
+        Rejection rejection =
+                isAsciiLine ? KeyValidator.validateLength(end - start) : validator.validateKey(bytes, start, end);
         if (rejection == null) {
             if ((batch.getEventCount() + 1) % EVENTS_PER_RESERVATION == 0) {
                 memoryReserver.accept((long) EVENTS_PER_RESERVATION * bytesPerEvent);

@@ -249,7 +249,7 @@ final class JsonRecordReader implements AutoCloseable {
             builder.rejectRecord(line, "field '" + keyField + "' is missing, or is not a string or a number");
             return false;
         }
-        return builder.addRecord(line, value.array(), 0, value.position());
+        return builder.addRecord(line, value.array(), 0, value.position(), false);
     }
 
     /** An invalid record extends the range of the event before it, as the store remembers a limited number of gaps. */
