@@ -86,6 +86,16 @@ final class FileFollower implements Closeable {
         return hasRead || needsResolution;
     }
 
+    /** Returns whether a file has at least a full chunk to read, or a rotation is being resolved. */
+    boolean hasBacklog() throws IOException {
+        for (TrackedFile file : getOpenFiles()) {
+            if (file.getUnconsumedSize() > LineReader.MAX_LINE_LENGTH) {
+                return true;
+            }
+        }
+        return needsResolution;
+    }
+
     @Override
     public void close() throws IOException {
         closeAll(getOpenFiles());
@@ -229,7 +239,7 @@ final class FileFollower implements Closeable {
     }
 
     private boolean isDrained(TrackedFile file) throws IOException {
-        return !file.equals(live) && file.isIdleFor(rotationWait) && file.isConsumedToEnd();
+        return !file.equals(live) && file.isIdleFor(rotationWait) && file.getUnconsumedSize() <= 0;
     }
 
     private void applyResolution(

@@ -152,7 +152,9 @@ public final class Shipper {
                             path, saved, pipeline, settings.rotationWait(), settings.noticeListener())) {
                 boolean isStopped = false;
                 while (!isStopped) {
-                    isStopped = stopSignal.await(follower.poll() ? 0 : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                    // Pausing even while lines arrive makes them share the syncs and the request of one batch.
+                    boolean isBehind = follower.poll() && follower.hasBacklog();
+                    isStopped = stopSignal.await(isBehind ? 0 : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
                 }
                 pipeline.finish();
             }

@@ -93,8 +93,11 @@ final class TrackedFile implements Closeable {
         return lastReadNs - lastGrowthNs > duration.toNanos();
     }
 
-    boolean isConsumedToEnd() throws IOException {
-        return !file.isGzip() && reader.getPosition().offset() >= file.getSize();
+    /** Returns {@link Long#MAX_VALUE} for an archive, whose size is known only at its end. */
+    long getUnconsumedSize() throws IOException {
+        return file.isGzip()
+                ? Long.MAX_VALUE
+                : file.getSize() - reader.getPosition().offset();
     }
 
     void resetIdleTime() {
