@@ -38,7 +38,8 @@ final class KeyDictionary {
     private final KeyArena arena;
     private final int[] groupHashes = new int[GROUP_SIZE];
     private final long[] groupSlots = new long[GROUP_SIZE];
-    private final long[] addresses = new long[2 * GROUP_SIZE];
+    private final long[] slotAddresses = new long[GROUP_SIZE];
+    private final long[] recordAddresses = new long[2 * GROUP_SIZE];
     private IndexPage[] directory;
 
     KeyDictionary(PageMemory memory, KeyHasher hasher) {
@@ -108,33 +109,30 @@ final class KeyDictionary {
 
     private void prefetchSlots(EventBatch batch, int start, int count) {
         for (int i = 0; i < count; i++) {
-            int hash =
+            groupHashes[i] =
                     hasher.computeHash(batch.getBytes(), batch.getKeyOffset(start + i), batch.getKeyLength(start + i));
-            IndexPage page = directory[getDirectoryIndex(hash)];
-            groupHashes[i] = hash;
-            addresses[i] = page.getSlotAddress(hash);
         }
-        memory.prefetch(addresses, count);
+        for (int i = 0; i < count; i++) {
+            slotAddresses[i] = getFirstSlotAddress(groupHashes[i]);
+        }
+        memory.prefetch(slotAddresses, count);
     }
 
     /** Finds each event's first slot with an equal hash, and prefetches both ends of its record. */
     private void prefetchRecords(EventBatch batch, int start, int count) {
-        int addressCount = 0;
         for (int i = 0; i < count; i++) {
-            int hash = groupHashes[i];
-            IndexPage page = directory[getDirectoryIndex(hash)];
-            long slot = memory.getLong(page.getSlotAddress(hash));
-            for (int slotIndex = hash + 1; getHash(slot) != hash && slot != 0; slotIndex++) {
-                slot = memory.getLong(page.getSlotAddress(slotIndex));
+            long address = slotAddresses[i];
+            long slot = memory.getLong(address);
+            while (getHash(slot) != groupHashes[i] && slot != 0) {
+                address = getNextSlotAddress(address);
+                slot = memory.getLong(address);
             }
             groupSlots[i] = slot;
-            if (slot != 0) {
-                addresses[addressCount++] = getRecordAddress(slot);
-                addresses[addressCount++] =
-                        KeyArena.getLastByteAddress(getRecordAddress(slot), batch.getKeyLength(start + i));
-            }
+            long recordAddress = slot == 0 ? address : getRecordAddress(slot);
+            recordAddresses[2 * i] = recordAddress;
+            recordAddresses[2 * i + 1] = KeyArena.getLastByteAddress(recordAddress, batch.getKeyLength(start + i));
         }
-        memory.prefetch(addresses, addressCount);
+        memory.prefetch(recordAddresses, 2 * count);
     }
 
     private void compareKeys(EventBatch batch, int start, int count, int[] ids) {
@@ -151,14 +149,21 @@ final class KeyDictionary {
 
     /** Returns the address of the slot that holds the key, or of the empty slot that would hold it. */
     private long findSlotAddress(int hash, byte[] bytes, int offset, int length) {
-        IndexPage page = directory[getDirectoryIndex(hash)];
-        for (int slotIndex = hash; ; slotIndex++) {
-            long slotAddress = page.getSlotAddress(slotIndex);
+        for (long slotAddress = getFirstSlotAddress(hash); ; slotAddress = getNextSlotAddress(slotAddress)) {
             long slot = memory.getLong(slotAddress);
             if (slot == 0 || (getHash(slot) == hash && arena.hasKey(getRecordAddress(slot), bytes, offset, length))) {
                 return slotAddress;
             }
         }
+    }
+
+    private long getFirstSlotAddress(int hash) {
+        return directory[getDirectoryIndex(hash)].getSlotAddress(hash);
+    }
+
+    /** Wraps around at the end of the page. */
+    private static long getNextSlotAddress(long address) {
+        return (address & -PageMemory.PAGE_BYTES) | ((address + Long.BYTES) & (PageMemory.PAGE_BYTES - 1));
     }
 
     /** Flipping the sign bit makes the directory's order the signed order of hashes. */
