@@ -217,7 +217,7 @@ final class LoggedState implements ReplicaStore {
     }
 
     /**
-     * Returns the frames to save with the next sync. A replica that synced each frame could never catch up with a site
+     * Returns the frames to save with the next sync. A replica that synced each frame would barely gain on a site
      * that is limited by its own syncs, so a backlog is saved as one segment.
      */
     private static List<Frame> selectWriteUnit(List<Frame> frames) {
