@@ -66,6 +66,14 @@ class CertsCommandTest {
     }
 
     @Test
+    void keyOfAnotherCertificateIsRefusedAtStart() throws IOException {
+        runCerts("--site", "s1,s2");
+        Files.write(directory.resolve("s1/node.key"), Files.readAllBytes(directory.resolve("s2/node.key")));
+        assertThatThrownBy(() -> NodeCredentials.load(directory.resolve("s1"), SITE))
+                .hasMessageContaining("node.key is not its key");
+    }
+
+    @Test
     void refusesBadArgumentsBeforeWritingAnything() {
         assertThat(runCerts("--site", "s1,../s2")).isEqualTo(2);
         assertThat(runCerts("--site", "s1=host:7100")).isEqualTo(2);

@@ -3,15 +3,12 @@ package io.edgetopk.site;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreStatistics;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The loop of the one thread that owns the store and the protocol. Each iteration runs the protocol, then saves the
  * batches that arrived during the previous sync as one group. Any exception ends the loop, and with it the process.
  */
 final class SiteWriter {
-    private static final Logger LOG = LoggerFactory.getLogger(SiteWriter.class);
     static final long MAINTENANCE_INTERVAL_MS = 1000;
     private static final long CAPACITY_POLL_INTERVAL_MS = 2;
     private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
@@ -87,13 +84,7 @@ final class SiteWriter {
 
     private void maintainStore() {
         store.maintain();
-        StoreStatistics current = store.getStatistics();
-        if (current.diskFull() && !statistics.diskFull()) {
-            LOG.error("The data directory cannot be written; events are refused with 503 until space returns");
-        } else if (!current.diskFull() && statistics.diskFull()) {
-            LOG.info("The data directory can be written again");
-        }
-        statistics = current;
+        statistics = store.getStatistics();
         nextMaintenanceMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
     }
 }

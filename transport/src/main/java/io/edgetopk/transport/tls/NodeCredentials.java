@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -45,6 +46,7 @@ public final class NodeCredentials {
                 directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
         identity = NodeIdentity.fromCertificate(chain[0]);
         chain[0].checkValidity();
+        checkKeyMatchesCertificate();
     }
 
     /**
@@ -114,6 +116,18 @@ public final class NodeCredentials {
                 .trustManager(createTrustManager(serverRole))
                 .endpointIdentificationAlgorithm(null)
                 .build();
+    }
+
+    /** Otherwise a half-copied renewal would show only as failing handshakes. */
+    private void checkKeyMatchesCertificate() throws GeneralSecurityException {
+        String algorithm = privateKey.getAlgorithm();
+        Signature signature = Signature.getInstance("SHA256with" + (algorithm.equals("EC") ? "ECDSA" : algorithm));
+        signature.initSign(privateKey);
+        byte[] signed = signature.sign();
+        signature.initVerify(chain[0].getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new CertificateException(KEY_FILE + " is not its key");
+        }
     }
 
     private static X509TrustManager createChainValidator(List<X509Certificate> authorities)
