@@ -39,16 +39,17 @@ public final class Verifier {
             borderSum = addExact(borderSum, certificate.getBorder());
             addCertificate(certificate, totals, extraLeads);
         }
-        // At least k keys reach the k-th largest lower bound, so a key far below it needs no further thought.
+        // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked. It remains a
+        // candidate only if it is near enough to interest the planner.
         long[] lowerBounds = totals.values().stream()
                 .mapToLong(total -> total.lower)
                 .sorted()
                 .toArray();
-        long threshold = lowerBounds.length < k ? 0 : lowerBounds[lowerBounds.length - k] / 3;
+        long threshold = lowerBounds.length < k ? 0 : lowerBounds[lowerBounds.length - k];
         List<Total> candidates = new ArrayList<>();
         for (Total total : totals.values()) {
             total.upper = addExact(total.upper, borderSum);
-            if (total.upper > threshold) {
+            if (total.upper >= Math.max(1, threshold) || total.estimate > threshold / 4) {
                 candidates.add(total);
             }
         }

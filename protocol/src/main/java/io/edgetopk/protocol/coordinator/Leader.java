@@ -181,7 +181,7 @@ final class Leader {
         }
         // Within a round, the planner runs when the replies are committed or overdue.
         boolean repliesDue = nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || queue.size() > 0);
-        if (!repliesDue) {
+        if (!repliesDue && !queue.hasBacklog()) {
             runPlanner(nowMs, output);
         }
     }

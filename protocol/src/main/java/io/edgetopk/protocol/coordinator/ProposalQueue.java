@@ -18,6 +18,7 @@ final class ProposalQueue {
     private final CoordinatorSettings settings;
     private final Deque<Update> updates = new ArrayDeque<>();
     private long batchNumber;
+    private boolean backlog;
     private @Nullable Batch inFlight;
     private long retryAtMs = Long.MAX_VALUE;
 
@@ -43,6 +44,11 @@ final class ProposalQueue {
         return inFlight != null;
     }
 
+    /** Returns true if the last batch had no room for all updates. */
+    boolean hasBacklog() {
+        return backlog;
+    }
+
     long getRetryAtMs() {
         return retryAtMs;
     }
@@ -53,6 +59,7 @@ final class ProposalQueue {
             byteCount += CommandCodec.getEncodedLength(updates.getFirst());
             taken.add(updates.removeFirst());
         }
+        backlog = !updates.isEmpty();
         inFlight = new Batch(term, ++batchNumber, settings, taken);
         output.proposals().add(new Output.Proposal(CommandCodec.encode(inFlight)));
     }
