@@ -100,7 +100,7 @@ final class TestCluster {
         long linkId = nextId++;
         links.put(linkId, site);
         handleCoordinatorOutput(coordinator.handleConnected(linkId, site.id, nowMs));
-        handleSiteOutput(site, site.protocol.handleConnected(linkId, nowMs));
+        handleSiteOutput(site, site.protocol.handleConnected(linkId, /* relayed= */ false));
     }
 
     void disconnect(TestSite site) {

@@ -80,7 +80,7 @@ final class ProtocolDriver implements LinkListener {
     @Override
     public void handleConnected(Link link) {
         links.put(link.getId(), link);
-        handleOutput(protocol.handleConnected(link.getId(), SiteWriter.getNowMs()));
+        handleOutput(protocol.handleConnected(link.getId(), link.isRelayed()));
     }
 
     @Override

@@ -17,14 +17,18 @@ final class RoundTripEstimator {
     private static final long MAX_PLAUSIBLE_MS = 700;
 
     private static final int IMPLAUSIBLE_RETRY_SAMPLES = 16;
+    private static final int MAX_RETRY_SAMPLES = 1000;
 
     private final long[] samples = new long[WINDOW];
     private int sampleCount;
     private long baselineMs;
     private OptionalLong estimateMs = OptionalLong.empty();
 
-    /** The first schedule arrives while the site is starting, which delays it, so it is always repeated. */
-    private boolean firstSchedule = true;
+    /**
+     * A schedule that arrived late, as it does at a site that is starting, looks like a long round trip. So an estimate
+     * that shortens the tick is measured again, at growing intervals.
+     */
+    private int retrySampleCount = WINDOW;
 
     void addSample(long reportAgeMs) {
         samples[sampleCount++ % WINDOW] = reportAgeMs;
@@ -41,13 +45,15 @@ final class RoundTripEstimator {
 
     boolean needsSchedule() {
         return sampleCount >= WINDOW
-                && (firstSchedule
+                && ((baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS && sampleCount >= retrySampleCount)
                         || Math.abs(getWindowMinimum() - baselineMs) > MAX_DRIFT_MS
                         || (baselineMs > MAX_PLAUSIBLE_MS && sampleCount >= IMPLAUSIBLE_RETRY_SAMPLES));
     }
 
     void handleScheduleSent() {
-        firstSchedule = false;
+        retrySampleCount = baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS
+                ? Math.min(3 * retrySampleCount, MAX_RETRY_SAMPLES)
+                : WINDOW;
         // The next report may have left before the schedule arrived. The minimum of the window tolerates it.
         sampleCount = 0;
     }

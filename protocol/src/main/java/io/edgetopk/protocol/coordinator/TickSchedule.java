@@ -22,6 +22,10 @@ final class TickSchedule {
     /** The tick grows only with this much to spare, because each change costs one message a site. */
     private static final int HYSTERESIS_MS = 50;
 
+    /** The longest round trip that lets the tick grow to its maximum. */
+    static final int MAX_HARMLESS_ROUND_TRIP_MS =
+            (int) (Publication.MAX_FRESH_AGE_MS - MIN_MARGIN_MS - HYSTERESIS_MS - MAX_TICK_MS) / 3;
+
     /** The tick grows only after it has been too short for this many ticks in a row. */
     private static final int GROWTH_DELAY_TICKS = 15;
 

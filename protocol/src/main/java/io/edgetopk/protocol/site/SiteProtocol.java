@@ -50,6 +50,10 @@ public final class SiteProtocol {
     private final SiteLog log;
     private final CertificateStream stream;
     private final Set<Long> linkIds = new LinkedHashSet<>();
+    private final Set<Long> relayedLinkIds = new LinkedHashSet<>();
+
+    /** The last term in which the direct links were offered in place of a relayed one. */
+    private long directLinksOfferedTerm;
 
     private @Nullable Registration registration;
     private @Nullable Leader leader;
@@ -68,9 +72,13 @@ public final class SiteProtocol {
         nextProbeMs = nowMs + PROBE_INTERVAL_MS;
     }
 
-    public Output handleConnected(long linkId, long nowMs) {
+    /** {@code relayed} is true if the link leads to the leader through a follower. */
+    public Output handleConnected(long linkId, boolean relayed) {
         Output output = Output.create();
         linkIds.add(linkId);
+        if (relayed) {
+            relayedLinkIds.add(linkId);
+        }
         send(linkId, createHello(), output);
         return output;
     }
@@ -197,6 +205,11 @@ public final class SiteProtocol {
             linkIds.forEach(id -> send(id, createHello(), output));
         }
         followLeader(new Leader(linkId, resume.term(), resume.sessionNumber(), reporter), nowMs);
+        if (relayedLinkIds.contains(linkId) && resume.term() != directLinksOfferedTerm) {
+            // The leader takes a site's newest hello, so a direct link to it, if there is one, replaces the relay.
+            directLinksOfferedTerm = resume.term();
+            linkIds.stream().filter(id -> !relayedLinkIds.contains(id)).forEach(id -> send(id, createHello(), output));
+        }
     }
 
     private void handleRefusal(long linkId, Refusal.Reason reason, long nowMs) {
@@ -232,6 +245,7 @@ public final class SiteProtocol {
 
     private void removeLink(long linkId, long nowMs) {
         linkIds.remove(linkId);
+        relayedLinkIds.remove(linkId);
         if (leader != null && leader.linkId() == linkId) {
             leader = null;
             searchForLeader(nowMs);

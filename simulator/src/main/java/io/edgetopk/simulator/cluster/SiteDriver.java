@@ -53,7 +53,7 @@ final class SiteDriver extends ProtocolDriver {
         var client = new Network.Endpoint(process, socket -> {
             long linkId = allocateLinkId();
             var listener = attach(linkId, socket, endHandler);
-            call(nowMs -> protocol.handleConnected(linkId, nowMs));
+            call(nowMs -> protocol.handleConnected(linkId, relay != null));
             linkHandler.accept(linkId);
             return listener;
         });
