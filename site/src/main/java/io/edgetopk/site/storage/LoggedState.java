@@ -137,12 +137,12 @@ final class LoggedState implements ReplicaStore {
             for (Frame frame : unit) {
                 applyFrame(frame.payload());
             }
-            state.getCounts().seal(getWatermark()); // A replica has no cut, so nothing else empties the overflow map.
             index += unit.size();
         }
         collectTasks();
         if (snapshotter.isDue()) {
-            state.getCounts().seal(getWatermark()); // A replica has no cut, so nothing else empties the overflow map.
+            // A replica has no cut, so nothing else empties the overflow map. Sealing scans all counts.
+            state.getCounts().seal(getWatermark());
             snapshotter.startSnapshot();
         }
         return true;
@@ -187,7 +187,8 @@ final class LoggedState implements ReplicaStore {
         List<ExportedFile> files = new ArrayList<>();
         for (String name : getUsedFileNames()) {
             DiskFile file = directory.getDisk().openFile(name);
-            files.add(new ExportedFile(name, file.getSize(), file));
+            long size = name.startsWith(WriteAheadLog.PREFIX) ? log.getFrameBytes(name) : file.getSize();
+            files.add(new ExportedFile(name, size, file));
         }
         return files;
     }

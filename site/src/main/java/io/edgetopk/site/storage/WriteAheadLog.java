@@ -24,6 +24,11 @@ final class WriteAheadLog implements Closeable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final int SCAN_BYTES = 64 << 10;
+    private static final int PREALLOCATED_BYTES = 256 << 10;
+    /** Larger frames are not worth writing twice. */
+    private static final int MAX_PREALLOCATED_FRAME_BYTES = 16 << 10;
+    /** Larger writes would create large page-cache folios, all of which each later frame marks as dirty. */
+    private static final byte[] ZERO_PAGE = new byte[4096];
 
     interface FrameHandler {
         void handleFrame(ByteReader payload) throws IOException;
@@ -38,6 +43,9 @@ final class WriteAheadLog implements Closeable {
     private DiskFile lastSegment;
     private long endPosition;
     private long syncedPosition;
+    /** The position up to which the last segment has been filled with zeros. */
+    private long preallocatedPosition;
+
     private long retainedPosition = Long.MAX_VALUE;
 
     /** Opens the segments that hold {@code startPosition} and what follows. {@link #replay} must be called next. */
@@ -102,6 +110,9 @@ final class WriteAheadLog implements Closeable {
             }
             directory.writeFile(lastSegment, endPosition - segmentStarts.last(), frame, length);
             endPosition += length;
+            if (endPosition > preallocatedPosition && length <= MAX_PREALLOCATED_FRAME_BYTES) {
+                preallocateZeros();
+            }
             return true;
         } catch (IOException writeFailure) {
             LOGGER.debug("cannot write the log at position={}", endPosition, writeFailure);
@@ -177,6 +188,12 @@ final class WriteAheadLog implements Closeable {
                 .toList();
     }
 
+    /** Returns the length of the frames in a segment. The file can be longer, and that part can still change. */
+    long getFrameBytes(String segmentName) {
+        long start = StoreDirectory.parseNumber(segmentName, PREFIX.length());
+        return getSegmentEnd(start) - start;
+    }
+
     void setRetainedPosition(long position) {
         retainedPosition = position;
     }
@@ -199,7 +216,24 @@ final class WriteAheadLog implements Closeable {
         }
     }
 
+    /** Lets the next syncs overwrite allocated blocks, which changes no file metadata (journal/site-log.md). */
+    private void preallocateZeros() {
+        long start = segmentStarts.last();
+        long endOffset = Math.min(endPosition - start + PREALLOCATED_BYTES, segmentBytes);
+        preallocatedPosition = start + endOffset;
+        try {
+            for (long offset = endPosition - start; offset < endOffset; ) {
+                int length = (int) Math.min(ZERO_PAGE.length - offset % ZERO_PAGE.length, endOffset - offset);
+                directory.writeFile(lastSegment, offset, ZERO_PAGE, length);
+                offset += length;
+            }
+        } catch (IOException e) {
+            LOGGER.debug("cannot preallocate the log at position={}; frames will extend it", endPosition, e);
+        }
+    }
+
     private void switchToSegment(DiskFile segment) {
+        preallocatedPosition = endPosition;
         try {
             lastSegment.close();
             lastSegment = segment;
@@ -215,12 +249,11 @@ final class WriteAheadLog implements Closeable {
         if (endPosition < committedPosition) {
             throw createCorruption("the log was synced up to position=" + committedPosition);
         }
-        long tornBytes = segmentStarts.last() + lastSegment.getSize() - endPosition;
-        if (tornBytes > 0) {
+        if (segmentStarts.last() + lastSegment.getSize() > endPosition) {
             if (hasValidFrameAfterEnd()) {
                 throw createCorruption("valid frames follow it");
             }
-            LOGGER.warn("cutting off {} unacknowledged bytes at log position={}", tornBytes, endPosition);
+            LOGGER.info("Cutting off the unused or unacknowledged tail of the log at position={}", endPosition);
             truncateAndSync();
         }
     }
@@ -245,6 +278,7 @@ final class WriteAheadLog implements Closeable {
 
     private void truncateAndSync() throws IOException {
         lastSegment.truncate(endPosition - segmentStarts.last());
+        preallocatedPosition = endPosition;
         lastSegment.sync();
     }
 

@@ -18,10 +18,10 @@ final class DiskFailureTest {
         fixture.commitKeys("a");
         fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 100);
         for (int i = 0; i < 3; i++) {
-            StoreFixture.assertRefused(fixture.commitKeys(createKeys(i + "/", 100)), AppendResult.Reason.DISK_FULL);
+            StoreFixture.assertRefused(fixture.commitKeys(createKeys(i + "/", 100_000)), AppendResult.Reason.DISK_FULL);
         }
         assertThat(fixture.store.getStatistics().diskFull()).isTrue();
-        assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(101);
+        assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(100_001);
         assertThat(fixture.store.sealCut().findLargest(0, 10)).hasSize(1);
 
         fixture.disk.setCapacityBytes(Long.MAX_VALUE);
