@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs {@link CrashSchedule}s. Replay one with {@code -Dmirror.firstSeed=N -Dmirror.seedCount=1}. */
 final class MirrorModelTest {
-    private static final int MAX_SEEDS_PER_BUG = 300;
+    /** The search stops at the first hit. About one seed in 300 exposes the rarest bug. */
+    private static final int MAX_SEEDS_PER_BUG = 3000;
 
     enum PlantedBug {
         MIRROR_ACKNOWLEDGES_WITHOUT_SYNC,
