@@ -1,8 +1,10 @@
 package io.edgetopk.cli.load;
 
+import io.edgetopk.cli.cluster.ClusterDirectory;
 import io.edgetopk.cli.cluster.ClusterManifest;
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.cluster.LocalCluster;
+import io.edgetopk.cli.cluster.NodeSpec;
 import io.edgetopk.cli.cluster.TemporaryDirectory;
 import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.client.api.TopK;
@@ -17,7 +19,9 @@ import io.edgetopk.workload.stream.WorkloadSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -80,15 +84,27 @@ public final class DemoCommand implements Callable<Integer> {
         out.flush();
         LoadReport report;
         try (var directory = new TemporaryDirectory("edgetopk-demo-");
-                var cluster = LocalCluster.start(ClusterSettings.builder(directory.getPath())
-                        .siteCount(siteCount)
-                        .coordinatorCount(COORDINATOR_COUNT)
-                        .basePort(basePort)
-                        .build())) {
+                var cluster = startCluster(directory.getPath())) {
             report = runWorkload(cluster.getManifest(), workload, out);
         }
         ReportOptions.printLines(ReportText.formatSummary(report), out);
         return ReportOptions.getExitCode(report.isPassed());
+    }
+
+    private LocalCluster startCluster(Path directory) throws IOException, InterruptedException {
+        ClusterSettings settings = ClusterSettings.builder(directory)
+                .siteCount(siteCount)
+                .coordinatorCount(COORDINATOR_COUNT)
+                .basePort(basePort)
+                .build();
+        return LocalCluster.start(ClusterDirectory.open(settings), DemoCommand::disableOptimizingCompiler);
+    }
+
+    /** In a short run at a low rate, the optimizing compilers of all the JVMs use more CPU time than they save. */
+    private static NodeSpec disableOptimizingCompiler(NodeSpec node) {
+        var command = new ArrayList<>(node.command());
+        command.add(1, "-XX:TieredStopAtLevel=1");
+        return node.withCommand(command);
     }
 
     private LoadReport runWorkload(ClusterManifest manifest, WorkloadSettings workload, PrintWriter out)

@@ -59,12 +59,12 @@ public final class ReportText {
                 "Ack latency  p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms",
                 latency.p50Ms(), latency.p99Ms(), latency.p999Ms(), latency.maxMs()));
         lines.add(format(
-                "Delay        max %d ms from ack to answer; at the worst site (%s) p50 %d ms, p99 %d ms; %,d events above 2 s",
+                "Delay        max %d ms from ack to answer, %,d events over 2 s; worst site (%s) p50 %d ms, p99 %d ms",
                 delay.maxMs(),
+                delay.lateEventCount(),
                 delay.worstSite(),
                 delay.worstSiteP50Ms(),
-                delay.worstSiteP99Ms(),
-                delay.lateEventCount()));
+                delay.worstSiteP99Ms()));
         lines.add(format(
                 "Answers      %,d versions, %,d of them not live; at most %d ms between fresh ones",
                 figures.versionCount(), figures.notLiveVersionCount(), delay.longestGapMs()));

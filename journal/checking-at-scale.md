@@ -1,0 +1,46 @@
+# Checking every version of a large run
+
+## Problem
+
+Each published version must be compared with the true top-k at its own watermarks, keys outside the ranking included.
+A full-scale run has over 70 billion events on 50 machines, and a few thousand versions.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each machine replays its own sites and writes partial counts for each version; a merge sums them | Not built. Keys outside the ranking need either all 5 million counts for each version, or thresholds and a second round when those are inconclusive. That is a distributed top-k protocol inside the checker, and as easy to get wrong as the product. |
+| Every machine also reads the answers, to measure delay on one clock | Not built. An answer for 400 sites is over 40 kB, so the readers would fill the capped links under test, and spoil the interface counters. |
+| Machines record only positions and times; one process generates all streams again and counts every event | Chosen. It is the same code as a run on one machine, and a history is about 22 bytes a batch. |
+
+The price of the choice is that delays compare two machines' clocks, and that the check uses one machine's cores.
+
+## The oracle
+
+Counts are kept between versions, so each event is counted once. Scanning 5 million counts in each thread's array for
+each version would cost more than the counting. Instead each thread lists the keys that reach a threshold in its array;
+a key in no list has a total below threads x threshold, which is kept under half of the k-th count. A test compares this
+with a hash map and a sort, with watermarks moving in both directions.
+
+| Threads; 400 streams with drift and a flash crowd, 5 million keys | Million events/s |
+|---|---|
+| 1 | 36 |
+| 4 | 116 |
+| 8 | 203 |
+| 24 | 415 |
+
+These are single runs on a 32-core AMD EPYC VM that was running other work (load average 10 for the first two rows, 70
+for the others). Generation is about 9 ns of the 28 ns that an event takes; the rest is the cache miss on a 40 MB array.
+I expected transparent huge pages to help, but measured 24 and 97 million with them, so they stay off. Partitioning
+events by key before counting might halve the time, and was not tried.
+
+## What the readers must not do
+
+The Java reader discards a version older than one that it has seen, which is right for users and would hide a violation
+of P3. The polling readers therefore make plain requests. The start of a streamed event is only known to be after the
+subscription, so streams cannot prove an answer stale or old; they give the delay, and the polls give the proofs.
+
+## Defects of the checker that real runs showed
+
+- A run that stayed blocked reported a delay of 0, since only counted events had a delay.
+- The longest gap between answers included the idle time before the first event.
