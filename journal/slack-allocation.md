@@ -65,11 +65,18 @@ which the projection ignored. A slope filter that reacts sooner (half gain at 3 
 bands (1.8 deviations, not 1.2) 6.5, and a term for slope error another cut from 5.5 to 3.5 at 100 sites. The order of the
 residual code (1.4 to 2.6 deviations) and the margin of the next-tick check (0.2 or 0.7) changed nothing measurable.
 
+## The residual code
+
+The table above used an exponential Golomb code, at 6.3 bits a contested key against an entropy of about 5.5. On flat
+traffic over 2,000 keys that was 16% above compressed per-tick deltas. A Golomb code with a divisor of 1.4 deviations
+(40 sites, seed 11) took that case from 1,752 to 1,664 bytes a tick, the flash crowd from 428 to 414, and drifting traffic
+from 182.2 to 181.6. Divisors of 1.1 and 1.8 deviations gave 1,682 and 1,671.
+
 ## Not built
 
 - Plans that make a key exact only for a window around its predicted crossing. By estimate this halves the exact counts
   under drift, about 15 bytes, but needs timed rules in the certificate.
 - Quantized residuals. A swap is decided by less than one count a site, so they would cause a round in 5% of ticks or more.
-- Rice or arithmetic codes in place of exponential Golomb: about 6% of the contested keys' bytes.
+- Arithmetic coding of residuals: about 0.3 bits a contested key more than the Golomb code gains.
 - A rule that lets a site make a fast-rising key exact by itself. With one new top-100 key each second (live video
   segments) a plan is needed every three ticks: 1.24 messages and 316 bytes a tick, the worst skewed case.

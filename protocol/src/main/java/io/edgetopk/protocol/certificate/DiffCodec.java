@@ -22,8 +22,8 @@ public final class DiffCodec {
     /** A tick's events are expected to differ from the usual number by about this power of two less. */
     private static final int LOAD_NOISE_BITS = 3;
 
-    /** The shortest codes of a residual cover about this many deviations. */
-    private static final double RESIDUAL_SCALE = 1.9;
+    /** The Golomb divisor of a residual, in deviations. */
+    private static final double DIVISOR_DEVIATIONS = 1.4;
 
     private DiffCodec() {}
 
@@ -92,16 +92,16 @@ public final class DiffCodec {
         }
         long residual = count - draft.getEstimate(entry);
         long guard = draft.getGuardWidth(entry);
-        int order = getResidualOrder(draft, entry);
+
         boolean outside = guard > 0 && Math.abs(residual) > guard;
         if (guard > 0) {
             writer.writeBoolean(outside);
         }
         if (outside) {
             writer.writeBoolean(residual < 0);
-            writer.writeUnsigned(Math.abs(residual) - guard - 1, Math.max(0, order - 1));
+            writer.writeUnsigned(Math.abs(residual) - guard - 1, getOrder((long) draft.getDeviation(entry)));
         } else {
-            writer.writeSigned(residual, Math.max(order, getOrder(guard)));
+            writer.writeResidual(residual, getDivisor(draft, entry, guard));
         }
     }
 
@@ -110,12 +110,13 @@ public final class DiffCodec {
             return reader.readUnsigned(getOrder(draft.getPlannedBorder()));
         }
         long guard = draft.getGuardWidth(entry);
-        int order = getResidualOrder(draft, entry);
+
         if (guard > 0 && reader.readBoolean()) {
             int sign = reader.readBoolean() ? -1 : 1;
-            return draft.getEstimate(entry) + sign * (guard + 1 + reader.readUnsigned(Math.max(0, order - 1)));
+            return draft.getEstimate(entry)
+                    + sign * (guard + 1 + reader.readUnsigned(getOrder((long) draft.getDeviation(entry))));
         }
-        return draft.getEstimate(entry) + reader.readSigned(Math.max(order, getOrder(guard)));
+        return draft.getEstimate(entry) + reader.readResidual(getDivisor(draft, entry, guard));
     }
 
     private static void writeAddedKeys(BitWriter writer, List<KeyCount> added, Certificate draft) {
@@ -168,8 +169,8 @@ public final class DiffCodec {
         return getOrder(draft.entries().size() / (3L * indexCount));
     }
 
-    private static int getResidualOrder(Certificate draft, Entry entry) {
-        return getOrder((long) (RESIDUAL_SCALE * draft.getDeviation(entry)));
+    private static long getDivisor(Certificate draft, Entry entry, long guard) {
+        return Math.max(Math.max(1, guard / 2), Math.round(DIVISOR_DEVIATIONS * draft.getDeviation(entry)));
     }
 
     /** Returns the order of the exponential Golomb code for values near {@code typicalValue}. */

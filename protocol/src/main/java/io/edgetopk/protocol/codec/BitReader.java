@@ -55,8 +55,24 @@ public final class BitReader {
     }
 
     public long readSigned(int order) {
-        long zigzag = readUnsigned(order);
-        return (zigzag >>> 1) ^ -(zigzag & 1);
+        return fromZigzag(readUnsigned(order));
+    }
+
+    public long readResidual(long divisor) {
+        long quotient = 0;
+        while (quotient < BitWriter.MAX_UNARY_QUOTIENT && !readBoolean()) {
+            quotient++;
+        }
+        if (quotient == BitWriter.MAX_UNARY_QUOTIENT) {
+            quotient += checkRange("quotient", readUnsigned(1), 0, (1L << 61) / divisor);
+        }
+        int width = Long.SIZE - 1 - Long.numberOfLeadingZeros(divisor);
+        long shortCodeCount = (2L << width) - divisor;
+        long remainder = readBits(width);
+        if (remainder >= shortCodeCount) {
+            remainder = (remainder << 1 | readBits(1)) - shortCodeCount;
+        }
+        return fromZigzag(quotient * divisor + remainder);
     }
 
     /** Reads an unsigned value of order 0 that must be in {@code min..max}. */
@@ -111,6 +127,10 @@ public final class BitReader {
         int offset = (int) ((position + 7) >>> 3);
         position = (long) (offset + length) * Byte.SIZE;
         return Arrays.copyOfRange(buffer, offset, offset + length);
+    }
+
+    private static long fromZigzag(long zigzag) {
+        return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 
     private long getRemainingBits() {

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 
 /** Writes a bit stream, most significant bit first, for {@link BitReader}. Integers use exponential Golomb codes. */
 public final class BitWriter {
+    static final int MAX_UNARY_QUOTIENT = 6;
+
     private byte[] buffer = new byte[32];
     private long bitCount;
 
@@ -48,7 +50,30 @@ public final class BitWriter {
     }
 
     public void writeSigned(long value, int order) {
-        writeUnsigned((value << 1) ^ (value >> 63), order);
+        writeUnsigned(toZigzag(value), order);
+    }
+
+    /**
+     * Writes a signed value in a Golomb code, which fits normal noise better than an exponential one. {@code divisor}
+     * should be a little more than the standard deviation. Outliers continue in the exponential code.
+     */
+    public void writeResidual(long value, long divisor) {
+        long zigzag = toZigzag(value);
+        long quotient = zigzag / divisor;
+        writeBits(0, (int) Math.min(quotient, MAX_UNARY_QUOTIENT));
+        if (quotient < MAX_UNARY_QUOTIENT) {
+            writeBoolean(true);
+        } else {
+            writeUnsigned(quotient - MAX_UNARY_QUOTIENT, 1);
+        }
+        int width = Long.SIZE - 1 - Long.numberOfLeadingZeros(divisor);
+        long shortCodeCount = (2L << width) - divisor;
+        long remainder = zigzag % divisor;
+        if (remainder < shortCodeCount) {
+            writeBits(remainder, width);
+        } else {
+            writeBits(remainder + shortCodeCount, width + 1);
+        }
     }
 
     public void writeEnum(Enum<?> value) {
@@ -92,6 +117,10 @@ public final class BitWriter {
     @SuppressWarnings("EnumOrdinal") // Declaration order is part of the versioned formats.
     private static int getOrdinal(Enum<?> value) {
         return value.ordinal();
+    }
+
+    private static long toZigzag(long value) {
+        return (value << 1) ^ (value >> 63);
     }
 
     private void reserve(int byteCount) {
