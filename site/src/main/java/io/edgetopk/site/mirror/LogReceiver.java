@@ -42,16 +42,18 @@ final class LogReceiver implements Closeable {
             handleFrames(frames);
         } else if (data instanceof CopyStart start && !isCopying) {
             startCopy(start.totalBytes());
+            sendAck();
         } else if (data instanceof FileChunk chunk && isCopying) {
             saveChunk(chunk);
+            sendAck();
         } else if (data instanceof CopyEnd end && isCopying) {
             replica.installCopy(end.end());
             isCopying = false;
             LOG.info("Installed the copy: watermark={}", replica.getWatermark());
+            sendAck();
         } else {
             throw TransferException.forUnexpected(data);
         }
-        connection.send(MessageCodec.encode(new Ack(Ack.toPosition(replica.getEnd()))));
     }
 
     /** Deletes an unfinished copy. */
@@ -62,7 +64,14 @@ final class LogReceiver implements Closeable {
         }
     }
 
+    private void sendAck() {
+        connection.send(MessageCodec.encode(new Ack(Ack.toPosition(replica.getEnd()))));
+    }
+
     private void handleFrames(Frames frames) throws IOException, TransferException {
+        if (frames.bytes().length == 0) {
+            throw new TransferException("received a message with no log bytes");
+        }
         if (partialFrames == null && frames.isLast()) {
             saveFrames(frames.bytes());
             return;
@@ -75,6 +84,8 @@ final class LogReceiver implements Closeable {
         partialFrames = frames.isLast() ? null : buffer;
         if (frames.isLast()) {
             saveFrames(buffer.toByteArray());
+        } else {
+            sendAck();
         }
     }
 
@@ -82,7 +93,7 @@ final class LogReceiver implements Closeable {
         ReplicaStore store =
                 replica.getStore().orElseThrow(() -> new TransferException("received frames before a copy of the log"));
         try {
-            if (!store.appendFramesAndSync(frames)) {
+            if (!store.appendFramesAndSync(frames, this::sendAck)) {
                 throw new TransferException("the receiver cannot write to its data directory, whose disk may be full");
             }
         } catch (IllegalArgumentException e) {

@@ -123,7 +123,7 @@ final class LoggedState implements ReplicaStore {
     }
 
     @Override
-    public boolean appendFramesAndSync(byte[] frames) throws IOException {
+    public boolean appendFramesAndSync(byte[] frames, Runnable syncListener) throws IOException {
         List<Frame> parsed = parseFrames(frames);
         for (int index = 0; index < parsed.size(); ) {
             List<Frame> unit = selectWriteUnit(parsed.subList(index, parsed.size()));
@@ -134,10 +134,13 @@ final class LoggedState implements ReplicaStore {
                 return false;
             }
             log.sync();
+            index += unit.size();
+            if (index == parsed.size()) {
+                syncListener.run();
+            }
             for (Frame frame : unit) {
                 applyFrame(frame.payload());
             }
-            index += unit.size();
         }
         collectTasks();
         if (snapshotter.isDue()) {

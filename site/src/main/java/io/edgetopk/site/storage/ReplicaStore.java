@@ -32,10 +32,11 @@ public interface ReplicaStore extends ReplicatedLog, Closeable {
     /**
      * Saves and applies frames that {@link #readFrames} returned for the position of {@link #getEnd()}.
      *
+     * @param syncListener called when the last frame is synced. It is not applied yet, so its sender need not wait for that.
      * @return false if the disk is full. {@code getEnd} then tells which frames were saved.
      * @throws IllegalArgumentException if a frame is damaged, or belongs to another log or position
      */
-    boolean appendFramesAndSync(byte[] frames) throws IOException;
+    boolean appendFramesAndSync(byte[] frames, Runnable syncListener) throws IOException;
 
     /** See {@link SiteStore#maintain()}. */
     void maintain() throws IOException;

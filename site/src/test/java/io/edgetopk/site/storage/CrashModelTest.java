@@ -294,7 +294,8 @@ final class CrashModelTest {
                         ? store.readFrames(replica.getEnd().position(), 1 + random.nextInt(1000))
                         : Optional.empty();
                 if (frames.isPresent()) {
-                    assertThat(replica.appendFramesAndSync(frames.get())).isTrue();
+                    assertThat(replica.appendFramesAndSync(frames.get(), () -> {}))
+                            .isTrue();
                 } else {
                     replicaDisk = StoreFixture.copyFiles(store);
                     replica = ReplicaStore.open(replicaDisk, createSettings(), Runnable::run);
