@@ -54,3 +54,7 @@ The first run of `plant-bugs` missed 4 of 18 in 1,000 seeds, which showed gaps i
 | A retried batch applied twice | Proposals reached the log in order, where a repetition is harmless | Proposals can be delayed by up to 6 s |
 | No sync after recovery | It needs a kill between a write and its sync, and then a power loss inside the next recovery | A crashing disk now keeps crashing, in recoveries too |
 | Order rules ignored | The planner uses them only between steady keys that are close | A stream of that shape did not help: order rules appeared in 5 of its 35 runs, and the planner removes them before keys meet. A check that every committed certificate is true did |
+
+One bug is still missed, and is not in the script: a verifier that ignores the slack of an order rule. It was caught once,
+after 676 seeds, and then not in 1,500. It matters only if two keys meet while an order rule holds. `VerifierPropertiesTest`
+catches it.

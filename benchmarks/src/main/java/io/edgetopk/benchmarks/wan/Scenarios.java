@@ -62,7 +62,11 @@ final class Scenarios {
             }),
             define("shapes", "exact-counts", s -> s.exactCounts = true),
             define("flat", "flat-2000", flatten(2_000)),
-            define("flat", "flat-20000", flatten(20_000)),
+            define("flat", "flat-20000", flatten(20_000), s -> s.traffic.siteCount = 40),
+            define("flat", "flat-state-limit", flatten(20_000), s -> {
+                s.traffic.siteCount = 40;
+                s.maxTrackedEntries = 400_000;
+            }),
             define("large", "sites-4000", s -> s.traffic.siteCount = 4_000, measure(120, 180)),
             define("large", "drifting-24h", DRIFTING, s -> s.traffic.siteCount = 40, measure(120, 86_400)));
 

@@ -29,14 +29,14 @@ final class WanBenchmarkTest {
     }
 
     @Test
-    void stableTrafficIsFreshAndCostsAtLeastTheKeepalive() {
+    void stableTrafficIsFreshAndCostsLittleMoreThanTheKeepalive() {
         Scenario scenario = Scenarios.select("regional").get(0);
         scenario.traffic.siteCount = 16;
         scenario.durationSeconds = 60;
         ProtocolResult result = new ProtocolRun(scenario, 1, line -> {}).run();
         assertThat(result.delay().maxSeconds()).isBetween(result.tickSeconds(), 2.0);
         assertThat(result.provedShare()).isGreaterThan(0.97);
-        assertThat(result.cost().wireBytes() * result.tickSeconds()).isGreaterThan(125);
+        assertThat(result.cost().wireBytes() * result.tickSeconds()).isBetween(125.0, 175.0);
     }
 
     @Test
