@@ -116,6 +116,22 @@ final class RecoveryTest {
     }
 
     @Test
+    void survivesAKillAtEveryStepOfASpillAndThenAPowerLoss() throws IOException {
+        for (int seed = 0; seed < 600; seed++) {
+            var fixture = new StoreFixture(createSettings(8, 1 << 10, 1 << 10), seed);
+            fixture.commitKeys(createKeys("key", 10));
+            fixture.disk.crashAfterOperations(seed % 20);
+            fixture.tasks.remove().run();
+            fixture.open(fixture.disk.killProcess());
+            fixture.commitKeys("key0");
+            fixture.restartAfterPowerLoss();
+
+            assertThat(List.of(fixture.getCount("key0"), fixture.getCount("key9")))
+                    .containsExactly(2L, 1L);
+        }
+    }
+
+    @Test
     void recoversAFrameOfSeveralMegabytes() throws IOException {
         var fixture = new StoreFixture(DEFAULT_SETTINGS);
         String prefix = "/".repeat(60);
