@@ -30,9 +30,22 @@ late writes, single polls and restarts failed 10 of its first 60 seeds. Each cau
 | The first KiB is enough to recognise an open file's archive | One cursor took another generation's archive | Also compare the size in the gzip trailer, or else decompress |
 | A cursor's start time is when its file was opened | It matched an older generation of equal head and size | Use the time of its first content |
 
-For the fourth, preferring archives newer than the finished files was tried first. It made other seeds fail (7 of 500),
-because it was one more guess and not evidence. Always decompressing would be exact, but stalls the live file for as long
+For the fourth, preferring archives newer than the finished files was tried first. 7 of 500 seeds still failed, some
+because of it: it was one more guess and not evidence. Always decompressing would be exact, but stalls the live file for as long
 as a whole generation takes to inflate.
 
 Reading the fix of the third showed a case that the test does not generate: a copy that is still 0 bytes long was taken
 for a new file. An empty rotated file is now ignored while the live inode is unchanged.
+
+## What real concurrency found
+
+Those histories change files only between polls. A run with a writer, real logrotate about three times a second, and a
+SIGKILL of `ship` every 5 s was exact with rename (347,341 lines), but counted 87 of 336,572 lines twice with `copytruncate`.
+The resolver reads the live file several times. A truncation in between let the cursor stay on the live file and also made
+the copy a new file; comparing two directory listings does not see a truncation. The result is now discarded if the end of
+the live file has changed. The regression test fails in 11 of 12 runs without that check.
+
+Afterwards all three modes were exact: rename, `copytruncate`, and `copytruncate` with a writer that does not append
+(280 to 314 rotations and 18 to 24 kills each). In the last mode the shipper fell behind until the rotations stopped: each
+archive began with megabytes of NULs, so a resolution took longer than the time to the next rotation and had to restart.
+That needs rotations less than a second apart, and was left as it is.

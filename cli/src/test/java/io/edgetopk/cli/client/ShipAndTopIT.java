@@ -24,10 +24,12 @@ class ShipAndTopIT {
     private Path directory;
 
     private TestCluster cluster;
+    private String siteUrl;
 
     @BeforeEach
     void startCluster() throws Exception {
         cluster = new TestCluster(directory, 1, 1, 0);
+        siteUrl = cluster.getUrl("s1").toString();
     }
 
     @AfterEach
@@ -101,14 +103,33 @@ class ShipAndTopIT {
         }
     }
 
+    @Test
+    void needsTheCaAndTheTokenOfASecuredSite() throws Exception {
+        Path tokenFile = Files.writeString(directory.resolve("token"), "ingest-token-of-the-test\r\n");
+        Files.writeString(directory.resolve("keys"), "/a\n");
+        cluster.killNode("s1");
+        cluster.restartNode("s1", "--https", "--ingest-token-file=" + tokenFile);
+        siteUrl = siteUrl.replace("http:", "https:");
+        String caOption = "--ca-file=" + cluster.getCaFile();
+        try (ProgramRun ship = startShip("--token-file=token", "keys")) {
+            assertThat(ship.waitForError()).contains("certificate is not trusted");
+        }
+        try (ProgramRun ship = startShip(caOption, "keys")) {
+            assertThat(ship.waitForError()).contains("HTTP 401");
+        }
+        try (ProgramRun ship = startShip(caOption, "--token-file=token", "keys")) {
+            ship.waitForSuccess();
+        }
+        cluster.assertCounts(Map.of("/a", 1));
+    }
+
     private String runTop(String output) throws IOException, InterruptedException {
         return ProgramRun.runEdgetopk(
                 directory, "top", "--url", cluster.getUrl("c1"), "--output", output, "--retry-timeout", "1m");
     }
 
     private ProgramRun startShip(Object... arguments) throws IOException {
-        Stream<Object> options =
-                Stream.of("ship", "--url", cluster.getUrl("s1"), "--state-dir", "state", "--retry-timeout", "2m");
+        Stream<Object> options = Stream.of("ship", "--url", siteUrl, "--state-dir", "state", "--retry-timeout", "2m");
         return ProgramRun.startEdgetopk(
                 directory, Stream.concat(options, Stream.of(arguments)).toArray());
     }

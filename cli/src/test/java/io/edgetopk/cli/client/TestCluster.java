@@ -58,6 +58,11 @@ final class TestCluster implements AutoCloseable {
         return getNodes(id).get(0).spec().url();
     }
 
+    Path getCaFile() {
+        List<String> command = getNodes("c1").get(0).spec().command();
+        return Path.of(command.get(command.indexOf("--tls-dir") + 1), "ca.crt");
+    }
+
     void killNode(String id) {
         getNodes(id).forEach(node -> node.process().destroyForcibly().onExit().join());
     }

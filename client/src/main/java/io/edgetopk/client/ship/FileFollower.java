@@ -77,8 +77,13 @@ final class FileFollower implements Closeable {
             return resolveFiles();
         }
         boolean hasRead = false;
+        boolean hasPolledArchive = false;
         for (TrackedFile file : List.copyOf(rotated)) {
-            hasRead |= pollRotatedFile(file);
+            // One archive at a time, so that a long backlog does not hold a buffer for each.
+            if (!file.isGzip() || !hasPolledArchive) {
+                hasPolledArchive |= file.isGzip();
+                hasRead |= pollRotatedFile(file);
+            }
         }
         if (live != null && liveStatus != null) {
             hasRead |= live.hasConsumedContent() ? pollFile(live) : pollEmptyLiveFile(live, liveStatus);
@@ -148,6 +153,7 @@ final class FileFollower implements Closeable {
             }
             if (isComplete) {
                 dropFile(file);
+                return true;
             } else if (!file.getStatus().isCurrent()) {
                 needsResolution = true; // To release a deleted file.
             }
@@ -167,7 +173,7 @@ final class FileFollower implements Closeable {
         pipeline.commit(createCheckpoint());
     }
 
-    /** Returns false, and changes nothing, if the directory changed meanwhile. */
+    /** Returns false, and changes nothing, if a file was renamed or truncated meanwhile. */
     private boolean resolveFiles() throws IOException {
         needsResolution = true;
         Checkpoint checkpoint = Objects.requireNonNullElseGet(recovered, this::createCheckpoint);
@@ -181,10 +187,13 @@ final class FileFollower implements Closeable {
         }
         RotationListing listing = RotationListing.read(path);
         var nextFiles = new ArrayList<TrackedFile>();
-        try {
+        try (LogFile liveFile = listing.live() == null ? null : LogFile.open(listing.live())) {
+            // The resolver reads the live file several times, so a truncation in between invalidates its result.
+            ReadPosition liveEnd = liveFile == null ? ReadPosition.START : liveFile.sampleEnd();
             Resolution resolution = RotationResolver.resolve(checkpoint, listing, openFileSizes);
             openFiles(resolution, listing, intactFiles, nextFiles);
-            if (listing.hasSameFiles(RotationListing.read(path))) {
+            boolean wasTruncated = liveFile != null && liveFile.compare(liveEnd) != LogFile.Match.FULL;
+            if (!wasTruncated && listing.hasSameFiles(RotationListing.read(path))) {
                 applyResolution(resolution, listing, checkpoint, intactFiles, nextFiles);
             }
         } catch (NoSuchFileException e) {

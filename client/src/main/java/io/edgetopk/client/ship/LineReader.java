@@ -17,7 +17,7 @@ final class LineReader {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final InputStream input;
-    private final byte[] buffer = new byte[BUFFER_SIZE];
+    private byte[] buffer = {};
     private int bufferLength;
     private ReadPosition position;
 
@@ -43,6 +43,9 @@ final class LineReader {
 
     /** Reads a chunk, which {@link #consumeLines} must process next. Returns false at the end of the stream. */
     boolean readChunk() throws IOException {
+        if (buffer.length == 0) {
+            buffer = new byte[BUFFER_SIZE];
+        }
         while (true) {
             int count = input.read(buffer, bufferLength, buffer.length - bufferLength);
             if (count < 0) {

@@ -115,6 +115,13 @@ final class LogFile implements Closeable {
         }
     }
 
+    /** Returns a position whose fingerprint is a plain file's last bytes, to detect a later truncation. */
+    ReadPosition sampleEnd() throws IOException {
+        long start = Math.max(0, getSize() - ReadPosition.FINGERPRINT_LENGTH);
+        String text = readText(start, ReadPosition.FINGERPRINT_LENGTH);
+        return new ReadPosition(start + text.length(), 0, start, text, text);
+    }
+
     /** Flushes what other processes have written, so that a power loss cannot leave a position beyond the file. */
     void sync() throws IOException {
         channel.force(false);

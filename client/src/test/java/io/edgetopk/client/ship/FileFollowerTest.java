@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -268,6 +270,34 @@ class FileFollowerTest {
                 default -> pollTimes(1 + random.nextInt(4));
             }
         }
+        assertCounted(expected.toString());
+    }
+
+    /** Restarts keep the resolver running, so that some truncations fall between two of its reads. */
+    @Test
+    void countsEachLineOnceWhileAnotherThreadCopiesAndTruncates() throws Exception {
+        log.useSystemClock();
+        log.append("");
+        assertCounted("");
+        var expected = new StringBuilder();
+        var rotator = new FutureTask<Void>(() -> {
+            var random = new Random(1);
+            for (int generation = 0; generation < 90; generation++) {
+                log.append("line " + generation + "\n");
+                expected.append("line " + generation + "\n");
+                Thread.sleep(25); // Longer than a tick of the file system's clock.
+                log.copyToRotatedFile();
+                LockSupport.parkNanos(random.nextInt(10_000_000));
+                log.truncate();
+            }
+            return null;
+        });
+        new Thread(rotator).start();
+        while (!rotator.isDone()) {
+            pollTimes(2);
+            stopFollower();
+        }
+        rotator.get();
         assertCounted(expected.toString());
     }
 

@@ -17,6 +17,7 @@ final class TestLog {
     private static final int MAX_INDEX = 100;
 
     private final Path path;
+    private boolean usesSystemClock;
     private Instant clock = Instant.parse("2027-01-01T00:00:00Z");
 
     TestLog(Path path) {
@@ -85,7 +86,15 @@ final class TestLog {
         }
     }
 
+    /** Leaves modification times to the kernel, for a reader that could see one before {@link #touch} replaces it. */
+    void useSystemClock() {
+        usesSystemClock = true;
+    }
+
     void touch(String suffix) throws IOException {
+        if (usesSystemClock) {
+            return;
+        }
         clock = clock.plusSeconds(1);
         Files.setLastModifiedTime(getPath(suffix), FileTime.from(clock));
     }
