@@ -8,6 +8,7 @@ import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.Socket;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -94,6 +95,16 @@ final class Liveness {
                 throw new PromiseViolation(
                         "P5: idle site=" + world.sites.get(i).getNode().getId() + " exchanged " + messageCount
                                 + " messages in " + OBSERVATION_US / tickUs + " ticks");
+            }
+        }
+    }
+
+    /** No site keeps a relay, which costs a follower's work and a hop, while all its direct links are intact. */
+    void checkDirectLinks() {
+        for (SimulatedSite site : world.sites) {
+            List<Socket> sockets = site.getNode().getHost().getSockets();
+            if (sockets.stream().anyMatch(Socket::isRelayed) && sockets.stream().noneMatch(Socket::isBroken)) {
+                throw new PromiseViolation("liveness: site=" + site.getNode().getId() + " still uses a relay");
             }
         }
     }

@@ -93,6 +93,7 @@ public final class Simulation {
         runSometimes("silence", true, () -> {
             world.scheduler.runFor(SETTLING_US);
             liveness.checkSilence();
+            liveness.checkDirectLinks();
         });
         return new Summary(
                 world.scheduler.getEventCount(),

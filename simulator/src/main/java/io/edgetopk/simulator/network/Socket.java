@@ -112,6 +112,10 @@ public final class Socket {
         return blackHoled || peer.closed;
     }
 
+    public boolean isRelayed() {
+        return route.relay() != null;
+    }
+
     private void receive(byte[] frame) {
         route.transmit(scheduler.getNowUs(), WireCost.getAckBytes(frame.length));
         Objects.requireNonNull(listener).handleFrame(frame);
