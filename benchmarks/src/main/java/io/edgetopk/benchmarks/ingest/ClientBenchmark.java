@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Sends the same seeded events through each client to a real site, and checks the ranking at the end. Linux only. */
@@ -41,14 +42,8 @@ public final class ClientBenchmark implements Callable<Integer> {
     private static final int FILE_CHUNK_LINE_COUNT = 100_000;
     private static final long POLL_INTERVAL_NANOS = 5_000_000;
 
-    @Option(names = "--launcher", defaultValue = "${sys:edgetopk.home}/bin/edgetopk", description = "Version to run.")
-    private Path launcher;
-
-    @Option(names = "--dir", defaultValue = "${sys:java.io.tmpdir}", description = "A directory on the disk to use.")
-    private Path parentDirectory;
-
-    @Option(names = "--base-port", defaultValue = "7000", description = "As for 'edgetopk cluster'.")
-    private int basePort;
+    @Mixin
+    private LaunchOptions launch = new LaunchOptions();
 
     @Option(names = "--lines", defaultValue = "10000000", description = "Events of each scenario.")
     private int lineCount;
@@ -63,8 +58,8 @@ public final class ClientBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         Workload workload = IngestLoad.createWorkload(seed, KEY_COUNT);
-        Path directory = Files.createTempDirectory(parentDirectory, "edgetopk-clients");
-        try (var site = new SiteProcess(launcher, parentDirectory, basePort, workload.getK(), 0)) {
+        Path directory = Files.createTempDirectory(launch.getParentDirectory(), "edgetopk-clients");
+        try (var site = launch.startSite(workload.getK(), 0)) {
             new Run(site, workload, directory).measureAll();
         } finally {
             SiteProcess.deleteRecursively(directory);
@@ -179,7 +174,7 @@ public final class ClientBenchmark implements Callable<Integer> {
 
         private Process startShip(String... arguments) throws IOException {
             var command = new ArrayList<>(List.of(
-                    launcher.toString(),
+                    launch.getLauncher().toString(),
                     "ship",
                     "--url=" + site.getSiteUrl(),
                     "--state-dir=" + directory,

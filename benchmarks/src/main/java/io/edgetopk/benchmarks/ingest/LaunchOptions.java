@@ -15,6 +15,10 @@ final class LaunchOptions {
     @Option(names = "--base-port", defaultValue = "7000", description = "As for 'edgetopk cluster'.")
     private int basePort;
 
+    Path getLauncher() {
+        return launcher;
+    }
+
     Path getParentDirectory() {
         return parentDirectory;
     }

@@ -40,6 +40,7 @@ final class FileFollower implements Closeable {
     private List<TrackedFile> rotated = new ArrayList<>();
     private @Nullable TrackedFile live;
     private @Nullable FileStatus lastEmptyLiveStatus;
+    private List<FileStatus> undecidedFiles = List.of();
     private boolean needsResolution = true;
 
     /** {@code saved} is null on the first run, which leaves out the files that have been rotated already. */
@@ -73,6 +74,9 @@ final class FileFollower implements Closeable {
         needsResolution |= liveStatus == null
                 ? live != null
                 : live == null || live.getStatus().inode() != liveStatus.inode();
+        for (FileStatus status : undecidedFiles) {
+            needsResolution |= !status.equals(FileStatus.read(status.path()));
+        }
         if (needsResolution) {
             return resolveFiles();
         }
@@ -293,6 +297,7 @@ final class FileFollower implements Closeable {
             throw new IOException("a gzip file cannot be followed");
         }
         lastEmptyLiveStatus = null;
+        undecidedFiles = resolution.undecidedFiles();
         recovered = null;
         needsResolution = false;
     }

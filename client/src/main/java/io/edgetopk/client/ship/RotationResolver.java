@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +50,9 @@ final class RotationResolver {
      *
      * @param claims in the order of the cursors
      * @param newFiles rotated files to read from the start, oldest first
+     * @param undecidedFiles empty rotated files, each of which can become a copy of the live file or get late writes
      */
-    record Resolution(List<Claim> claims, List<FileStatus> newFiles) {}
+    record Resolution(List<Claim> claims, List<FileStatus> newFiles, List<FileStatus> undecidedFiles) {}
 
     private final Checkpoint checkpoint;
     private final RotationListing listing;
@@ -97,7 +99,12 @@ final class RotationResolver {
         List<Claim> orderedClaims = cursors.stream()
                 .map(cursor -> claims.getOrDefault(cursor, new Claim(cursor, null, Kind.MISSING)))
                 .toList();
-        return new Resolution(orderedClaims, findNewFiles(orderedClaims));
+        List<FileStatus> newFiles = findNewFiles(orderedClaims);
+        List<FileStatus> undecidedFiles = newFiles.stream()
+                .filter(file -> file.size() == 0 && isLiveInodeUnchanged())
+                .toList();
+        newFiles.removeAll(undecidedFiles);
+        return new Resolution(orderedClaims, newFiles, undecidedFiles);
     }
 
     private void claimRenamedFile(Cursor cursor) throws IOException {
@@ -177,14 +184,18 @@ final class RotationResolver {
             }
             firstNewIndex = Math.max(firstNewIndex, listing.rotated().indexOf(claim.file()) + 1);
         }
+        // A late write to an older file can move the horizon past a file that was found but not read yet.
+        Set<Long> unreadFileTimes = orderedClaims.stream()
+                .filter(claim -> claim.kind() == Kind.MISSING
+                        && !claim.cursor().position().hasContent())
+                .map(claim -> claim.cursor().startedNs())
+                .collect(Collectors.toSet());
         var newFiles = new ArrayList<FileStatus>();
         for (FileStatus file :
                 listing.rotated().subList(firstNewIndex, listing.rotated().size())) {
-            boolean canBecomeCopy = file.size() == 0 && isLiveInodeUnchanged();
-            if (file.modifiedNs() > checkpoint.horizonNs()
-                    && !claimedFiles.contains(file)
-                    && !canBecomeCopy
-                    && !isCopyOfLiveFile(file)) {
+            boolean isRecent =
+                    file.modifiedNs() > checkpoint.horizonNs() || unreadFileTimes.contains(file.modifiedNs());
+            if (isRecent && !claimedFiles.contains(file) && !isCopyOfLiveFile(file)) {
                 newFiles.add(file);
             }
         }

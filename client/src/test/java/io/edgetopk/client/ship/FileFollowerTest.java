@@ -227,7 +227,8 @@ class FileFollowerTest {
     }
 
     static IntStream getSeeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 40));
+        IntStream seedsThatFoundBugs = IntStream.of(564, 640);
+        return IntStream.concat(seedsThatFoundBugs, IntStream.range(0, Integer.getInteger("seeds", 40)));
     }
 
     @ParameterizedTest(name = "seed {0}")
