@@ -32,6 +32,7 @@ final class IngestQueue implements BatchSink {
     private final Queue<Entry> appendedEntries = new ArrayDeque<>();
     private final WakeupSignal wakeup;
     private volatile Optional<String> refusal = Optional.of(RECOVERING);
+    private volatile Optional<String> writeRefusal = Optional.empty();
     private volatile long watermark;
 
     private record Entry(EventBatch batch, long submittedNanos, CompletableFuture<AppendResult> result) {}
@@ -62,6 +63,16 @@ final class IngestQueue implements BatchSink {
             newRefusal.ifPresentOrElse(
                     reason -> LOG.info("Refusing events: {}", reason), () -> LOG.info("Accepting events"));
         }
+    }
+
+    /** Sets why the store refuses batches. They still reach it, because any of them may find the disk usable again. */
+    void setWriteRefusal(Optional<String> newRefusal) {
+        writeRefusal = newRefusal;
+    }
+
+    /** Returns why events are refused now, by this queue or by the store. */
+    Optional<String> getNotReadyReason() {
+        return refusal.or(() -> writeRefusal);
     }
 
     /** Returns a watermark that covers every acknowledged event. */

@@ -15,7 +15,7 @@ record SiteMonitor(
     /** Returns the response of {@code GET /v1/status}. */
     Response getStatus() {
         ProtocolDriver.Status coordinator = driver.getStatus();
-        Optional<String> notReadyReason = queue.getRefusal();
+        Optional<String> notReadyReason = queue.getNotReadyReason();
         return Response.json(200, json -> {
             json.writeStartObject();
             json.writeStringField("site", siteId);

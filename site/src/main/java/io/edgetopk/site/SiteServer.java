@@ -102,11 +102,11 @@ public final class SiteServer {
         metrics.addGauge(
                 "edgetopk_site_ready",
                 "1 if the site accepts events.",
-                () -> queue.getRefusal().isEmpty() ? 1 : 0);
+                () -> queue.getNotReadyReason().isEmpty() ? 1 : 0);
         Router router = new Router()
                 .addAsyncRoute("POST", "/v1/events", Scope.INGEST, new IngestHandler(siteId, queue, metrics))
                 .addRoute("GET", "/v1/status", Scope.ANY, request -> getStatus())
-                .addMonitoringRoutes(metrics, queue::getRefusal);
+                .addMonitoringRoutes(metrics, queue::getNotReadyReason);
         mirrorApi.register(router, metrics);
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestHandler.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)

@@ -51,6 +51,7 @@ final class SiteWriter {
             if (getNowMs() >= nextMaintenanceMs || !hasCapacity) {
                 maintainStore();
             }
+            queue.setWriteRefusal(store.getWriteRefusal());
             if (!hasCapacity) {
                 wakeup.awaitSignal(CAPACITY_POLL_INTERVAL_MS);
             } else if (queue.isEmpty() || !committer.canAppend()) {

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * nothing to undo.
  */
 final class CommitGroup {
-    private static final int REUSED_ID_COUNT = 8192;
+    private static final int MAX_EVENTS_PER_RECORD = 8192;
 
     private record Completion(Consumer<AppendResult> callback, AppendResult result) {}
 
@@ -25,7 +25,7 @@ final class CommitGroup {
     /** The sender states as they will be after this group. */
     private final Map<Sender, long[]> senderStates = new HashMap<>();
 
-    private final int[] reusedIds = new int[REUSED_ID_COUNT];
+    private final int[] ids = new int[MAX_EVENTS_PER_RECORD];
     private long eventCount;
 
     CommitGroup(StoreState state) {
@@ -121,13 +121,13 @@ final class CommitGroup {
     private AppendResult.Saved writeEvents(EventBatch batch, int repeatedCount, int expiredCount) {
         int count = batch.getEventCount();
         long first = state.getWatermark() + eventCount + 1;
-        if (count > 0) {
-            int[] ids = count <= reusedIds.length ? reusedIds : new int[count];
-            CountTable table = state.getCounts().getTable();
-            table.resolveIds(batch, ids);
-            LogRecords.writeEvents(records, ids, count, table.getKeyCount());
-            eventCount += count;
+        CountTable table = state.getCounts().getTable();
+        for (int start = 0; start < count; start += ids.length) {
+            int idCount = Math.min(ids.length, count - start);
+            table.resolveIds(batch, start, idCount, ids);
+            LogRecords.writeEvents(records, ids, idCount, table.getKeyCount());
         }
+        eventCount += count;
         return new AppendResult.Saved(first, first + count - 1, false, repeatedCount, expiredCount);
     }
 

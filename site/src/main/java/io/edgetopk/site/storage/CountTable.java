@@ -32,9 +32,9 @@ final class CountTable {
         return counts.getSize();
     }
 
-    /** Stores the id of each event's key in {@code ids}. New keys get the next ids, and a count of 0. */
-    void resolveIds(EventBatch batch, int[] ids) {
-        dictionary.resolveIds(batch, ids);
+    /** Like {@link KeyDictionary#resolveIds}. New keys get the next ids, and a count of 0. */
+    void resolveIds(EventBatch batch, int firstEvent, int eventCount, int[] ids) {
+        dictionary.resolveIds(batch, firstEvent, eventCount, ids);
         counts.growTo(getArena().getKeyCount());
     }
 
@@ -47,7 +47,7 @@ final class CountTable {
             keys.addKey(input.skip(length), length);
         }
         int expectedKeyCount = getKeyCount() + keys.getEventCount();
-        resolveIds(keys, new int[keys.getEventCount()]);
+        resolveIds(keys, 0, keys.getEventCount(), new int[keys.getEventCount()]);
         if (getKeyCount() != expectedKeyCount) {
             throw new IllegalStateException("keyCount=" + getKeyCount() + " after reading keys, expected "
                     + expectedKeyCount + ": a key is defined twice");

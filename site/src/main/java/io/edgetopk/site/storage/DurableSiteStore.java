@@ -75,6 +75,11 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
+    public Optional<String> getWriteRefusal() {
+        return writeFailed || (isDiskFull() && isAtMemoryLimit()) ? Optional.of(DISK_FULL.message()) : Optional.empty();
+    }
+
+    @Override
     public void append(EventBatch batch, Consumer<AppendResult> callback) {
         checkPhase(Phase.APPENDING);
         // While writes fail, a batch could only add keys that have to be logged later.

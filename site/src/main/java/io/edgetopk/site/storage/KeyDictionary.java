@@ -60,17 +60,18 @@ final class KeyDictionary {
     }
 
     /**
-     * Stores the id of each event's key in {@code ids}, adding the keys that are new.
+     * Stores the key ids of {@code eventCount} events at the start of {@code ids}, adding the keys that are new.
      *
      * <p>A lookup is two dependent cache misses: the slot, then the record. For a group of events it prefetches all
      * slots, then all records, so that the misses overlap.
      */
-    void resolveIds(EventBatch batch, int[] ids) {
-        for (int start = 0; start < batch.getEventCount(); start += GROUP_SIZE) {
-            int count = Math.min(GROUP_SIZE, batch.getEventCount() - start);
+    void resolveIds(EventBatch batch, int firstEvent, int eventCount, int[] ids) {
+        for (int done = 0; done < eventCount; done += GROUP_SIZE) {
+            int start = firstEvent + done;
+            int count = Math.min(GROUP_SIZE, eventCount - done);
             prefetchSlots(batch, start, count);
             prefetchRecords(batch, start, count);
-            compareKeys(batch, start, count, ids);
+            compareKeys(batch, start, count, ids, done);
         }
     }
 
@@ -135,13 +136,13 @@ final class KeyDictionary {
         memory.prefetch(recordAddresses, 2 * count);
     }
 
-    private void compareKeys(EventBatch batch, int start, int count, int[] ids) {
+    private void compareKeys(EventBatch batch, int start, int count, int[] ids, int idOffset) {
         byte[] bytes = batch.getBytes();
         for (int i = 0; i < count; i++) {
             int offset = batch.getKeyOffset(start + i);
             int length = batch.getKeyLength(start + i);
             long address = getRecordAddress(groupSlots[i]);
-            ids[start + i] = groupSlots[i] != 0 && arena.hasKey(address, bytes, offset, length)
+            ids[idOffset + i] = groupSlots[i] != 0 && arena.hasKey(address, bytes, offset, length)
                     ? arena.getId(address)
                     : resolveId(groupHashes[i], bytes, offset, length);
         }

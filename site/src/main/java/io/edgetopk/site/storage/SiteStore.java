@@ -3,6 +3,7 @@ package io.edgetopk.site.storage;
 import io.edgetopk.protocol.site.SiteLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,9 @@ public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
 
     /** Returns false while {@link #append} would refuse with {@link AppendResult.Reason#OVERLOADED}. */
     boolean hasCapacity();
+
+    /** Returns the message of {@link AppendResult.Reason#DISK_FULL} while batches are refused for that reason. */
+    Optional<String> getWriteRefusal();
 
     /**
      * Adds a batch to the current group. The batch and its array can be reused on return.

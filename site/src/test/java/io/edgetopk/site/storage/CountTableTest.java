@@ -24,7 +24,7 @@ final class CountTableTest {
         EventBatch batch = StoreFixture.createBatch(StoreFixture.createKeys("key", 200_000));
         for (int pass = 0; pass < 2; pass++) {
             int[] ids = new int[batch.getEventCount()];
-            table.resolveIds(batch, ids);
+            table.resolveIds(batch, 0, ids.length, ids);
             assertThat(ids).isEqualTo(IntStream.range(0, ids.length).toArray());
         }
         assertThat(IntStream.range(0, 200_000).allMatch(id -> table.getKey(id).equals(Key.of("key" + id))))
@@ -62,7 +62,7 @@ final class CountTableTest {
         }
         int[] ids = new int[keys.size()];
         for (int pass = 0; pass < 2; pass++) {
-            table.resolveIds(StoreFixture.createBatch(keys), ids);
+            table.resolveIds(StoreFixture.createBatch(keys), 0, ids.length, ids);
             assertThat(ids).isEqualTo(IntStream.range(0, ids.length).toArray());
         }
         IntStream.of(ids).forEach(id -> table.getCounts().addSealed(id, id + 1));

@@ -21,12 +21,14 @@ final class DiskFailureTest {
             StoreFixture.assertRefused(fixture.commitKeys(createKeys(i + "/", 100_000)), AppendResult.Reason.DISK_FULL);
         }
         assertThat(fixture.store.getStatistics().diskFull()).isTrue();
+        assertThat(fixture.store.getWriteRefusal()).isPresent();
         assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(100_001);
         assertThat(fixture.store.sealCut().findLargest(0, 10)).hasSize(1);
 
         fixture.disk.setCapacityBytes(Long.MAX_VALUE);
         fixture.store.maintain();
         assertThat(fixture.store.getStatistics().diskFull()).isFalse();
+        assertThat(fixture.store.getWriteRefusal()).isEmpty();
         assertThat(fixture.commitKeys("0/7", "b")).isEqualTo(new AppendResult.Saved(2, 3, false, 0, 0));
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.sealCut().findLargest(0, 10).stream().map(entry -> entry.key() + "=" + entry.count()))
@@ -39,6 +41,8 @@ final class DiskFailureTest {
         fixture.disk.setCapacityBytes(5 << 20);
         int batchCount = 0;
         while (fixture.commitKeys(createKeys(batchCount + "/".repeat(200), 100)) instanceof AppendResult.Saved) {
+            assertThat(fixture.store.getWriteRefusal().isPresent())
+                    .isEqualTo(fixture.store.getStatistics().tableBytes() >= fixture.settings.tableBytes());
             batchCount++;
             fixture.finishTasks();
         }
