@@ -229,6 +229,27 @@ class ProtocolScenarioTest {
     }
 
     @Test
+    void rebuiltClusterKeepsGenerationsAndLostLogs() {
+        addEverywhere(Map.of("a", 30L, "b", 20L));
+        cluster.commit(Commands.reset("s0"));
+        cluster.runFor(3000);
+        last.counts.clear();
+        cluster.restart(last);
+        cluster.runFor(1000);
+        cluster.startEmptyCoordinator();
+        cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, List.of("s0", "s1", "s2")));
+        cluster.sites.forEach(cluster::connect);
+        cluster.runFor(3000);
+        assertThat(cluster.coordinator.getUnavailableReason()).endsWith("have not reported yet: s2");
+
+        cluster.commit(Commands.reset("s2"));
+        cluster.runFor(2000);
+        assertThat(cluster.getAnswer().sites())
+                .extracting(Answer.Site::generation)
+                .containsExactly(2, 1, 2);
+    }
+
+    @Test
     void siteOfAnotherClusterIsNotCounted() {
         cluster.startEmptyCoordinator();
         cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID + 1, List.of()));

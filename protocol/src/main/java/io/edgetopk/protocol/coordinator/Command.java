@@ -26,7 +26,7 @@ sealed interface Command {
     }
 
     /** A site has connected. */
-    record Open(String siteId, long clusterId, long logId) implements Update {}
+    record Open(String siteId, long clusterId, int generation, long logId) implements Update {}
 
     /**
      * A site's next certificate. It includes the plans that the site adopted, so plans need no entry of their own.

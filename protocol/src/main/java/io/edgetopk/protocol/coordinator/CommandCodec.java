@@ -107,6 +107,7 @@ final class CommandCodec {
         } else if (update instanceof Open open) {
             writer.writeEnum(UpdateType.OPEN);
             writer.writeLong(open.clusterId());
+            writer.writeUnsigned(open.generation());
             writer.writeLong(open.logId());
         } else if (update instanceof MarkLogLost lost) {
             writer.writeEnum(UpdateType.MARK_LOG_LOST);
@@ -129,7 +130,7 @@ final class CommandCodec {
                         reader.readLong(),
                         reader.readList(reader::readBytes),
                         reader.readBytes());
-            case OPEN -> new Open(siteId, reader.readLong(), reader.readLong());
+            case OPEN -> new Open(siteId, reader.readLong(), reader.readInt("generation"), reader.readLong());
             case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));
             case SET_REACHABLE -> new SetReachable(siteId, reader.readBoolean());
         };

@@ -285,7 +285,11 @@ final class Leader {
 
     private void openLink(SiteLink link) {
         openingLinks.add(link);
-        queue.add(new Open(link.siteId(), link.hello().clusterId(), link.hello().logId()));
+        queue.add(new Open(
+                link.siteId(),
+                link.hello().clusterId(),
+                link.hello().generation(),
+                link.hello().logId()));
     }
 
     private void completeOpen(SiteLink link, Targets currentTargets, long nowMs, Output output) {

@@ -167,8 +167,11 @@ final class ReplicatedState {
         if (registered == null && open.clusterId() == 0) {
             site.sealedAtMs = monotonicMs; // A log acknowledges nothing before it is registered.
         }
-        // A rebuilt cluster expects the log that the site had, which was registered.
-        if (site.logId == 0 && !(site.awaited && open.clusterId() == 0)) {
+        // A rebuilt cluster expects the intact log that the site had, and continues its generation.
+        if (site.logId == 0 && !(site.awaited && open.generation() == 0)) {
+            if (site.awaited || registered == null) {
+                site.generation = Math.max(site.generation, open.generation());
+            }
             site.logId = open.logId();
         } else if (site.logId != open.logId()) {
             markLogLost(site);

@@ -16,8 +16,10 @@ public sealed interface Message {
      * Site to replica: identifies the site's log.
      *
      * @param clusterId 0 if the log is not registered yet
+     * @param generation for a rebuilt cluster; 0 if the log is not registered or is known to lack events
      */
-    record Hello(long clusterId, long logId, StreamId streamId, int linkBytesPerSecond) implements Message {}
+    record Hello(long clusterId, int generation, long logId, StreamId streamId, int linkBytesPerSecond)
+            implements Message {}
 
     /**
      * Leader to site: opens a session.

@@ -52,6 +52,7 @@ public final class MessageCodec {
             writer.writeEnum(Type.HELLO);
             writer.writeUnsigned(WIRE_VERSION);
             writer.writeLong(hello.clusterId());
+            writer.writeUnsigned(hello.generation());
             writer.writeLong(hello.logId());
             writeStreamId(writer, hello.streamId());
             writer.writeUnsigned(hello.linkBytesPerSecond());
@@ -118,6 +119,7 @@ public final class MessageCodec {
         reader.readInt("wire version", WIRE_VERSION, WIRE_VERSION);
         return new Hello(
                 reader.readLong(),
+                reader.readInt("generation"),
                 reader.readLong(),
                 readStreamId(reader),
                 reader.readInt("linkBytesPerSecond", 1, Integer.MAX_VALUE));

@@ -258,7 +258,8 @@ public final class SiteProtocol {
 
     private Hello createHello() {
         long clusterId = registration == null ? 0 : registration.clusterId();
-        return new Hello(clusterId, log.getLogId(), stream.getId(), settings.linkBytesPerSecond());
+        int generation = registration == null || registration.diverged() ? 0 : registration.generation();
+        return new Hello(clusterId, generation, log.getLogId(), stream.getId(), settings.linkBytesPerSecond());
     }
 
     private static void send(long linkId, Message message, Output output) {
