@@ -31,8 +31,12 @@ with a hash map and a sort, with watermarks moving in both directions.
 
 These are single runs on a 32-core AMD EPYC VM that was running other work (load average 10 for the first two rows, 70
 for the others). Generation is about 9 ns of the 28 ns that an event takes; the rest is the cache miss on a 40 MB array.
-I expected transparent huge pages to help, but measured 24 and 97 million with them, so they stay off. Partitioning
-events by key before counting might halve the time, and was not tried.
+I expected transparent huge pages to help, but measured 24 and 97 million with them, so they stay off.
+
+I also kept the low byte of each count in an array of its own (5 MB), with a carry into the large one. In three
+alternating pairs it gave 243 to 315 (8 threads), 337 to 237 and 370 to 395 million events/s (16 threads): no gain that
+this machine could show, for a harder invariant in the one class that must be beyond doubt. It was not kept.
+Partitioning events by key before counting was not tried.
 
 ## What the readers must not do
 

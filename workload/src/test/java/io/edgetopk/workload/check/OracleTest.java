@@ -13,23 +13,31 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OracleTest {
     private static final int SITE_COUNT = 4;
-    private static final int MAX_WATERMARK = 20_000;
+    private static final int MAX_WATERMARK = 60_000;
 
     @ParameterizedTest
-    @EnumSource(WorkloadKind.class)
-    void agreesWithSortingAllCountsAsWatermarksMoveInBothDirections(WorkloadKind kind) {
-        Workload workload = new Workload(WorkloadSettings.of(kind, 7, 500, 3000), SITE_COUNT, 10);
+    @CsvSource({
+        "ZIPF, 3000, 3",
+        "MIXED, 3000, 3",
+        "TIES, 3000, 3",
+        "FLAT, 3000, 3",
+        "ZIPF, 30, 1",
+        "FLAT, 14, 1",
+        "TIES, 21, 2"
+    })
+    void agreesWithSortingAllCountsAsWatermarksMoveInBothDirections(WorkloadKind kind, int keyCount, int threadCount) {
+        Workload workload = new Workload(WorkloadSettings.of(kind, 7, 500, keyCount), SITE_COUNT, 10);
         List<LogId> logs = IntStream.range(0, SITE_COUNT)
                 .mapToObj(index -> new LogId("s" + index, 1))
                 .toList();
         List<List<String>> keys = IntStream.range(0, SITE_COUNT)
                 .mapToObj(index -> workload.openStream(index).readKeys(0, MAX_WATERMARK))
                 .toList();
-        Oracle oracle = new Oracle(new ReplayedEvents(workload, logs), 3);
+        Oracle oracle = new Oracle(new ReplayedEvents(workload, logs), threadCount);
         Random random = new Random(kind.name().hashCode());
 
         for (int step = 0; step < 60; step++) {
