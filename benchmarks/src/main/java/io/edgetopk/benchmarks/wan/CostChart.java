@@ -10,7 +10,7 @@ final class CostChart {
     private static final String PRODUCT = "edgetopk";
     private static final List<String> AXIS_LABELS =
             List.of("10 B", "100 B", "1 kB", "10 kB", "100 kB", "1 MB", "10 MB");
-    private static final int WIDTH = 860;
+    private static final int WIDTH = 900;
     private static final int PLOT_LEFT = 250;
     private static final int PLOT_TOP = 56;
     private static final int DECADE_WIDTH = 84;

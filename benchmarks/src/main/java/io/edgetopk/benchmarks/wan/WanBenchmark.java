@@ -41,7 +41,7 @@ public final class WanBenchmark implements Callable<Integer> {
     @Option(names = "--baselines", description = "Also runs the baselines, with the tick that the protocol chose.")
     private boolean runBaselines;
 
-    @Option(names = "--chart", paramLabel = "FILE", description = "Writes the comparison as an SVG file.")
+    @Option(names = "--chart", paramLabel = "FILE", description = "Draws the comparison of the first seed as SVG.")
     private @Nullable Path chartFile;
 
     @Option(names = "--sites", description = "Overrides the number of sites.")
@@ -83,7 +83,11 @@ public final class WanBenchmark implements Callable<Integer> {
         }
         command.commandLine().getOut().append(Report.format(results)).flush();
         if (chartFile != null) {
-            Files.writeString(chartFile, CostChart.draw(results));
+            Files.writeString(
+                    chartFile,
+                    CostChart.draw(results.stream()
+                            .filter(result -> result.seed() == seeds.get(0))
+                            .toList()));
         }
         return results.size() == runs.size() ? 0 : 1;
     }

@@ -38,7 +38,7 @@ final class SiteDriver extends ProtocolDriver {
 
     void start() {
         cluster.getCoordinators().forEach(this::scheduleConnect);
-        checkRelay();
+        process.repeat(RELAY_CHECK_INTERVAL_US, this::checkRelay);
         call(protocol::handleTimer);
     }
 
@@ -79,7 +79,6 @@ final class SiteDriver extends ProtocolDriver {
                         () -> relayInUse = false);
             }
         }
-        process.schedule(RELAY_CHECK_INTERVAL_US, this::checkRelay);
     }
 
     private void checkRelayLink(long linkId) {
