@@ -9,6 +9,7 @@ import io.edgetopk.workload.check.LogId;
 import io.edgetopk.workload.history.RunDescription;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,9 @@ import java.util.Optional;
  */
 record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
     private static final long POLL_INTERVAL_MS = 200;
+
+    /** An answer for thousands of sites takes seconds over a site's link. */
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(20);
 
     /** Puts s2 before s10. */
     private static final Comparator<String> SITE_ORDER =
@@ -63,6 +67,7 @@ record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
                 settings.coordinatorUrls(),
                 settings.coordinatorClients()
                         .createBuilder()
+                        .requestTimeout(ANSWER_TIMEOUT)
                         .retryTimeout(settings.recoveryTimeout())
                         .build());
         long deadlineMs = RunClock.getTimeMs() + settings.recoveryTimeout().toMillis();
