@@ -287,7 +287,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Also runs the tests tagged "system", which need the programs that .ci/run installs. -->
+    <!-- Also runs the tests tagged "system": those that need programs from .ci/run, and the long fault suites. -->
     <profile>
       <id>system</id>
       <properties>

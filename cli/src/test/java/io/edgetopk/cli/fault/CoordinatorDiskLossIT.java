@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("system")
 class CoordinatorDiskLossIT extends FaultTestBase {
     CoordinatorDiskLossIT() {
         super(WorkloadKind.REGIONAL, 100, /* usesProxies= */ false);

@@ -22,9 +22,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Site s1 and its two mirrors lose processes and disks under load. No acknowledged event may be lost or repeated. */
+@Tag("system")
 class MirrorIT extends FaultTestBase {
     private static final List<String> SITE = List.of("s1");
     private static final List<String> FIRST = List.of("s1.m1");

@@ -6,11 +6,13 @@ import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(value = OS.LINUX, disabledReason = "the proxies listen on several loopback addresses")
+@Tag("system")
 class PartitionIT extends FaultTestBase {
     PartitionIT() {
         super(WorkloadKind.DRIFTING, 100, /* usesProxies= */ true);

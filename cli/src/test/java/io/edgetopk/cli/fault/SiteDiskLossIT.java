@@ -12,9 +12,11 @@ import io.edgetopk.workload.stream.WorkloadKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The top 3 of a stationary Zipf stream are far apart, so their order can be proved without a lost site. */
+@Tag("system")
 class SiteDiskLossIT extends FaultTestBase {
     private static final List<String> LOST = List.of("s1");
 
