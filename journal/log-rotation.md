@@ -49,3 +49,11 @@ Afterwards all three modes were exact: rename, `copytruncate`, and `copytruncate
 (280 to 314 rotations and 18 to 24 kills each). In the last mode the shipper fell behind until the rotations stopped: each
 archive began with megabytes of NULs, so a resolution took longer than the time to the next rotation and had to restart.
 That needs rotations less than a second apart, and was left as it is.
+
+## Longer runs
+
+1,500 seeds of the random histories then lost lines in two. A reused live inode made an empty rotated file look like a copy
+for good, so its late writes were missed; such a file is now watched until it changes. And a late write to an older file
+moved the horizon past a newer one that was found but not yet read, and then compressed during a restart; its saved
+modification time now identifies it. Both seeds are in the test. After that, 2,738 seeds passed.
+Run more with `mvn test -pl client -Dtest=FileFollowerTest -Dseeds=3000`.

@@ -35,3 +35,23 @@ shorter than the position, which looks like a truncation and would count the who
 At first every 409 stopped the shipper, and the only way on was to delete the state and count the live file twice. A gap
 proves that the site lacks the pending batch, so the shipper now warns and continues under a new producer id. A conflict
 or a sequence that is too old means that the state is behind the site, and still stops it.
+
+## Speed and memory
+
+Three alternating runs of `benchmarks/clients --lines 6000000 --seed 7` on an idle machine, before and after two changes
+made together. The first acts only on `--follow`.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| Pause 50 ms between polls unless there is a backlog | Lines per CPU-second at 200,000 lines/s | 555,000 to 611,000 | 617,000 to 623,000 |
+| | Median age of the oldest unsaved line | 35 to 37 ms | 49 ms |
+| Serial collector with a 24 MB young generation | Peak resident MB, combined log | 263 to 270 | 136 to 140 |
+| | Peak resident MB, JSON log | 817 to 1,245 | 166 to 184 |
+
+The pause was expected to save far more than 5%. Without it the syncs evidently paced the loop already. It stays because it
+bounds the syncs on the edge machine's log disk to 20 polls a second, whatever that disk's speed.
+
+Batches of 4 MiB instead of 1 MiB gained nothing (7.3 to 9.0 s against 6.8 to 7.4 s, on the loaded machine). Keys and
+combined lines ship at nearly the same rate, so parsing is not the limit. One batch is in flight at a time, and its save,
+its transfer and the site's commit run in sequence; overlapping them needs two pending batches in the state file, and was
+not built, as the rate is five times what a site receives.
