@@ -66,7 +66,7 @@ public final class CoordinatorServer implements Closeable {
         advertisedSiteAddress = chooseSiteAddress(settings);
         driver = new ProtocolDriver(new CoordinatorProtocol(settings.ranking()), history, new DriverEnvironment());
         replica = new Replica(
-                createReplicaSettings(settings, credentials), driver, Commands.barrier(), this::createDetails);
+                createReplicaSettings(settings, credentials), driver,  this::createDetails);
         reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, history);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);

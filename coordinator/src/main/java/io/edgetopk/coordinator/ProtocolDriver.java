@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator;
 
+import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
@@ -96,7 +97,12 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     @Override
-    public void handleLeadershipChanged(Leadership leadership) {
+public byte[] createBarrierCommand(boolean isAfterStart) {
+return isAfterStart ? Commands.barrierAfterRestart() : Commands.barrier();
+}
+
+@Override
+public void handleLeadershipChanged(Leadership leadership) {
         submitStep(nowMs -> protocol.handleLeaderChanged(leadership.term(), leadership.isSelf(), nowMs));
         environment.handleLeadershipChanged(leadership);
     }

@@ -116,18 +116,22 @@ final class AnswerPoller implements AutoCloseable {
                 return;
             }
             highestVersion = answer.version();
+            boolean isFresh = answer.status() == TopK.Status.LIVE
+                    && answer.sites().stream()
+                                    .filter(site -> site.watermark() > 0)
+                                    .count()
+                            == traffic.getSpec().siteCount;
+            // The model has events before its sites register and keeps few cuts, so it cannot judge the start.
+            if (!isFresh && checkedCount == 0) {
+                return;
+            }
             double provedSeconds = fleet.getNowSeconds()
                     - (System.currentTimeMillis() - answer.asOf().toEpochMilli()) / 1e3;
-            // A real site has no events before it registers. The model has, so stale flags count once all have
-            // reported.
-            boolean isComplete =
-                    answer.sites().stream().filter(site -> site.watermark() > 0).count() == traffic.getSpec().siteCount;
-            monitor.check(convertAnswer(answer), isComplete ? provedSeconds : 0, nowSeconds);
+            monitor.check(convertAnswer(answer), provedSeconds, nowSeconds);
             checkedCount++;
             long eventCount =
                     answer.sites().stream().mapToLong(TopK.Site::watermark).sum();
-
-            if (isComplete && answer.status() == TopK.Status.LIVE && eventCount > freshEventCount) {
+            if (isFresh && eventCount > freshEventCount) {
                 if (!Double.isNaN(lastFreshSeconds)) {
                     maxGapSeconds = Math.max(maxGapSeconds, nowSeconds - lastFreshSeconds);
                 }

@@ -114,7 +114,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             for (Phase phase : phases) {
                 measurePhase(phase, poller);
             }
-            System.out.println("\nAll " + poller.getCheckedCount() + " versions that were read are exact.");
+            System.out.println(
+                    "\nAll " + poller.getCheckedCount() + " versions that were read after the start are exact.");
         }
         return 0;
     }

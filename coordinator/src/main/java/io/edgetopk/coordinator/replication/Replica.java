@@ -46,7 +46,6 @@ public final class Replica implements Closeable {
 
     private final ReplicaSettings settings;
     private final ReplicatedStateMachine stateMachine;
-    private final byte[] barrierCommand;
     private final Supplier<JsonNode> details;
     private final DataDirectory directory;
     private final PeerClient client;
@@ -69,29 +68,25 @@ public final class Replica implements Closeable {
     /**
      * Locks the data directory. Nothing runs until {@link #start}.
      *
-     * @param barrierCommand the command that {@link #awaitBarrier} commits
      * @param details supplies {@link ReplicaReport#details}, on any thread
      */
     public Replica(
             ReplicaSettings settings,
             ReplicatedStateMachine stateMachine,
-            byte[] barrierCommand,
             Supplier<JsonNode> details)
             throws IOException {
-        this(settings, stateMachine, barrierCommand, details, List.of());
+        this(settings, stateMachine, details, List.of());
     }
 
     /** @param interceptors see each request from a peer before the restart gate does */
     Replica(
             ReplicaSettings settings,
             ReplicatedStateMachine stateMachine,
-            byte[] barrierCommand,
             Supplier<JsonNode> details,
             List<ServerInterceptor> interceptors)
             throws IOException {
         this.settings = settings;
         this.stateMachine = stateMachine;
-        this.barrierCommand = barrierCommand.clone();
         this.details = details;
         client = new PeerClient(settings);
         directory = DataDirectory.open(settings.dataDirectory(), settings.id());
@@ -275,7 +270,8 @@ public final class Replica implements Closeable {
 
     private CompletableFuture<Long> commitBarrier() {
         int timeoutMs = settings.getRequestTimeoutMs();
-        CompletableFuture<Long> applied = callLeader(PeerMethods.SUBMIT, barrierCommand, node::appendCommand, timeoutMs)
+byte[] command = stateMachine.createBarrierCommand(!recovery.isRecovered());
+CompletableFuture<Long> applied = callLeader(PeerMethods.SUBMIT, command, node::appendCommand, timeoutMs)
                 .thenCompose(result -> node.awaitApplied(result.logIndex()).thenApply(ignored -> result.logIndex()));
         return limitRead(applied).thenApply(logIndex -> {
             recovery.markRecovered();

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
  * The deterministic state that a {@link Replica} replicates.
  *
  * <p>{@link #applyCommand}, {@link #captureSnapshot} and {@link #restoreSnapshot} are never called concurrently with
- * each other. The two notifications may arrive on any thread and must not block.
+ * each other. The other methods may be called on any thread and must not block.
  */
 public interface ReplicatedStateMachine {
     /**
@@ -24,7 +24,10 @@ public interface ReplicatedStateMachine {
 
     void restoreSnapshot(long logIndex, byte[] snapshot);
 
-    void handleLeadershipChanged(Leadership leadership);
+    /** Returns the command of a barrier. {@code isAfterStart} is true until one of them has been applied here. */
+byte[] createBarrierCommand(boolean isAfterStart);
+
+void handleLeadershipChanged(Leadership leadership);
 
     /** Reports that the replica has stopped and that the process must be restarted. */
     void handleFatalError(Throwable cause);

@@ -75,7 +75,7 @@ final class TestGroup implements AutoCloseable {
         var replica = new Replica(
                 createSettings(id, NodeRole.COORDINATOR),
                 stateMachine,
-                new byte[0],
+                
                 NullNode::getInstance,
                 List.of(new Partition(id)));
         stateMachines.put(id, stateMachine);
