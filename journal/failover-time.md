@@ -1,0 +1,36 @@
+# Failover time
+
+## Problem
+
+At most 3 s may pass between fresh answers when the leader is killed or paused. The last answer can already be a tick old,
+up to 1.5 s, which leaves 1.5 s for detection, the election and the sites' new reports.
+
+## Choices
+
+- **Election timeout of 300 to 500 ms.** Ratis's follower sleeps a whole timeout and then checks, so detection takes up to
+  twice that: 1 s. A longer timeout does not fit. The upper value is also how long a leader may go without a majority, so a
+  shorter one risks elections on a busy machine. No other value was timed with the product.
+- **Followers send each other a harmless pre-vote** when they first meet, so that an election does not pay for a TLS
+  handshake and class loading. Not timed alone.
+- **Connections are renewed when a peer returns**, because gRPC backs off for up to two minutes. The first version also did
+  this on the leader, which cut the follower's catch-up twice, 3 s and 6 s later. The leader now does it only if the follower
+  has not answered.
+
+## Results
+
+The longest gap between live answers with more events, from `benchmarks/coordinator` with 400 sites and a tick of 1 to 1.5 s:
+
+| Machine | Kill, s | Pause, s |
+|---|---|---|
+| Idle, reads behind barrier entries (80a3a7d) | 2.17, 2.55, 2.60 | 1.54, 2.29, 2.82 |
+| Idle (11b1ddb) | 1.29, 1.61, 2.91 | 1.06, 1.30, 1.80 |
+| Load average rising from 27 to 73 on 32 cores | 1.61, 2.14, 4.10 | 2.38, 2.98, 3.65 |
+
+The spread is mostly the point of the tick at which the fault comes, so the first two rows show no difference. In the 4.10 s
+run, the first election failed and the second began 1.35 s later. In the 3.65 s run, the new leader took 1.9 s from its
+election to a live answer. No phase without a fault had an election, up to a load average of 85.
+
+## Not tried
+
+A follower could start an election as soon as the leader's connection is reset, or retry a failed election at once. Ratis
+offers only a forced election, which skips the pre-vote and could depose a working leader.

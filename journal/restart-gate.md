@@ -1,0 +1,41 @@
+# The restart gate
+
+## Problem
+
+A replica that returns with an old disk can lose a committed write. Commit on A and B while C is down, stop A, restore B from
+a backup and start B and C: they elect a leader without the write. `RestartGateTest.forcedRecoveryServesWithoutTheMissingReplica`
+reproduces this with the gate overridden. The replica is not told of the restore, and a restart of all replicas must still
+come up without an operator.
+
+## Options
+
+These were judged from the Ratis 3.3.1 source; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Rejoin under a new id after every restart | Needs a live majority, so a restart of all replicas never ends |
+| No vote until caught up | The same deadlock: with no leader, nobody catches up |
+| Start as a listener | The stored membership overrides the start-up role |
+| A first-election timeout of an hour | The timer thread keeps sleeping after the gate opens, and blocks the next election |
+| Pause elections through the admin API | Possible only after the start, which is a race, and a paused candidate stays one after the resume |
+| Start Ratis twice, first without elections | Doubles the replay, and goes through a close path with a known deadlock (RATIS-2719) |
+| Wrap the outgoing RPC layer | `GrpcLogAppender` casts it to a final class |
+| **A fence, enforced on incoming requests** | Chosen |
+
+The fence is the highest term and the newest log position among enough peers. The replica votes as if that log were its own,
+so it can vote safely before it has caught up. [docs/replication.md](../docs/replication.md) has the argument.
+
+## What the first design missed
+
+- **A candidate's vote for itself** passes no interceptor. A restored replica could win a term in which it had already voted
+  for another. Each voter now asks the candidate for its fence, at the cost of one more round trip in each vote.
+- **Three of four peers are not enough by themselves** in a group of five. The unheard one may be the leader, with an entry
+  that only it and the restarted replica held when the others answered. The leader of the highest term must be among them.
+- **A disk from before a rebuild** has terms and indexes that can match the new log by coincidence. The stamp of the first
+  entry now identifies the group.
+- **An idle leader does not repair a shortened log** (RATIS-2523), so a recovering replica submits barriers until it applies one.
+
+## Cost
+
+A killed replica was ready again after 3.9 to 4.4 s in six runs with 400 sites on an idle VM, JVM start included. In one
+first start, the fence took 0.3 s after the process listened. A replica of three that restarts while another is down waits.
