@@ -34,3 +34,9 @@ election to a live answer. No phase without a fault had an election, up to a loa
 
 A follower could start an election as soon as the leader's connection is reset, or retry a failed election at once. Ratis
 offers only a forced election, which skips the pre-vote and could depose a working leader.
+
+## 4,000 sites
+
+Two attempts with `benchmarks/coordinator --sites 4000` gave no figures. All 4,000 sites linked to the three replicas, with
+1.16 million tracked entries, and the ranking was live at times. But the VM's load average was 60 to 200, sites fell more than
+five seconds behind, and the benchmark stopped because its model keeps only a site's last few cuts. It needs an idle machine.

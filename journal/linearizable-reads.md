@@ -16,7 +16,7 @@ steps and no more.
 | Step | Commit | Leader: cores | p50 ms | p99 ms |
 |---|---|---|---|---|
 | Read index at the commit index | d539822 | 2.03 to 2.10 | 1.4 to 1.6 | 29 to 40 |
-| and a gap of 3 ms between rounds under load | the parent of 414a06e | 1.32 to 1.47 | 4.3 to 4.7 | 39 to 45 |
+| and a gap of 3 ms between rounds under load | 94a62f7 | 1.32 to 1.47 | 4.3 to 4.7 | 39 to 45 |
 | and serving the leader's applied index | 414a06e | 1.32 to 1.42 | 5.6 to 6.6 | 21 to 25 |
 
 The first design (80a3a7d) against the last (11b1ddb), alternately, three runs each on an idle VM. The second commit also

@@ -8,7 +8,6 @@ import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.Replica;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.Answer;
-import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
@@ -65,8 +64,7 @@ public final class CoordinatorServer implements Closeable {
                 NodeCredentials.load(settings.tlsDirectory(), new NodeIdentity(NodeRole.COORDINATOR, settings.id()));
         advertisedSiteAddress = chooseSiteAddress(settings);
         driver = new ProtocolDriver(new CoordinatorProtocol(settings.ranking()), history, new DriverEnvironment());
-        replica = new Replica(
-                createReplicaSettings(settings, credentials), driver,  this::createDetails);
+        replica = new Replica(createReplicaSettings(settings, credentials), driver, this::createDetails);
         reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, history);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);

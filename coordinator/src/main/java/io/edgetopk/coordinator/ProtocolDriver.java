@@ -1,12 +1,12 @@
 package io.edgetopk.coordinator;
 
-import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.transport.link.Link;
@@ -97,12 +97,12 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     @Override
-public byte[] createBarrierCommand(boolean isAfterStart) {
-return isAfterStart ? Commands.barrierAfterRestart() : Commands.barrier();
-}
+    public byte[] createBarrierCommand(boolean isAfterStart) {
+        return isAfterStart ? Commands.barrierAfterRestart() : Commands.barrier();
+    }
 
-@Override
-public void handleLeadershipChanged(Leadership leadership) {
+    @Override
+    public void handleLeadershipChanged(Leadership leadership) {
         submitStep(nowMs -> protocol.handleLeaderChanged(leadership.term(), leadership.isSelf(), nowMs));
         environment.handleLeadershipChanged(leadership);
     }

@@ -90,7 +90,7 @@ final class AnswerPoller implements AutoCloseable {
 
     private void checkNoViolation() {
         if (violation != null) {
-            throw new IllegalStateException("wrong answer", violation);
+            throw new IllegalStateException("an answer is wrong, or too old for the model to check", violation);
         }
     }
 

@@ -70,10 +70,7 @@ public final class Replica implements Closeable {
      *
      * @param details supplies {@link ReplicaReport#details}, on any thread
      */
-    public Replica(
-            ReplicaSettings settings,
-            ReplicatedStateMachine stateMachine,
-            Supplier<JsonNode> details)
+    public Replica(ReplicaSettings settings, ReplicatedStateMachine stateMachine, Supplier<JsonNode> details)
             throws IOException {
         this(settings, stateMachine, details, List.of());
     }
@@ -270,8 +267,8 @@ public final class Replica implements Closeable {
 
     private CompletableFuture<Long> commitBarrier() {
         int timeoutMs = settings.getRequestTimeoutMs();
-byte[] command = stateMachine.createBarrierCommand(!recovery.isRecovered());
-CompletableFuture<Long> applied = callLeader(PeerMethods.SUBMIT, command, node::appendCommand, timeoutMs)
+        byte[] command = stateMachine.createBarrierCommand(!recovery.isRecovered());
+        CompletableFuture<Long> applied = callLeader(PeerMethods.SUBMIT, command, node::appendCommand, timeoutMs)
                 .thenCompose(result -> node.awaitApplied(result.logIndex()).thenApply(ignored -> result.logIndex()));
         return limitRead(applied).thenApply(logIndex -> {
             recovery.markRecovered();

@@ -25,9 +25,9 @@ public interface ReplicatedStateMachine {
     void restoreSnapshot(long logIndex, byte[] snapshot);
 
     /** Returns the command of a barrier. {@code isAfterStart} is true until one of them has been applied here. */
-byte[] createBarrierCommand(boolean isAfterStart);
+    byte[] createBarrierCommand(boolean isAfterStart);
 
-void handleLeadershipChanged(Leadership leadership);
+    void handleLeadershipChanged(Leadership leadership);
 
     /** Reports that the replica has stopped and that the process must be restarted. */
     void handleFatalError(Throwable cause);

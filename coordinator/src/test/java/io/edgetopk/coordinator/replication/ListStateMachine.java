@@ -39,12 +39,12 @@ final class ListStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-public byte[] createBarrierCommand(boolean isAfterStart) {
-return new byte[0];
-}
+    public byte[] createBarrierCommand(boolean isAfterStart) {
+        return new byte[0];
+    }
 
-@Override
-public void handleLeadershipChanged(Leadership leadership) {}
+    @Override
+    public void handleLeadershipChanged(Leadership leadership) {}
 
     @Override
     public void handleFatalError(Throwable cause) {

@@ -75,7 +75,6 @@ final class TestGroup implements AutoCloseable {
         var replica = new Replica(
                 createSettings(id, NodeRole.COORDINATOR),
                 stateMachine,
-                
                 NullNode::getInstance,
                 List.of(new Partition(id)));
         stateMachines.put(id, stateMachine);
