@@ -79,3 +79,20 @@ look-ahead, and a faster count table. Every version of every run was right.
 
 On the busy machine the refined protocol had given no fresh answer for the first 11 s and 23 s of two runs, and I took
 that for a cold-start defect of the protocol. These runs do not show it, so it needs a machine that is short of CPU.
+
+## All workloads on a later commit
+
+`5e11e58`, 50 sites x 20,000 events/s for 50 s with `--batch-interval 100ms`, on the busy machine. Every version was
+right. Figures are for seconds 10 to 50.
+
+| Workload | Messages | Bytes | Delay max, ms | Delay max in seconds 0-10, ms | Load average at the start |
+|---|---|---|---|---|---|
+| zipf | 0.93 | 120 | 1,759 | 5,965 | 55 |
+| regional | 1.04 | 151 | 1,558 | 8,353 | 96 |
+| drifting | 1.28 | 358 | 7,027 | 15,290 | 143 |
+| flash-crowd | 1.07 | 499 | 1,609 | 10,239 | 180 |
+| ties | 1.16 | 118 | 4,343 | 12,763 | 201 |
+| flat, 20,000 keys | 1.21 | 21,929 | never live | | 148 |
+
+The late answers of `drifting` and `ties` are the start-up stall reaching past second 10. Flat traffic had not caught up
+20 s after its end, even with 20,000 keys.
