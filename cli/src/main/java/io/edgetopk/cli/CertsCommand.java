@@ -51,7 +51,9 @@ final class CertsCommand implements Callable<Integer> {
     @Option(names = "--days", paramLabel = "N", description = "Validity of a certificate. Default: ${DEFAULT-VALUE}.")
     private long validityDays = CertificateAuthority.DEFAULT_NODE_VALIDITY.toDays();
 
-    @Option(names = "--renew", description = "Replace the certificates and keys of nodes that already have them.")
+    @Option(
+            names = "--renew",
+            description = "Replace existing certificates and keys. A NODE without hosts keeps its old ones.")
     private boolean renews;
 
     private record Node(NodeIdentity identity, List<String> hosts) {}
@@ -81,7 +83,9 @@ final class CertsCommand implements Callable<Integer> {
                 NodeCredentials.load(tlsDirectory, node.identity());
                 out.println("Kept " + tlsDirectory + " of " + node.identity() + "; --renew replaces it");
             } else {
-                authority.issueCertificate(node.identity(), node.hosts(), Duration.ofDays(validityDays), tlsDirectory);
+                List<String> hosts =
+                        node.hosts().isEmpty() ? CertificateAuthority.readHosts(tlsDirectory) : node.hosts();
+                authority.issueCertificate(node.identity(), hosts, Duration.ofDays(validityDays), tlsDirectory);
                 out.println("Issued " + tlsDirectory + " for " + node.identity());
             }
         }

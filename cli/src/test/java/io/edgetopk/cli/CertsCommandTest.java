@@ -3,6 +3,7 @@ package io.edgetopk.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
@@ -63,6 +64,16 @@ class CertsCommandTest {
         assertThat(NodeCredentials.load(directory.resolve("s1"), SITE).getExpiryTime())
                 .isAfter(limit);
         assertThat(directory.resolve("s1/ca.crt")).hasContent(authority);
+    }
+
+    @Test
+    void renewalKeepsHostsUnlessNewOnesAreGiven() throws IOException {
+        runCerts("--site", "s1=edge.example+192.0.2.7");
+        assertThat(runCerts("--site", "s1", "--renew")).isZero();
+        assertThat(CertificateAuthority.readHosts(directory.resolve("s1")))
+                .containsExactly("edge.example", "192.0.2.7");
+        assertThat(runCerts("--site", "s1=other.example", "--renew")).isZero();
+        assertThat(CertificateAuthority.readHosts(directory.resolve("s1"))).containsExactly("other.example");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.edgetopk.client;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.edgetopk.client.api.Json;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
@@ -82,13 +83,17 @@ final class Endpoints {
         long backoffMs = MIN_BACKOFF_MS;
         while (true) {
             IOException roundFailure = null;
+            int untrustedCount = 0;
             int firstIndex = preferredIndex.get();
             for (int i = 0; i < baseUrls.size(); i++) {
                 int index = (firstIndex + i) % baseUrls.size();
                 try {
                     return attempt.run(baseUrls.get(index));
                 } catch (IOException e) {
-                    if (Thread.currentThread().isInterrupted() || !isRetryable.test(e)) {
+                    // An untrusted server has not received the request, and the other servers may be trusted.
+                    boolean othersMayBeTrusted =
+                            hasCause(e, CertificateException.class) && ++untrustedCount < baseUrls.size();
+                    if (Thread.currentThread().isInterrupted() || !(othersMayBeTrusted || isRetryable.test(e))) {
                         throw e;
                     }
                     preferredIndex.set((index + 1) % baseUrls.size());
@@ -167,9 +172,11 @@ final class Endpoints {
         if (hasCause(failure, UnresolvedAddressException.class)) {
             description = "unknown host";
         } else if (hasCause(failure, CertificateException.class)) {
-            description = "the server's certificate is not trusted";
+            description = "the server's certificate is not trusted; check the CA file (--ca-file) and the host name";
         } else if (failure instanceof ConnectException) {
             description = "cannot connect";
+        } else if (hasCause(failure, EOFException.class) && "http".equalsIgnoreCase(uri.getScheme())) {
+            description = "the server closed the connection without a response; it has stopped, or it expects https://";
         } else {
             description = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
         }

@@ -54,9 +54,13 @@ public final class AccessTokens {
                 }
             }
         }
-        throw isKnown
-                ? new HttpException(403, "forbidden", "the token does not have scope=" + required)
-                : new HttpException(
-                        401, "unauthorized", "send 'Authorization: Bearer <token>' with a token of scope=" + required);
+        if (isKnown) {
+            throw new HttpException(403, "forbidden", "the token does not have scope=" + required);
+        }
+        String cause = authorization == null ? "the request has no token" : "the token is not known";
+        throw new HttpException(
+                401,
+                "unauthorized",
+                cause + ": send 'Authorization: Bearer <token>' (--token-file) with a token of scope=" + required);
     }
 }

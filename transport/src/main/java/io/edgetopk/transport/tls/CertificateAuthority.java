@@ -15,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
@@ -100,6 +101,27 @@ public final class CertificateAuthority {
                     tlsDirectory.resolve(NodeCredentials.CERTIFICATE_FILE), signCertificate(builder, privateKey));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot issue a certificate for " + identity + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the hosts that the certificate in {@code tlsDirectory} names besides the loopback ones, if it exists. */
+    public static List<String> readHosts(Path tlsDirectory) throws IOException {
+        Path file = tlsDirectory.resolve(NodeCredentials.CERTIFICATE_FILE);
+        if (!Files.exists(file)) {
+            return List.of();
+        }
+        try {
+            Collection<List<?>> names = PemFiles.readCertificates(file).get(0).getSubjectAlternativeNames();
+            List<GeneralName> loopbackNames = LOOPBACK_HOSTS.stream()
+                    .map(CertificateAuthority::toGeneralName)
+                    .toList();
+            return Stream.ofNullable(names)
+                    .flatMap(Collection::stream)
+                    .map(name -> String.valueOf(name.get(1)))
+                    .filter(host -> !loopbackNames.contains(toGeneralName(host)))
+                    .toList();
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot read the host names of " + file + ": " + e.getMessage(), e);
         }
     }
 

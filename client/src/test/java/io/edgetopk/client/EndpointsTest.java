@@ -1,0 +1,43 @@
+package io.edgetopk.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EndpointsTest {
+    private final IOException untrusted = new IOException(new CertificateException("untrusted"));
+
+    private final Endpoints endpoints = new Endpoints(
+            List.of(URI.create("https://c1.test"), URI.create("https://c2.test")),
+            ClientOptions.builder().build(),
+            Duration.ofSeconds(1));
+
+    @Test
+    void failsOverFromAnUntrustedServer() throws IOException {
+        String answeringUrl = endpoints.retry(Endpoints::isTransient, url -> {
+            if (url.contains("c1")) {
+                throw untrusted;
+            }
+            return url;
+        });
+        assertThat(answeringUrl).isEqualTo("https://c2.test");
+    }
+
+    @Test
+    void doesNotRetryWhenEveryServerIsUntrusted() {
+        List<String> attemptedUrls = new ArrayList<>();
+        assertThatThrownBy(() -> endpoints.retry(Endpoints::isTransient, url -> {
+                    attemptedUrls.add(url);
+                    throw untrusted;
+                }))
+                .isSameAs(untrusted);
+        assertThat(attemptedUrls).containsExactly("https://c1.test", "https://c2.test");
+    }
+}
