@@ -44,7 +44,8 @@ final class SitesCommand {
             throws IOException {
         String resource = getResource(siteId);
         confirmation.requireReply(
-                "This removes the reported events of site " + siteId + " from the ranking and raises its generation.",
+                "This gives up the reported events of site " + siteId
+                        + " that its log no longer holds, and raises its generation.",
                 siteId);
         admin.postCommand(resource + "/reset", null);
     }
