@@ -36,6 +36,7 @@ skip tests.
 | Failover took longer than 3 s | 12 in 12,000 | A replica had lost power, so the sites' idle links to it were half-open, and it was elected before their next keepalive probe, 120 s later. This is a limit of the design. Runs with such a link now have a deadline of their own; before, runs with silently dropped links had none. The first guess for it, two user timeouts, was wrong: a paused leader's kernel keeps acknowledging reports, so a site whose other links are all dead waits for the probe |
 | `blocked` with every site reachable | 1 in 15,000 | The guard of the k-th key reached below the sum of the borders. The planner took that for high borders, and never narrowed the guard |
 | `state_limit` below the limit | 1 in 15,000 | The sites' capacity was raised only if it could double |
+| A site kept its relay although the direct link worked | 8 in the first part of a run of 100,000 | It offered its direct links once a term, so a second relay in the same term stayed. It now offers them once for each relay |
 | Endless urgent rounds for one key, with a held cut | 1 in 2,500 | Seen with the first planner only, and not diagnosed. It has not recurred with the look-ahead planner |
 
 Both of the first two appeared in the first 300 seeds, after the scripted fault scenarios had passed.
@@ -44,6 +45,9 @@ False alarms, each fixed in the check:
 - A disk that was rolled *forward* brought back events that had been acknowledged long ago, and the coordinator could
   not know for 2 s. The age of such an event now counts from the return of the disk.
 - `state_limit` was reported although the limit exceeded sites x keys. Long keys take several entries.
+- A mirrored site did not start on a restored backup that held a frame which no mirror had confirmed. That conflict is
+  documented, and the simulated operator now resolves it as the manual says.
+- A mirror link stalled for over a minute. The model let the backoff after repeated packet loss exceed the user timeout.
 
 ## Planted bugs
 The first run of `plant-bugs` missed 4 of 18 in 1,000 seeds, which showed gaps in the faults rather than in the checks:

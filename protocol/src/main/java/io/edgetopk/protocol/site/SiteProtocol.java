@@ -52,7 +52,9 @@ public final class SiteProtocol {
     private final Set<Long> linkIds = new LinkedHashSet<>();
     private final Set<Long> relayedLinkIds = new LinkedHashSet<>();
 
-    /** The last term in which the direct links were offered in place of a relayed one. */
+    /** The last relayed link, and its term, in place of which the direct links were offered. */
+    private long directLinksOfferedLinkId;
+
     private long directLinksOfferedTerm;
 
     private @Nullable Registration registration;
@@ -205,8 +207,10 @@ public final class SiteProtocol {
             linkIds.forEach(id -> send(id, createHello(), output));
         }
         followLeader(new Leader(linkId, resume.term(), resume.sessionNumber(), reporter), nowMs);
-        if (relayedLinkIds.contains(linkId) && resume.term() != directLinksOfferedTerm) {
+        if (relayedLinkIds.contains(linkId)
+                && (linkId != directLinksOfferedLinkId || resume.term() != directLinksOfferedTerm)) {
             // The leader takes a site's newest hello, so a direct link to it, if there is one, replaces the relay.
+            directLinksOfferedLinkId = linkId;
             directLinksOfferedTerm = resume.term();
             linkIds.stream().filter(id -> !relayedLinkIds.contains(id)).forEach(id -> send(id, createHello(), output));
         }

@@ -2,6 +2,7 @@ package io.edgetopk.simulator.faults;
 
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 
+import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.DeadlineTimer;
 import io.edgetopk.simulator.core.SimulatedProcess;
@@ -32,6 +33,7 @@ final class MirroredSite extends SimulatedSite {
     private final Network network;
     private final Host lanHost;
     private final List<SimulatedMirror> mirrors = new ArrayList<>();
+    private @Nullable PrimaryProtocol latestProtocol;
     private @Nullable SiteStore store;
     private @Nullable StorageServer serverWithLostDisk;
 
@@ -51,6 +53,7 @@ final class MirroredSite extends SimulatedSite {
         List<String> addresses =
                 mirrors.stream().map(mirror -> mirror.getNode().getId()).toList();
         var protocol = new PrimaryProtocol(getNode().getId(), addresses, disk, replica, random);
+        latestProtocol = protocol;
         new Driver(process, protocol).start();
     }
 
@@ -81,6 +84,18 @@ final class MirroredSite extends SimulatedSite {
             serverWithLostDisk = server;
         }
         return server == serverWithLostDisk;
+    }
+
+    /** A backup can hold a frame that was never confirmed, at a position that the others have used since. */
+    @Override
+    void resolveMirrorConflict() {
+        if (serverWithLostDisk != null
+                && latestProtocol != null
+                && latestProtocol.getStatus().mirrors().stream()
+                        .anyMatch(mirror -> mirror.state() == MirrorList.State.CONFLICT)) {
+            serverWithLostDisk.replaceDisk(new MemoryDisk());
+            serverWithLostDisk.start();
+        }
     }
 
     /** Connects one process's protocol to the mirrors and to a timer. */

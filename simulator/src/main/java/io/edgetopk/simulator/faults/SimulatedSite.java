@@ -47,6 +47,9 @@ abstract class SimulatedSite extends StorageServer {
     /** Returns whether {@code server} may lose its disk now. If so, the caller must replace that disk. */
     abstract boolean permitDiskLoss(StorageServer server);
 
+    /** Does what the manual tells an operator to do if a restored disk conflicts with its mirror or its site. */
+    void resolveMirrorConflict() {}
+
     @Override
     final SiteNode getNode() {
         return node;

@@ -80,9 +80,12 @@ public final class Socket {
         }
         route.countMessage(frame.length);
         long arrivalUs = route.transmit(scheduler.getNowUs(), WireCost.getSenderBytes(frame.length))
-                + route.drawJitterUs(random)
-                + drawLossDelayUs(frame.length);
-        enqueue(arrivalUs, () -> peer.receive(frame));
+                + route.drawJitterUs(random);
+        long lossDelayUs = drawLossDelayUs(frame.length);
+        if (lossDelayUs > USER_TIMEOUT_US) {
+            scheduler.scheduleAt(arrivalUs + USER_TIMEOUT_US, this::abort);
+        }
+        enqueue(arrivalUs + lossDelayUs, () -> peer.receive(frame));
     }
 
     /** Closes the connection after the frames already sent. */
