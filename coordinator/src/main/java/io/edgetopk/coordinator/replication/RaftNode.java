@@ -16,6 +16,7 @@ import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -160,6 +161,15 @@ final class RaftNode implements Closeable {
         return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
                 .anyMatch(follower -> follower.getId().getId().toStringUtf8().equals(peerId)
                         && follower.getLastRpcElapsedTimeMs() <= maxAgeMs);
+    }
+
+    /** Sets whether this replica starts no election when the leader is silent. Blocks. */
+    void setElectionsPaused(boolean isPaused) {
+        long callId = CallId.getAndIncrement();
+        LeaderElectionManagementRequest request = isPaused
+                ? LeaderElectionManagementRequest.newPause(clientId, server.getId(), GROUP_ID, callId)
+                : LeaderElectionManagementRequest.newResume(clientId, server.getId(), GROUP_ID, callId);
+        submitRequest(() -> server.leaderElectionManagementAsync(request)).join();
     }
 
     /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */

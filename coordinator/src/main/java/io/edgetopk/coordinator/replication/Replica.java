@@ -54,6 +54,7 @@ public final class Replica implements Closeable {
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
     private final Recovery recovery;
     private final RaftNode node;
+    private final JoinGuard joinGuard;
     private final PeerMonitor monitor;
     private final ReadIndex readIndex;
     private final Set<Consumer<Throwable>> readCancellers = ConcurrentHashMap.newKeySet();
@@ -94,6 +95,7 @@ public final class Replica implements Closeable {
                 stateMachine,
                 () -> leadershipThread.execute(this::refreshLeadership),
                 (builder, types) -> addServices(builder, interceptors));
+        joinGuard = new JoinGuard(node);
         monitor = new PeerMonitor(settings, node, client, blockingExecutor);
         readIndex = new ReadIndex(settings, node, gate, client);
     }
@@ -291,6 +293,7 @@ public final class Replica implements Closeable {
                     new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed"));
             return;
         }
+        joinGuard.resumeIfJoined(settings.id());
         Leadership current = node.getLeadership();
         Leadership previous = leadership;
         if (current.equals(previous)) {
@@ -311,7 +314,9 @@ public final class Replica implements Closeable {
         try {
             long startMs = MonotonicClock.getNowMs();
             Map<String, ReplicaReport> reports = monitor.probePeers(collectAddresses());
-            recovery.handleReports(createReport(), reports, startMs);
+            ReplicaReport self = createReport();
+            joinGuard.pauseIfJoining(self, reports.values());
+            recovery.handleReports(self, reports, startMs);
             if (!recovery.isRecovered()) {
                 // The entry also starts the catch-up: an idle Ratis leader does not repair a shortened log.
                 Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("Not caught up", error));

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -142,6 +143,50 @@ class ReplicaTest {
         group.stopReplica("a");
         group.writeValue("d", "without a");
         assertThat(group.readValues("b")).endsWith("without a");
+    }
+
+    /** The snapshot holds the old membership, without the new replica. */
+    @Test
+    void joiningReplicaSurvivesASilentLeaderAfterItsSnapshot() throws Exception {
+        group.setSnapshotThresholdBytes(1);
+        group.startGroup("a");
+        group.writeValue("a", "value");
+        TestGroup.retryUntilSuccess(() -> findSnapshots("a").get(0));
+        List<String> members = List.of("a", "b");
+        group.setPeers(members);
+        group.blockAppends("b");
+        group.startReplica("b");
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> group.getReplica("b").createReport().fence() != null);
+
+        var change = group.getReplica("a").setMembers(group.getAddresses(members));
+        await().atMost(TestGroup.TIMEOUT).until(() -> group.getStateMachine("b").isRestored);
+        await().during(Duration.ofSeconds(3)).atMost(TestGroup.TIMEOUT).until(() -> !change.isDone());
+        group.healPartitions();
+
+        change.get();
+        assertThat(group.readValues("b")).containsExactly("value");
+    }
+
+    /** Of the two replicas that remain, only the joined one has the last entry, so only it can be elected. */
+    @Test
+    void joinedReplicaStandsForElection() throws Exception {
+        group.startGroup("a", "b");
+        String leader = group.awaitLeader();
+        String lagging = group.getOtherPeers(leader).get(0);
+        List<String> members = List.of("a", "b", "c");
+        group.setPeers(members);
+        group.startReplica("c");
+        TestGroup.retryUntilSuccess(() ->
+                group.getReplica(leader).setMembers(group.getAddresses(members)).get());
+        group.readValues("c");
+        group.blockAppends(lagging);
+        group.writeValue("c", "value");
+
+        group.stopReplica(leader);
+        group.healPartitions();
+
+        assertThat(group.readValues(lagging)).containsExactly("value");
     }
 
     @Test

@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -44,6 +45,7 @@ final class TestGroup implements AutoCloseable {
     private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
     private final Map<String, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
     private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
+    private final Set<String> appendBlockedIds = ConcurrentHashMap.newKeySet();
     private long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
     private List<String> peerIds = List.of();
 
@@ -154,7 +156,13 @@ final class TestGroup implements AutoCloseable {
         blockedDirections.add(List.of(source, target));
     }
 
+    /** Fails the entries and heartbeats sent to {@code target}. Snapshots still arrive. */
+    void blockAppends(String target) {
+        appendBlockedIds.add(target);
+    }
+
     void healPartitions() {
+        appendBlockedIds.clear();
         blockedDirections.clear();
     }
 
@@ -223,7 +231,9 @@ final class TestGroup implements AutoCloseable {
 
                 @Override
                 public void onMessage(Q request) {
-                    if (!isDropped && blockedDirections.contains(direction)) {
+                    boolean isBlockedAppend =
+                            request instanceof AppendEntriesRequestProto && appendBlockedIds.contains(targetId);
+                    if (!isDropped && (isBlockedAppend || blockedDirections.contains(direction))) {
                         isDropped = true;
                         call.close(Status.UNAVAILABLE.withDescription("partitioned"), new Metadata());
                     } else if (!isDropped) {
