@@ -36,11 +36,6 @@ public final class EventBatch {
         }
     }
 
-    /** Replaces the array and keeps the slices, for a caller that has grown its buffer. */
-    public void setBytes(byte[] keyBytes) {
-        bytes = keyBytes;
-    }
-
     /** Adds one event. Storage does not check that the key is UTF-8. */
     public void addKey(int offset, int length) {
         if (length < 1 || length > Key.MAX_LENGTH) {

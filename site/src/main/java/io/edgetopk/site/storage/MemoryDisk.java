@@ -49,8 +49,8 @@ public final class MemoryDisk implements Disk {
         MemoryDisk next = createSuccessor();
         next.files.putAll(syncedFiles);
         unsyncedChanges.stream().filter(change -> random.nextBoolean()).forEach(change -> change.accept(next.files));
-        IdentityHashMap<MemoryFile, MemoryFile> survivors = new IdentityHashMap<>();
-        next.files.replaceAll((name, file) -> survivors.computeIfAbsent(file, unused -> file.losePower(random)));
+        IdentityHashMap<MemoryFile, MemoryFile> recoveredFiles = new IdentityHashMap<>();
+        next.files.replaceAll((name, file) -> recoveredFiles.computeIfAbsent(file, unused -> file.losePower(random)));
         next.syncedFiles.putAll(next.files);
         return next;
     }

@@ -182,15 +182,15 @@ final class CrashSchedule {
             }
         }
         system.startAll();
-        system.settle();
+        system.runUntilIdle();
         resolveConflicts(loss);
         system.advanceClock(system.site, 1000);
-        system.settle();
+        system.runUntilIdle();
         assertThat(system.site.protocol.canAppend())
                 .as("the site accepts events")
                 .isTrue();
         system.commitGroup(system.site, model::appendLatestBatches);
-        system.settle();
+        system.runUntilIdle();
         model.checkStore(system.getStore());
         for (MirrorList.Mirror mirror : system.site.protocol.getStatus().mirrors()) {
             assertThat(mirror.state()).isEqualTo(State.IN_SYNC);
@@ -210,7 +210,7 @@ final class CrashSchedule {
             }
         }
         system.startAll();
-        system.settle();
+        system.runUntilIdle();
     }
 
     private <T> T pickElement(List<T> elements) {

@@ -54,7 +54,7 @@ final class MirrorPowerLossTest {
     private List<Message> checkEveryCrashPoint(StoreSettings settings, int batchCount) throws Exception {
         var system = new MirroredSite(1, settings, random);
         system.startAll();
-        system.settle();
+        system.runUntilIdle();
         saveBatches(system, 10);
         MemoryDisk oldDisk = system.mirrors.get(0).disk.copy();
         var oldEnd = system.mirrors.get(0).protocol.getStatus().end();
@@ -84,7 +84,7 @@ final class MirrorPowerLossTest {
     private static void saveBatches(MirroredSite system, int batchCount) {
         for (int index = 0; index < batchCount; index++) {
             system.commitBatch(createBatch(createKeys("key" + index % 30 + "-", 8)));
-            system.settle();
+            system.runUntilIdle();
         }
     }
 

@@ -38,7 +38,7 @@ final class MirrorProtocolTest {
         assertThat(results).isEmpty();
         assertThat(system.getStore().sealCut().getWatermark()).isEqualTo(1);
 
-        system.settle(link -> link.mirrorIndex == 1);
+        system.runUntilIdle(link -> link.mirrorIndex == 1);
 
         assertThat(results).containsExactly(new AppendResult.Saved(2, 2, false, 0, 0));
         assertThat(system.getStore().sealCut().getWatermark()).isEqualTo(2);
@@ -54,7 +54,7 @@ final class MirrorProtocolTest {
         system.advanceClock(system.site, 1);
         assertThat(system.site.protocol.getRefusal().orElseThrow()).contains("no mirror has confirmed");
 
-        system.settle();
+        system.runUntilIdle();
         assertThat(system.site.protocol.getRefusal()).isEmpty();
         assertThat(results).hasSize(1);
     }
@@ -64,12 +64,12 @@ final class MirrorProtocolTest {
         List<Message> received = recordMirrorInput();
         for (int index = 0; index < 600; index++) {
             system.commitBatch(createBatch(createKeys("key", 50)));
-            system.settle(link -> link.mirrorIndex == 1);
+            system.runUntilIdle(link -> link.mirrorIndex == 1);
         }
         assertThat(system.getStore().getStatistics().snapshotCount()).isGreaterThan(2);
         assertThat(system.links.get(0).toMirror.messages).hasSize(LogSender.MAX_UNACKNOWLEDGED_MESSAGES);
 
-        system.settle();
+        system.runUntilIdle();
 
         assertThat(received).noneMatch(Message.CopyStart.class::isInstance);
         assertThat(first.protocol.getStatus().watermark()).isEqualTo(30_001);
@@ -107,11 +107,11 @@ final class MirrorProtocolTest {
         system.site.startIfDown();
         assertThatThrownBy(system.site.protocol::skipBlockingMirrors).hasMessageContaining("no mirror is usable");
         first.startIfDown();
-        system.settle();
+        system.runUntilIdle();
         assertThat(system.site.protocol.getRefusal().orElseThrow()).contains("host1:1 has state=disconnected");
 
         system.runOnSite(system.site, PrimaryProtocol::skipBlockingMirrors);
-        system.settle();
+        system.runUntilIdle();
         saveKeys(createKeys("later", 1000));
         restartStopped();
 
@@ -136,7 +136,7 @@ final class MirrorProtocolTest {
         restartStopped();
 
         system.site = replaced;
-        system.settle();
+        system.runUntilIdle();
 
         assertThat(system.getStates()).containsOnly(State.SUPERSEDED);
         assertThat(replaced.protocol.canAppend()).isFalse();
@@ -159,7 +159,7 @@ final class MirrorProtocolTest {
             return message;
         };
         first.startIfDown();
-        system.settle(link -> !isProblemReported("cannot open the copy"));
+        system.runUntilIdle(link -> !isProblemReported("cannot open the copy"));
 
         assertThat(isProblemReported("cannot open the copy")).isTrue();
         assertThat(first.protocol.getStatus().watermark()).isEqualTo(1);
@@ -214,7 +214,7 @@ final class MirrorProtocolTest {
             message[0] = (byte) random.nextInt(13);
             first.protocol.handleMessage(connectToFirstMirror(), message);
             system.runOnSite(system.site, protocol -> protocol.handleMessage(1, message));
-            system.settle(link -> link.mirrorIndex == 1);
+            system.runUntilIdle(link -> link.mirrorIndex == 1);
         }
 
         assertThat(first.protocol.getStatus().watermark()).isEqualTo(1);
@@ -256,12 +256,12 @@ final class MirrorProtocolTest {
 
     private void restartStopped() {
         system.startAll();
-        system.settle();
+        system.runUntilIdle();
     }
 
     private void saveKeys(List<String> keys) {
         List<AppendResult> results = system.commitBatch(createBatch(keys));
-        system.settle();
+        system.runUntilIdle();
         assertThat(results).singleElement().isInstanceOf(AppendResult.Saved.class);
     }
 

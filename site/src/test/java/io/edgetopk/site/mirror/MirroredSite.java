@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 final class MirroredSite {
     static final String SITE_ID = "s1";
 
-    private static final int MAX_SETTLE_ROUNDS = 2000;
+    private static final int MAX_DELIVERY_ROUNDS = 2000;
 
     private final StoreSettings settings;
     private final RandomGenerator random;
@@ -117,13 +117,13 @@ final class MirroredSite {
         return true;
     }
 
-    void settle() {
-        settle(link -> true);
+    void runUntilIdle() {
+        runUntilIdle(link -> true);
     }
 
     /** Connects what is up, and runs tasks and the {@code isActive} links until nothing is left to do. */
-    void settle(Predicate<Link> isActive) {
-        for (int round = 0; round < MAX_SETTLE_ROUNDS; round++) {
+    void runUntilIdle(Predicate<Link> isActive) {
+        for (int round = 0; round < MAX_DELIVERY_ROUNDS; round++) {
             boolean hasProgress = false;
             for (int index = 0; index < mirrors.size(); index++) {
                 hasProgress |= connect(site, index);

@@ -17,10 +17,6 @@ public final class HttpException extends RuntimeException {
         return status;
     }
 
-    public String getCode() {
-        return code;
-    }
-
     public Response toResponse() {
         return Response.error(status, code, String.valueOf(getMessage()));
     }
