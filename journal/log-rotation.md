@@ -57,3 +57,9 @@ for good, so its late writes were missed; such a file is now watched until it ch
 moved the horizon past a newer one that was found but not yet read, and then compressed during a restart; its saved
 modification time now identifies it. Both seeds are in the test. After that, 2,738 seeds passed.
 Run more with `mvn test -pl client -Dtest=FileFollowerTest -Dseeds=3000`.
+
+A second run with real logrotate then counted 588 of 167,930 lines twice with `copytruncate`. The simulated rotation had
+given an archive the modification time of its copy, but logrotate gives it the earlier time of the live file. A cursor that
+began in the copy therefore refused the archive as too old, and the archive counted as new. A cursor now also claims an
+older archive after a full comparison, if that archive would otherwise be new.
+Five further runs with `copytruncate` (1.16 million lines, 1,134 rotations, 69 kills) and one with rename were exact.

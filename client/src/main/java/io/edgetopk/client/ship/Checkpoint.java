@@ -17,7 +17,7 @@ record Checkpoint(
     /**
      * The position in one file.
      *
-     * @param startedNs the file's modification time when reading began. A copy of it cannot be older.
+     * @param startedNs the file's modification time when reading began. Older files are unlikely to be its copy.
      */
     record Cursor(long inode, long startedNs, ReadPosition position) {}
 }

@@ -49,7 +49,7 @@ record RotationListing(@Nullable FileStatus live, List<FileStatus> rotated, List
         return !getSuffix(path, other).isEmpty();
     }
 
-    /** Returns whether both listings have the same inodes under the same names of the log. */
+    /** Returns whether both listings have the same inodes under the log's names, and the same empty ones. */
     boolean hasSameFiles(RotationListing other) {
         return describeFiles().equals(other.describeFiles());
     }
@@ -57,7 +57,7 @@ record RotationListing(@Nullable FileStatus live, List<FileStatus> rotated, List
     private List<String> describeFiles() {
         var names = new ArrayList<String>();
         names.add(live == null ? "" : Long.toString(live.inode()));
-        rotated.forEach(status -> names.add(status.inode() + " " + status.path()));
+        rotated.forEach(status -> names.add(status.inode() + " " + (status.size() == 0) + " " + status.path()));
         return names;
     }
 

@@ -92,6 +92,9 @@ final class RotationResolver {
         for (Cursor cursor : started) {
             claimCopy(cursor);
         }
+        for (Cursor cursor : started) {
+            claimBackdatedArchive(cursor);
+        }
         for (Cursor cursor : cursors) {
             claimRenamedFile(cursor); // Now also the cursors that have no fingerprint, and match any content.
             claimLiveFile(cursor);
@@ -173,6 +176,18 @@ final class RotationResolver {
                         ? compare(Objects.requireNonNull(listing.live()), cursor) != Match.FULL
                         : openSize != null)) {
             addClaim(cursor, shorterCopy, Kind.REDUNDANT_COPY);
+        }
+    }
+
+    /** logrotate gives an archive the time that the live file had before the rotation, which can precede the cursor. */
+    private void claimBackdatedArchive(Cursor cursor) throws IOException {
+        for (FileStatus file : listing.rotated()) {
+            if (canClaim(cursor, file)
+                    && file.modifiedNs() > checkpoint.horizonNs()
+                    && compare(file, cursor) == Match.FULL
+                    && !isCopyOfLiveFile(file)) {
+                addClaim(cursor, file, Kind.COPY);
+            }
         }
     }
 

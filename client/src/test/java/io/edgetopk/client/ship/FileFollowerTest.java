@@ -9,6 +9,7 @@ import io.edgetopk.client.format.WholeLineParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,6 +190,23 @@ class FileFollowerTest {
         log.append("b\n");
         assertCounted("a\nbetween\nb\n");
         assertThat(notices).isEmpty();
+    }
+
+    /** logrotate gives an archive the time that the live file had before it was copied. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recognizesAnArchiveThatIsOlderThanItsCopy(boolean isDown) throws IOException {
+        log.append("");
+        assertCounted("");
+        log.append("a\n");
+        FileTime timeBeforeCopy = Files.getLastModifiedTime(log.getPath(""));
+        log.rotateByCopy();
+        assertCounted("a\n");
+        stopIf(isDown);
+        log.compress(".1");
+        Files.setLastModifiedTime(log.getPath(".1.gz"), timeBeforeCopy);
+        log.append("b\n");
+        assertCounted("a\nb\n");
     }
 
     @Test
