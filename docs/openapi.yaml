@@ -30,6 +30,10 @@ paths:
           in: header
           description: 1, 2, 3 and so on, one request at a time for each producer.
           schema: {type: integer, format: int64, minimum: 1}
+        - name: Log-Id
+          in: header
+          description: The `log_id` of `/v1/status`. A site with another log saves nothing.
+          schema: {type: string}
         - {name: Content-Encoding, in: header, schema: {enum: [gzip]}}
         - name: key_field
           in: query
@@ -67,7 +71,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409":
-          description: "`sequence_gap`, `sequence_conflict` or `sequence_too_old`. Nothing is saved."
+          description: "`other_log`, `sequence_gap`, `sequence_conflict` or `sequence_too_old`. Nothing is saved."
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "413":
           description: The body has more than 32 MiB.

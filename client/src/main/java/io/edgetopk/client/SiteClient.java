@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one site, with retries. Thread-safe. {@link Producer} adds batching and sequence numbers. */
 public final class SiteClient {
@@ -38,15 +39,23 @@ public final class SiteClient {
      *     saved: call again with the same arguments.
      */
     public IngestAck send(String producerId, long sequence, byte[] body) throws IOException {
+        return sendToLog(null, producerId, sequence, body);
+    }
+
+    /** Like {@link #send}, but a site whose {@link SiteStatus#logId()} is not a non-null {@code logId} answers 409. */
+    public IngestAck sendToLog(@Nullable String logId, String producerId, long sequence, byte[] body)
+            throws IOException {
         return endpoints.retry(Endpoints::isTransient, baseUrl -> {
-            HttpRequest request = endpoints
+            HttpRequest.Builder request = endpoints
                     .createRequest(baseUrl + "/v1/events")
                     .header("Content-Type", "text/plain; charset=utf-8")
                     .header("Producer-Id", producerId)
                     .header("Producer-Sequence", Long.toString(sequence))
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(body))
-                    .build();
-            return endpoints.exchange(request, IngestAck.class);
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+            if (logId != null) {
+                request.header("Log-Id", logId);
+            }
+            return endpoints.exchange(request.build(), IngestAck.class);
         });
     }
 }

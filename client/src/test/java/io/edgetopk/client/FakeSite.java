@@ -67,6 +67,11 @@ public final class FakeSite implements AutoCloseable {
             return;
         }
         String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        String expectedLogId = exchange.getRequestHeaders().getFirst("Log-Id");
+        if (expectedLogId != null && !expectedLogId.equals(logId)) {
+            FakeServer.sendError(exchange, 409, "other_log");
+            return;
+        }
         String producerId = exchange.getRequestHeaders().getFirst("Producer-Id");
         long sequence = Long.parseLong(exchange.getRequestHeaders().getFirst("Producer-Sequence"));
         SavedBatch batch = latestBatches.getOrDefault(producerId, new SavedBatch(0, "", 0, 0));

@@ -19,7 +19,7 @@ record SiteMonitor(
         return Response.json(200, json -> {
             json.writeStartObject();
             json.writeStringField("site", siteId);
-            json.writeStringField("log_id", HexFormat.of().toHexDigits(logId));
+            json.writeStringField("log_id", getLogIdText());
             if (coordinator.clusterId().isPresent()) {
                 json.writeStringField(
                         "cluster_id",
@@ -74,5 +74,9 @@ record SiteMonitor(
 
     private void addCounter(Metrics metrics, String name, String help, ToDoubleFunction<StoreStatistics> value) {
         metrics.addCounter("edgetopk_site_" + name, help, () -> value.applyAsDouble(writer.getStatistics()));
+    }
+
+    String getLogIdText() {
+        return HexFormat.of().toHexDigits(logId);
     }
 }

@@ -10,9 +10,9 @@ import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.HttpLimits;
 import io.edgetopk.transport.http.HttpServer;
-import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.link.LinkClient;
@@ -104,8 +104,13 @@ public final class SiteServer {
                 "1 if the site accepts events.",
                 () -> queue.getNotReadyReason().isEmpty() ? 1 : 0);
         Router router = new Router()
-                .addAsyncRoute("POST", "/v1/events", Scope.INGEST, new IngestHandler(siteId, queue, metrics))
-                .addRoute("GET", "/v1/status", Scope.ANY, request -> getStatus())
+                .addAsyncRoute(
+                        "POST",
+                        "/v1/events",
+                        Scope.INGEST,
+                        new IngestHandler(siteId, () -> getMonitor().getLogIdText(), queue, metrics))
+                .addRoute(
+                        "GET", "/v1/status", Scope.ANY, request -> getMonitor().getStatus())
                 .addMonitoringRoutes(metrics, queue::getNotReadyReason);
         mirrorApi.register(router, metrics);
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestHandler.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
@@ -115,11 +120,13 @@ public final class SiteServer {
         return address;
     }
 
-    private Response getStatus() {
+    /** Throws 503 until the log is open. */
+    private SiteMonitor getMonitor() {
         SiteMonitor current = monitor;
-        return current != null
-                ? current.getStatus()
-                : Response.error(503, "not_ready", queue.getRefusal().orElse(IngestQueue.RECOVERING));
+        if (current == null) {
+            throw new HttpException(503, "not_ready", queue.getRefusal().orElse(IngestQueue.RECOVERING));
+        }
+        return current;
     }
 
     private void runWithoutMirrors(Disk disk, Executor storeThreads, LinkClient client)

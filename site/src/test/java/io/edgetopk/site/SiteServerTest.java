@@ -85,6 +85,15 @@ class SiteServerTest extends SiteFixture {
     }
 
     @Test
+    void refusesBatchForAnotherLog() throws Exception {
+        startReadySite();
+        Reply refused = postEvents("", "a", "Log-Id", "0");
+        assertThat(refused.getCode()).isEqualTo("409 other_log");
+        String logId = refused.json().get("message").asText().replaceFirst(".*log_id=", "");
+        assertThat(toAck(postEvents("", "a", "Log-Id", logId)).first()).isEqualTo(1);
+    }
+
+    @Test
     void sourceRangesCountOnceInAnyOrder() throws Exception {
         startReadySite();
         String query = "?source_field=file&offset_field=at&length_field=size";

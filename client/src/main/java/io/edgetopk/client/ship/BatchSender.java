@@ -93,23 +93,25 @@ final class BatchSender implements BatchQueue.Handler<Checkpoint> {
     }
 
     private IngestAck send(byte[] body) throws IOException {
+        // The state file describes one log, so a batch that reached another would be sent to it again by the next run.
+        String logId = stateFile == null ? null : stateFile.getLogId();
         try {
-            return site.send(state.producerId(), state.sequence(), body);
+            return site.sendToLog(logId, state.producerId(), state.sequence(), body);
         } catch (ApiException e) {
             if (e.getStatusCode() != 409 || stateFile == null) {
                 throw e;
-            } else if (!e.getErrorCode().equals("sequence_gap")) {
-                throw new IOException(stateFile.getPath() + " is behind the site's log: it was restored or copied", e);
-            } else if (!site.getStatus().logId().equals(stateFile.getLogId())) {
+            } else if (e.getErrorCode().equals("other_log")) {
                 throw new IOException(
                         "the site has a new, empty log; the next run sends it the file from the start", e);
+            } else if (!e.getErrorCode().equals("sequence_gap")) {
+                throw new IOException(stateFile.getPath() + " is behind the site's log: it was restored or copied", e);
             }
         }
         // The site lacks the preceding batch, so it cannot have this one.
         noticeListener.accept(state.source() + ": the site's log was rolled back, and lost lines that it had counted");
         state = new StateFile.State(state.source(), createProducerId(), 1, state.checkpoint());
         save(body);
-        return site.send(state.producerId(), state.sequence(), body);
+        return site.sendToLog(logId, state.producerId(), state.sequence(), body);
     }
 
     private static String createProducerId() {

@@ -124,6 +124,19 @@ class ShipperTest {
     }
 
     @Test
+    void countsOnceIfTheLogIsReplacedBeforeTheFirstBatch() throws IOException {
+        Files.writeString(file, "a\n");
+        parserFactory = () -> {
+            site.replaceLog();
+            return new WholeLineParser();
+        };
+        assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasStackTraceContaining("new, empty log");
+        parserFactory = WholeLineParser::new;
+        createShipper(site).shipFile(file, false);
+        assertThat(site.getKeys()).containsExactly("a");
+    }
+
+    @Test
     void repeatsARunThatRejectedEveryLine() throws IOException {
         parserFactory = () -> new AccessLogParser(AccessLogParser.KeyPart.TARGET);
         createShipper(site).shipFile(Files.writeString(file, "a\n"), false);

@@ -5,6 +5,7 @@ import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
@@ -14,12 +15,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /** {@code POST /v1/events}: parses a body on the I/O thread, and answers when its batch is durable. */
 public final class IngestHandler implements Router.Handler {
     public static final int MAX_BODY_BYTES = 32 << 20;
 
     private final String siteId;
+    private final Supplier<String> logId;
     private final BatchSink sink;
     private final LongAdder rejectedRecords = new LongAdder();
     private final LongAdder duplicateBatches = new LongAdder();
@@ -27,7 +30,8 @@ public final class IngestHandler implements Router.Handler {
     private final LongAdder expiredEvents = new LongAdder();
     private final Metrics.Histogram ackSeconds;
 
-    public IngestHandler(String siteId, BatchSink sink, Metrics metrics) {
+    public IngestHandler(String siteId, Supplier<String> logId, BatchSink sink, Metrics metrics) {
+        this.logId = logId;
         this.siteId = siteId;
         this.sink = sink;
         metrics.addCounter("edgetopk_site_rejected_records", "Invalid records, not counted.", rejectedRecords::sum);
@@ -46,6 +50,7 @@ public final class IngestHandler implements Router.Handler {
     @Override
     public CompletionStage<Response> handleRequest(Request request) {
         long startNanos = System.nanoTime();
+        request.getHeader("Log-Id").ifPresent(this::checkLogId);
         IngestOptions options = IngestOptions.fromRequest(request);
         Optional<ProducerStamp> producer = ProducerStamp.fromRequest(request); // Before parsing overwrites the body.
         BatchBuilder parsed = BodyParser.parseBody(options, request.getBody(), request::reserveMemory);
@@ -64,6 +69,12 @@ public final class IngestHandler implements Router.Handler {
                             return refuseBatch((AppendResult.Refused) result);
                         },
                         request.getExecutor());
+    }
+
+    private void checkLogId(String expected) {
+        if (!expected.equalsIgnoreCase(logId.get())) {
+            throw new HttpException(409, "other_log", "Log-Id is not the site's log_id=" + logId.get());
+        }
     }
 
     private Response acknowledgeBatch(AppendResult.Saved saved, BatchBuilder parsed) {
