@@ -1,0 +1,79 @@
+#!/usr/bin/env python3
+"""Checks edgetopk's promises on local clusters that fail under load. Exit code 1: a violation; 3: timing misses only."""
+
+import argparse
+import subprocess
+import sys
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from cluster import LAUNCHER
+from history import Finding, History, load_history, save_history
+from planted_errors import PLANTED_ERRORS, find_missed_errors
+from rules import check_history, measure_failovers, measure_healthy_delays
+from scenarios import SCENARIOS, Scenario, run_scenario
+from site_logs import build_logs
+
+PORTS_PER_SCENARIO = 200
+
+
+def format_report(name: str, history: History, findings: list[Finding]) -> str:
+    answers = [read.answer for read in history.reads if read.answer]
+    versions = {(read.resource == "reachable", read.answer["version"]) for read in history.reads if read.answer}
+    delays = [delay for _, delay in measure_healthy_delays(history, build_logs(history))]
+    loads = [load for _, load in history.load_averages]
+    lines = [
+        f"{name}: {sum(i.name != 'healthy' for i in history.intervals)} faults, "
+        f"{sum(len(b.keys) for b in history.batches if b.reply)} events, {len(answers)} answers, {len(versions)} versions, "
+        f"load average {min(loads):.0f} to {max(loads):.0f}",
+        f"  maximum delay {max(delays, default=0):.2f} s in {len(delays)} healthy reads; "
+        f"failovers {[round(delay, 2) for _, delay in measure_failovers(history)]} s; "
+        f"{history.stable_message_count} messages for {history.stable_event_count} stable events",
+    ]
+    groups: dict[tuple[str, str], list[str]] = defaultdict(list)
+    for finding in findings:
+        groups[finding.severity, finding.rule].append(finding.evidence)
+    for (severity, rule), evidence in sorted(groups.items()):
+        lines += [f"  {severity.upper()} {rule}: {len(evidence)}", *(f"    {line}" for line in evidence[:3])]
+    return "\n".join(lines)
+
+
+def check_scenario(scenario: Scenario, options: argparse.Namespace) -> set[str]:
+    """Prints the report of `scenario`, and returns the severities of its findings."""
+    directory: Path = options.output_directory.resolve() / scenario.name
+    if options.recheck:
+        history = load_history(directory / "history.pickle.gz")
+    else:
+        directory.mkdir(parents=True)
+        base_port = options.base_port + PORTS_PER_SCENARIO * SCENARIOS.index(scenario)
+        history = run_scenario(scenario, directory, base_port, options.seed, options.duration)
+        save_history(history, directory / "history.pickle.gz")
+    findings = check_history(history)
+    (directory / "findings.txt").write_text("".join(f"{finding}\n" for finding in findings))
+    print(format_report(scenario.name, history, findings), flush=True)
+    if missed := find_missed_errors(history):
+        raise AssertionError(f"{scenario.name}: the checker missed the planted errors {missed}")
+    print(f"{scenario.name}: all {len(PLANTED_ERRORS)} planted errors were reported", flush=True)
+    return {finding.severity for finding in findings}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="a new directory for data, logs and histories")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration", type=float, default=600.0, help="seconds after which no further fault starts")
+    parser.add_argument("--base-port", type=int, default=28000, help=f"each scenario uses {PORTS_PER_SCENARIO} ports")
+    parser.add_argument("--scenario", action="append", choices=[scenario.name for scenario in SCENARIOS])
+    parser.add_argument("--recheck", action="store_true", help="check the histories in output_directory again")
+    options = parser.parse_args()
+    if not options.recheck:
+        subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # Builds the jar once.
+    scenarios = [scenario for scenario in SCENARIOS if not options.scenario or scenario.name in options.scenario]
+    with ProcessPoolExecutor(len(scenarios)) as executor:
+        severities = set().union(*executor.map(check_scenario, scenarios, [options] * len(scenarios)))
+    return 1 if severities & {"safety", "liveness"} else 3 if "timing" in severities else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,147 @@
+"""Producers and readers that record every request in a History."""
+
+import json
+import os
+import threading
+import time
+from collections.abc import Callable
+from random import Random
+
+from api import NETWORK_ERRORS, open_connection, send_request
+from cluster import Cluster, Node
+from history import Batch, History, Json, Read, Resource
+from workloads import Workload
+
+
+class Producer:
+    """Sends one batch at a time, and retries it until it is acknowledged or refused."""
+
+    def __init__(self, history: History, site: Node, name: str, seed: str, workload: Workload) -> None:
+        self.history = history
+        self.site = site
+        self.name = name
+        self.random = Random(seed)
+        self.workload = workload
+        self.connection = open_connection(site.url, 2.0)
+        self.generation = 1
+        self.batches: list[Batch] = []
+        self.pending: Batch | None = None
+        self.enabled = True
+        self.request_lock = threading.Lock()
+        self.draining = False
+
+    def post_batch(self, batch: Batch) -> tuple[int, bytes]:
+        headers = {"Producer-Id": batch.producer, "Producer-Sequence": str(batch.sequence), "Content-Type": "text/plain"}
+        return send_request(self.connection, "/v1/events", b"\n".join(batch.keys), headers)
+
+    def send_next_request(self, elapsed: float) -> None:
+        if self.pending is None:
+            if self.draining:
+                return
+            if self.batches and self.random.random() < 0.05:
+                batch = self.random.choice(self.batches[-8:])
+                status, body = self.post_batch(batch)
+                if status not in (0, 429, 503):
+                    batch.resend_replies.append(json.loads(body))
+                return
+            keys = self.workload(self.random, self.history.sites.index(self.site.id), elapsed)
+            producer_id = f"{self.name}-{self.generation}"
+            self.pending = Batch(self.site.id, self.generation, producer_id, len(self.batches) + 1, keys, time.monotonic())
+            self.history.batches.append(self.pending)
+        self.pending.attempt_count += 1
+        status, body = self.post_batch(self.pending)
+        if status == 200:
+            self.pending.ack_time, self.pending.reply = time.monotonic(), json.loads(body)
+            self.batches.append(self.pending)
+            self.pending = None
+        elif status not in (0, 429, 503):
+            self.pending.refusal = f"{status} {body!r}"
+            self.pending, self.draining = None, True
+
+    def run_loop(self, stop_event: threading.Event) -> None:
+        start_time = time.monotonic()
+        while not stop_event.wait(0.06):
+            with self.request_lock:
+                if self.enabled:
+                    self.send_next_request(time.monotonic() - start_time)
+
+    def set_enabled(self, enabled: bool) -> None:
+        """Returns once no request is in progress."""
+        with self.request_lock:
+            self.enabled = enabled
+
+    def start_generation(self, generation: int) -> None:
+        with self.request_lock:
+            self.generation, self.batches, self.draining, self.enabled = generation, [], False, True
+
+
+class Clients:
+    def __init__(self, history: History, cluster: Cluster, seed: str, workload: Workload) -> None:
+        self.history = history
+        self.stop_event = threading.Event()
+        self.answers_by_body: dict[bytes, Json] = {}
+        self.threads: list[threading.Thread] = []
+        self.producers = [
+            Producer(history, site, f"p{index}", f"{seed}/{site.id}/{index}", workload)
+            for site in cluster.sites
+            for index in range(2)
+        ]
+        for producer in self.producers:
+            self.start_thread(producer.run_loop, self.stop_event)
+        for index, node in enumerate(cluster.coordinators):
+            # The short timeout keeps a recent request queued at a paused replica; the long one keeps an early request.
+            self.start_thread(self.poll_answers, node, "topk", 0.7)
+            self.start_thread(self.poll_answers, node, "topk", 15.0)
+            self.start_thread(self.poll_answers, node, "reachable", 1.5)
+            self.start_thread(self.read_stream, cluster.coordinators, index)
+        self.start_thread(self.sample_load)
+
+    def start_thread(self, target: Callable[..., None], *arguments: object) -> None:
+        self.threads.append(threading.Thread(target=target, args=arguments, daemon=True))
+        self.threads[-1].start()
+
+    def record_read(self, reader: str, resource: Resource, start_time: float, status: int, body: bytes) -> None:
+        end_time = time.monotonic()
+        if status == 200 and body not in self.answers_by_body:
+            self.answers_by_body[body] = json.loads(body)
+        self.history.reads.append(Read(reader, resource, start_time, end_time, status, self.answers_by_body.get(body)))
+
+    def poll_answers(self, node: Node, resource: Resource, timeout: float) -> None:
+        connection = open_connection(node.url, timeout)
+        path = "/v1/topk" if resource == "topk" else "/v1/topk/reachable"
+        while not self.stop_event.wait(0.04):
+            start_time = time.monotonic()
+            status, body = send_request(connection, path)
+            self.record_read(f"{node.id}/{resource}/{timeout}", resource, start_time, status, body)
+
+    def read_stream(self, nodes: list[Node], reader_index: int) -> None:
+        """Moves to the next replica with Last-Event-ID whenever the stream ends or is silent for 4 s."""
+        headers: dict[str, str] = {}
+        node_index = reader_index
+        while not self.stop_event.wait(0.1):
+            connection = open_connection(nodes[node_index % len(nodes)].url, 4.0)
+            node_index += 1
+            start_time = time.monotonic()
+            try:
+                connection.request("GET", "/v1/topk/stream", headers=headers)
+                response = connection.getresponse()
+                fields: dict[bytes, bytes] = {}
+                while response.status == 200 and not self.stop_event.is_set() and (line := response.readline()):
+                    if line == b"\n" and b"data" in fields:
+                        self.record_read(f"stream{reader_index}", "stream", start_time, 200, fields.pop(b"data"))
+                        headers["Last-Event-ID"] = fields[b"id"].decode()
+                    name, _, value = line.partition(b":")
+                    fields[name] = value.strip()
+            except NETWORK_ERRORS:
+                continue
+            finally:
+                connection.close()
+
+    def sample_load(self) -> None:
+        while not self.stop_event.wait(1.0):
+            self.history.load_averages.append((time.monotonic(), os.getloadavg()[0]))
+
+    def stop_clients(self) -> None:
+        self.stop_event.set()
+        for thread in self.threads:
+            thread.join()

@@ -1,0 +1,187 @@
+"""The faults. Each one returns with every process running again."""
+
+import json
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from api import call_node, get_json
+from clients import Clients, Producer
+from cluster import Cluster, Node, wait_until
+from history import Finding, History, Severity
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, clients: Clients, history: History, random: Random) -> None:
+        self.cluster = cluster
+        self.clients = clients
+        self.history = history
+        self.random = random
+
+    def list_faults(self) -> list[tuple[str, Callable[[], None]]]:
+        faults: dict[str, Callable[[], None]] = {}
+        for target in ("site", "leader", "follower", "everything"):
+            faults[f"kill {target}"] = partial(self.restart_target, target)
+            faults[f"pause {target}"] = partial(self.pause_target, target)
+        faults["kill site, then leader"] = self.restart_site_and_leader
+        faults["leader with empty directory"] = partial(self.restore_target, "leader", False)
+        faults["follower with old directory"] = partial(self.restore_target, "follower", True)
+        faults["old directory beside deposed leader"] = self.restore_beside_deposed_leader
+        faults["all coordinator directories empty"] = self.rebuild_coordinators
+        faults["retire site"] = self.retire_site
+        for age, is_old in (("empty", False), ("old", True)):
+            if self.cluster.mirrors:
+                faults[f"mirrored site with {age} directory"] = partial(self.restore_target, "site", is_old)
+                faults[f"mirror with {age} directory"] = partial(self.restore_target, "mirror", is_old)
+            else:
+                faults[f"site with {age} directory, restored"] = partial(self.lose_site_log, is_old, False)
+                faults[f"site with {age} directory, reset"] = partial(self.lose_site_log, is_old, True)
+        return self.random.sample(list(faults.items()), len(faults))
+
+    def select_nodes(self, target: str) -> list[Node]:
+        if target == "everything":
+            return self.cluster.get_nodes()
+        if target in ("site", "mirror"):
+            return [self.random.choice(self.cluster.sites if target == "site" else self.cluster.mirrors)]
+        leader = self.cluster.find_leader()
+        followers = [node for node in self.cluster.coordinators if node is not leader]
+        return [leader if target == "leader" else self.random.choice(followers)]
+
+    def wait_during_outage(self, target: str) -> None:
+        if target == "leader":
+            self.history.leader_failure_times.append(time.monotonic())
+        time.sleep(self.random.uniform(3.0, 4.5))
+
+    def restart_target(self, target: str) -> None:
+        nodes = self.select_nodes(target)
+        self.cluster.kill_nodes(nodes)
+        self.wait_during_outage(target)
+        self.cluster.start_nodes(nodes)
+
+    def pause_target(self, target: str) -> None:
+        nodes = self.select_nodes(target)
+        for node in nodes:
+            node.pause_process()
+        self.wait_during_outage(target)
+        for node in self.random.sample(nodes, len(nodes)):
+            node.resume_process()
+
+    def restart_site_and_leader(self) -> None:
+        nodes = self.select_nodes("site")
+        self.cluster.kill_nodes(nodes)
+        time.sleep(self.random.uniform(0.0, 2.0))
+        leader = self.cluster.find_leader()
+        self.cluster.kill_nodes([leader])
+        time.sleep(3.0)
+        self.cluster.start_nodes([*nodes, leader])
+
+    def take_backup(self, node: Node) -> Path:
+        backup = self.cluster.directory / "backup"
+        node.copy_directory(backup)
+        time.sleep(3.0)
+        return backup
+
+    def restore_node(self, node: Node, backup: Path | None) -> None:
+        self.cluster.kill_nodes([node])
+        node.replace_directory(backup)
+        self.cluster.start_nodes([node])
+
+    def restore_target(self, target: str, is_old: bool) -> None:
+        [node] = self.select_nodes(target)
+        self.restore_node(node, self.take_backup(node) if is_old else None)
+
+    def restore_beside_deposed_leader(self) -> None:
+        """A follower forgets a term, and then can reach only the leader of the term before."""
+        old_leader = self.cluster.find_leader()
+        followers = [node for node in self.cluster.coordinators if node is not old_leader]
+        for node in followers:
+            node.copy_directory(self.cluster.directory / f"backup-{node.id}")
+        old_leader.pause_process()
+        time.sleep(4.0)
+        new_leader = self.cluster.find_leader()
+        [follower] = [node for node in followers if node is not new_leader]
+        new_leader.pause_process()
+        self.restore_node(follower, self.cluster.directory / f"backup-{follower.id}")
+        wait_until(lambda: call_node(follower.url, "/healthz")[0] == 200, f"/healthz of {follower.id}")
+        old_leader.resume_process()
+        time.sleep(3.0)
+        new_leader.resume_process()
+
+    def rebuild_coordinators(self) -> None:
+        cluster_id = get_json(self.cluster.sites[0].url, "/v1/status")["cluster_id"]
+        self.cluster.kill_nodes(self.cluster.coordinators)
+        for node in self.cluster.coordinators:
+            node.replace_directory(None)
+        self.cluster.start_nodes(self.cluster.coordinators)
+        self.cluster.run_admin_command("init", {"cluster_id": cluster_id, "sites": self.history.sites})
+
+    def wait_for_state(self, site: Node, state: str) -> None:
+        wait_until(lambda: self.cluster.get_site_entry(site).get("state") == state, f"state {state} of {site.id}")
+
+    def retire_site(self) -> None:
+        [site] = self.select_nodes("site")
+        self.cluster.kill_nodes([site])
+        time.sleep(2.5)
+        self.cluster.run_admin_command(f"sites/{site.id}/retire")
+        self.wait_for_state(site, "retired")
+        time.sleep(2.0)
+        self.cluster.start_nodes([site])
+        self.wait_for_state(site, "active")
+
+    def lose_site_log(self, is_old: bool, is_reset: bool) -> None:
+        """Starts an unmirrored site on a log that lacks reported events, then resets it or returns its directory."""
+        [site] = self.select_nodes("site")
+        producers = [producer for producer in self.clients.producers if producer.site is site]
+        backup = self.take_backup(site) if is_old else None
+        watermark = get_json(site.url, "/v1/status")["watermark"]
+        wait_until(lambda: self.cluster.get_site_entry(site).get("watermark", 0) >= watermark, f"a report of {site.id}")
+        if is_reset:
+            drain_producers(producers)  # The positions of a batch without a reply would be lost with the log.
+        self.cluster.kill_nodes([site])
+        for producer in producers:
+            producer.set_enabled(False)
+        original = site.data_directory.rename(self.cluster.directory / f"original-{is_old}-{is_reset}")
+        site.data_directory.mkdir()
+        site.replace_directory(backup)
+        self.cluster.start_nodes([site])
+        self.probe_lost_log(site)
+        generation = producers[0].generation + 1
+        if is_reset:
+            self.history.reset_times[site.id, generation] = time.monotonic()
+            self.cluster.run_admin_command(f"sites/{site.id}/reset")
+            wait_until(lambda: self.cluster.get_site_entry(site).get("generation") == generation, f"reset of {site.id}")
+        else:
+            self.restore_node(site, original)
+        for producer in producers:
+            if is_reset:
+                producer.start_generation(generation)
+            producer.set_enabled(True)
+
+    def probe_lost_log(self, site: Node) -> None:
+        """Posts events until 1 s after the answer shows `log_lost`. The expected number of acknowledgements is 0."""
+        positions: list[int] = []
+
+        def send_probe() -> bool:
+            status, body = call_node(site.url, "/v1/events", b"/probe")
+            if status == 200:
+                positions.append(json.loads(body)["watermark"])
+            return self.cluster.get_site_entry(site).get("state") == "log_lost"
+
+        wait_until(send_probe, f"state log_lost of {site.id}")
+        early_count = len(positions)
+        for _ in range(10):
+            send_probe()
+            time.sleep(0.1)
+        if positions:
+            evidence = f"{site.id} acknowledged positions {positions} on a lost log, {early_count} before its detection"
+            severity: Severity = "safety" if len(positions) > early_count else "limit"
+            self.history.fault_findings.append(Finding(severity, "lost-log-ack", evidence))
+
+
+def drain_producers(producers: list[Producer]) -> None:
+    for producer in producers:
+        with producer.request_lock:
+            producer.draining = True
+    wait_until(lambda: all(producer.pending is None for producer in producers), "the pending batches to be acknowledged")

@@ -1,0 +1,85 @@
+"""The record of one run. All times are seconds on the checker's monotonic clock."""
+
+import gzip
+import pickle
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+Json = dict[str, Any]
+Resource = Literal["topk", "stream", "reachable"]
+Severity = Literal["safety", "liveness", "timing", "limit"]
+
+
+@dataclass
+class Batch:
+    """One producer sequence. `reply` is the first 200 response, received at `ack_time`."""
+
+    site: str
+    generation: int
+    producer: str
+    sequence: int
+    keys: list[bytes]
+    send_time: float
+    ack_time: float = 0.0
+    attempt_count: int = 0
+    reply: Json | None = None
+    refusal: str | None = None
+    resend_replies: list[Json] = field(default_factory=list)
+
+
+@dataclass
+class Read:
+    """One response or stream event. For an event, `start_time` is when its connection was opened."""
+
+    reader: str
+    resource: Resource
+    start_time: float
+    end_time: float
+    status: int
+    answer: Json | None
+
+
+@dataclass
+class Interval:
+    """A fault, or a period without one that is named `healthy`."""
+
+    name: str
+    start_time: float
+    end_time: float
+
+
+@dataclass
+class Finding:
+    severity: Severity
+    rule: str
+    evidence: str
+
+
+@dataclass
+class History:
+    k: int
+    sites: list[str]
+    exact_counts: bool
+    batches: list[Batch] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    intervals: list[Interval] = field(default_factory=list)
+    leader_failure_times: list[float] = field(default_factory=list)
+    reset_times: dict[tuple[str, int], float] = field(default_factory=dict)
+    load_averages: list[tuple[float, float]] = field(default_factory=list)
+    stable_message_count: int = 0
+    stable_event_count: int = 0
+    final_answer: Json | None = None
+    fault_findings: list[Finding] = field(default_factory=list)
+
+
+def save_history(history: History, path: Path) -> None:
+    with gzip.open(path, "wb", compresslevel=1) as output:
+        pickle.dump(history, output)
+
+
+def load_history(path: Path) -> History:
+    """Loads a file that `save_history` wrote. It is a pickle, so `path` must be trusted."""
+    with gzip.open(path, "rb") as source:
+        history: History = pickle.load(source)
+    return history

@@ -1,0 +1,136 @@
+"""Plants one error at a time in a recorded history, and requires the matching rule to report it."""
+
+import copy
+import dataclasses
+from collections import Counter
+from collections.abc import Callable
+
+from history import History, Json, Read
+from rules import check_history, get_answered_reads
+from site_logs import build_logs
+
+PREFIX_SECONDS = 14.0  # The start of a run, before its first fault.
+
+
+def get_last_poll(history: History) -> Read:
+    return [read for read in history.reads if read.resource == "topk" and read.answer][-1]
+
+
+def edit_last_answer(history: History) -> Json:
+    """Gives the last poll its own copy of its answer, as a new version, and returns that copy."""
+    read = get_last_poll(history)
+    assert read.answer is not None
+    read.answer = copy.deepcopy(read.answer) | {"version": read.answer["version"] + 10**6}
+    return read.answer
+
+
+def get_first_answer(history: History) -> Json:
+    return next(answer for _, answer in get_answered_reads(history, False) if answer["ranking"])
+
+
+def swap_last_ranks(history: History) -> None:
+    first, second = edit_last_answer(history)["ranking"][-2:]
+    for name in ("key", "count_min", "count_max"):
+        first[name], second[name] = second[name], first[name]
+
+
+def raise_count_minimum(history: History) -> None:
+    row = edit_last_answer(history)["ranking"][0]
+    row["count_min"] = row["count_max"] = row["count_max"] + 1
+
+
+def shift_watermark(history: History) -> None:
+    site = edit_last_answer(history)["sites"][0]
+    boundaries = build_logs(history)[site["id"], 1].batch_counts_by_watermark
+    while site["watermark"] in boundaries:
+        site["watermark"] += 1
+
+
+def drop_site(history: History) -> None:
+    edit_last_answer(history)["sites"].pop()
+
+
+def raise_generation(history: History) -> None:
+    edit_last_answer(history)["sites"][0]["generation"] += 1
+
+
+def serve_old_version(history: History) -> None:
+    get_last_poll(history).answer = get_first_answer(history)
+
+
+def change_version_content(history: History) -> None:
+    read = get_last_poll(history)
+    history.reads.append(dataclasses.replace(read, answer=(read.answer or {}) | {"as_of": "1970-01-01T00:00:00Z"}))
+
+
+def republish_old_content(history: History) -> None:
+    answer = edit_last_answer(history)
+    answer.update(get_first_answer(history), version=answer["version"])
+
+
+def repeat_stream_event(history: History) -> None:
+    history.reads.append([read for read in history.reads if read.resource == "stream"][-1])
+
+
+def hide_stale_site(history: History) -> None:
+    answer = edit_last_answer(history)
+    answer["status"], answer["sites"][0]["stale"] = "live", True
+
+
+def count_batch_twice(history: History) -> None:
+    batch = history.batches[0]
+    batch.reply = (batch.reply or {}) | {"watermark": (batch.reply or {})["watermark"] + len(batch.keys)}
+
+
+def save_resent_batch(history: History) -> None:
+    batch = history.batches[0]
+    batch.resend_replies = [(batch.reply or {}) | {"duplicate": False}]
+
+
+def lose_last_event(history: History) -> None:
+    history.final_answer = copy.deepcopy(history.final_answer or get_first_answer(history))
+    history.final_answer["sites"][0]["watermark"] -= 1
+
+
+def exceed_message_share(history: History) -> None:
+    history.stable_message_count, history.stable_event_count = 101, 10_000
+
+
+PLANTED_ERRORS: list[tuple[Callable[[History], None], str]] = [
+    (swap_last_ranks, "ranking"),
+    (raise_count_minimum, "count-bounds"),
+    (shift_watermark, "batch-boundary"),
+    (drop_site, "site-list"),
+    (raise_generation, "generation"),
+    (serve_old_version, "version-order"),
+    (change_version_content, "version-content"),
+    (republish_old_content, "watermark-order"),
+    (republish_old_content, "stale-flag"),
+    (republish_old_content, "freshness"),
+    (repeat_stream_event, "stream-order"),
+    (hide_stale_site, "status"),
+    (count_batch_twice, "positions"),
+    (save_resent_batch, "resend"),
+    (lose_last_event, "final-watermark"),
+    (exceed_message_share, "message-share"),
+]
+
+
+def copy_prefix(history: History) -> History:
+    """Keeps the reads of the first PREFIX_SECONDS. Answers and replies are shared, so a planter must replace them."""
+    end_time = history.batches[0].send_time + PREFIX_SECONDS
+    reads = [copy.copy(read) for read in history.reads if read.end_time < end_time]
+    batches = [copy.copy(history.batches[0]), *history.batches[1:]]
+    return dataclasses.replace(history, reads=reads, batches=batches, leader_failure_times=[])
+
+
+def find_missed_errors(history: History) -> list[str]:
+    """Returns the planted errors that add no finding of their rule."""
+    baseline = Counter(finding.rule for finding in check_history(copy_prefix(history)))
+    missed: list[str] = []
+    for plant_error, rule in PLANTED_ERRORS:
+        altered = copy_prefix(history)
+        plant_error(altered)
+        if sum(finding.rule == rule for finding in check_history(altered)) <= baseline[rule]:
+            missed.append(f"{plant_error.__name__} ({rule})")
+    return missed

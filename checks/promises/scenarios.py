@@ -1,0 +1,95 @@
+"""Runs one cluster under one workload through a seeded permutation of the faults."""
+
+import time
+import traceback
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import workloads
+from api import get_json
+from clients import Clients
+from cluster import Cluster, wait_until
+from faults import Faults, drain_producers
+from history import Finding, History, Interval
+
+RECOVERY_SECONDS = 3.0  # Two ticks, from the moment at which every node is ready.
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    workload: workloads.Workload
+    site_count: int
+    k: int
+    mirror_count: int = 0
+    exact_counts: bool = False
+    is_stable: bool = False
+
+
+SCENARIOS = [
+    Scenario("skewed", workloads.generate_skewed, 4, 100, is_stable=True),
+    Scenario("regional", workloads.generate_regional, 2, 20, mirror_count=2, is_stable=True),
+    Scenario("ties", workloads.generate_ties, 3, 100),
+    Scenario("churn", workloads.generate_churn, 3, 30, mirror_count=1, exact_counts=True),
+]
+
+
+def record_healthy_interval(history: History, duration: float) -> None:
+    time.sleep(RECOVERY_SECONDS)
+    start_time = time.monotonic()
+    time.sleep(duration)
+    history.intervals.append(Interval("healthy", start_time, time.monotonic()))
+
+
+def read_site_totals(cluster: Cluster) -> tuple[int, int]:
+    """Returns the messages in both directions and the events, summed over the sites."""
+    statuses = [get_json(site.url, "/v1/status") for site in cluster.sites]
+    message_count = sum(status["wan"]["messages_sent"] + status["wan"]["messages_received"] for status in statuses)
+    return message_count, sum(status["watermark"] for status in statuses)
+
+
+def run_phases(scenario: Scenario, cluster: Cluster, clients: Clients, history: History, seed: str, deadline: float) -> None:
+    record_healthy_interval(history, 2.0)
+    message_count, event_count = read_site_totals(cluster)
+    record_healthy_interval(history, 7.0)
+    if scenario.is_stable:
+        totals = read_site_totals(cluster)
+        history.stable_message_count, history.stable_event_count = totals[0] - message_count, totals[1] - event_count
+    for name, inject_fault in Faults(cluster, clients, history, Random(seed)).list_faults():
+        if time.monotonic() > deadline:
+            print(f"{scenario.name}: not run before --duration ended: {name}", flush=True)
+            continue
+        history.intervals.append(interval := Interval(name, time.monotonic(), float("inf")))
+        inject_fault()
+        cluster.wait_until_ready()
+        interval.end_time = time.monotonic()
+        record_healthy_interval(history, 1.5)
+    drain_producers(clients.producers)
+    record_healthy_interval(history, 2.0)
+    wait_until(lambda: cluster.get_answer().get("status") == "live", "a live answer at rest")
+    history.final_answer = cluster.get_answer()
+
+
+def run_scenario(scenario: Scenario, directory: Path, base_port: int, seed: int, duration: float) -> History:
+    deadline = time.monotonic() + duration
+    history = History(scenario.k, [f"s{index + 1}" for index in range(scenario.site_count)], scenario.exact_counts)
+    arguments = [f"--sites={scenario.site_count}", "--coordinators=3", f"--k={scenario.k}", f"--base-port={base_port}"]
+    arguments += [f"--mirrors={scenario.mirror_count}"] + ["--exact-counts"] * scenario.exact_counts
+    cluster = Cluster(directory, arguments)
+    try:
+        cluster.load_nodes()
+        cluster.wait_until_ready()
+        scenario_seed = f"{seed}/{scenario.name}"
+        clients = Clients(history, cluster, scenario_seed, scenario.workload)
+        try:
+            run_phases(scenario, cluster, clients, history, scenario_seed, deadline)
+        except Exception as error:  # The history up to the failure is still checked.
+            traceback.print_exc()
+            statuses = [get_json(node.url, "/v1/status") for node in cluster.get_nodes()]
+            (directory / "statuses.txt").write_text("\n".join(map(str, [*statuses, cluster.get_answer()])))
+            history.fault_findings.append(Finding("liveness", "recovery", f"{error!r} in {history.intervals[-1].name}"))
+        clients.stop_clients()
+    finally:
+        cluster.stop_cluster()
+    return history
