@@ -38,6 +38,8 @@ class Faults:
             else:
                 faults[f"site with {age} directory, restored"] = partial(self.lose_site_log, is_old, False)
                 faults[f"site with {age} directory, reset"] = partial(self.lose_site_log, is_old, True)
+        if not self.cluster.mirrors:
+            faults["site with old directory, coordinators paused"] = partial(self.lose_site_log, True, False, True)
         return self.random.sample(list(faults.items()), len(faults))
 
     def select_nodes(self, target: str) -> list[Node]:
@@ -130,23 +132,20 @@ class Faults:
         self.cluster.start_nodes([site])
         self.wait_for_state(site, "active")
 
-    def lose_site_log(self, is_old: bool, is_reset: bool) -> None:
+    def lose_site_log(self, is_old: bool, is_reset: bool, is_isolated: bool = False) -> None:
         """Starts an unmirrored site on a log that lacks reported events, then resets it or returns its directory."""
         [site] = self.select_nodes("site")
         producers = [producer for producer in self.clients.producers if producer.site is site]
         backup = self.take_backup(site) if is_old else None
-        watermark = get_json(site.url, "/v1/status")["watermark"]
-        wait_until(lambda: self.cluster.get_site_entry(site).get("watermark", 0) >= watermark, f"a report of {site.id}")
+        self.wait_for_report(site)
         if is_reset:
             drain_producers(producers)  # The positions of a batch without a reply would be lost with the log.
-        self.cluster.kill_nodes([site])
-        for producer in producers:
-            producer.set_enabled(False)
-        original = site.data_directory.rename(self.cluster.directory / f"original-{is_old}-{is_reset}")
-        site.data_directory.mkdir()
-        site.replace_directory(backup)
+        original = self.swap_site_directory(site, producers, backup)
+        paused_nodes = self.cluster.coordinators if is_isolated else []
+        for node in paused_nodes:
+            node.pause_process()
         self.cluster.start_nodes([site])
-        self.probe_lost_log(site)
+        self.probe_lost_log(site, paused_nodes)
         generation = producers[0].generation + 1
         if is_reset:
             self.history.reset_times[site.id, generation] = time.monotonic()
@@ -158,9 +157,36 @@ class Faults:
             if is_reset:
                 producer.start_generation(generation)
             producer.set_enabled(True)
+        if is_reset:
+            self.restore_previous_generation(site, producers, original)
 
-    def probe_lost_log(self, site: Node) -> None:
-        """Posts events until 1 s after the answer shows `log_lost`. The expected number of acknowledgements is 0."""
+    def restore_previous_generation(self, site: Node, producers: list[Producer], old_directory: Path) -> None:
+        """Starts `site` on its directory from before a reset, which must be refused, and then on the current one."""
+        wait_until(lambda: all(producer.batches for producer in producers), f"acknowledgements of {site.id}")
+        self.wait_for_report(site)
+        current_directory = self.swap_site_directory(site, producers, old_directory)
+        self.cluster.start_nodes([site])
+        self.probe_lost_log(site, [])
+        self.restore_node(site, current_directory)
+        for producer in producers:
+            producer.set_enabled(True)
+
+    def wait_for_report(self, site: Node) -> None:
+        watermark = get_json(site.url, "/v1/status")["watermark"]
+        wait_until(lambda: self.cluster.get_site_entry(site).get("watermark", 0) >= watermark, f"a report of {site.id}")
+
+    def swap_site_directory(self, site: Node, producers: list[Producer], source: Path | None) -> Path:
+        """Kills `site`, disables its producers, installs `source`, and returns the new path of the replaced directory."""
+        self.cluster.kill_nodes([site])
+        for producer in producers:
+            producer.set_enabled(False)
+        replaced = site.data_directory.rename(self.cluster.directory / f"replaced-{site.pid}")
+        site.data_directory.mkdir()
+        site.replace_directory(source)
+        return replaced
+
+    def probe_lost_log(self, site: Node, paused_nodes: list[Node]) -> None:
+        """Posts events until 1 s after the answer shows `log_lost`, and resumes `paused_nodes` after the first 2 s."""
         positions: list[int] = []
 
         def send_probe() -> bool:
@@ -169,11 +195,19 @@ class Faults:
                 positions.append(json.loads(body)["watermark"])
             return self.cluster.get_site_entry(site).get("state") == "log_lost"
 
+        def send_probes(count: int) -> None:
+            for _ in range(count):
+                send_probe()
+                time.sleep(0.1)
+
+        if paused_nodes:
+            wait_until(lambda: call_node(site.url, "/healthz")[0] == 200, f"/healthz of {site.id}")
+            send_probes(20)
+        for node in paused_nodes:
+            node.resume_process()
         wait_until(send_probe, f"state log_lost of {site.id}")
         early_count = len(positions)
-        for _ in range(10):
-            send_probe()
-            time.sleep(0.1)
+        send_probes(10)
         if positions:
             evidence = f"{site.id} acknowledged positions {positions} on a lost log, {early_count} before its detection"
             severity: Severity = "safety" if len(positions) > early_count else "limit"
