@@ -1,5 +1,6 @@
 """The faults. Each one returns with every process running again."""
 
+import dataclasses
 import json
 import time
 from collections.abc import Callable
@@ -10,7 +11,7 @@ from random import Random
 from api import call_node, get_json
 from clients import Clients, Producer
 from cluster import Cluster, Node, wait_until
-from history import Finding, History, Severity
+from history import Batch, Finding, History, Severity
 
 
 class Faults:
@@ -136,6 +137,7 @@ class Faults:
         """Starts an unmirrored site on a log that lacks reported events, then resets it or returns its directory."""
         [site] = self.select_nodes("site")
         producers = [producer for producer in self.clients.producers if producer.site is site]
+        minimum_watermark = get_json(site.url, "/v1/status")["watermark"] if is_old else 0
         backup = self.take_backup(site) if is_old else None
         self.wait_for_report(site)
         if is_reset:
@@ -145,9 +147,10 @@ class Faults:
         for node in paused_nodes:
             node.pause_process()
         self.cluster.start_nodes([site])
-        self.probe_lost_log(site, paused_nodes)
+        probes = self.probe_lost_log(site, paused_nodes)
         generation = producers[0].generation + 1
         if is_reset:
+            self.record_retained_log(site, generation, probes, minimum_watermark)
             self.history.reset_times[site.id, generation] = time.monotonic()
             self.cluster.run_admin_command(f"sites/{site.id}/reset")
             wait_until(lambda: self.cluster.get_site_entry(site).get("generation") == generation, f"reset of {site.id}")
@@ -159,6 +162,15 @@ class Faults:
             producer.set_enabled(True)
         if is_reset:
             self.restore_previous_generation(site, producers, original)
+
+    def record_retained_log(self, site: Node, generation: int, probes: list[Batch], minimum_watermark: int) -> None:
+        """A reset keeps what the log holds: the backup, which has at least `minimum_watermark` events, and `probes`."""
+        watermark = get_json(site.url, "/v1/status")["watermark"] - len(probes)
+        if watermark < minimum_watermark:
+            evidence = f"{site.id} recovered {watermark} events from a backup of at least {minimum_watermark}"
+            self.history.fault_findings.append(Finding("safety", "positions", evidence))
+        self.history.retained_watermarks[site.id, generation] = watermark
+        self.history.batches.extend(dataclasses.replace(probe, generation=generation) for probe in probes)
 
     def restore_previous_generation(self, site: Node, producers: list[Producer], old_directory: Path) -> None:
         """Starts `site` on its directory from before a reset, which must be refused, and then on the current one."""
@@ -185,14 +197,14 @@ class Faults:
         site.replace_directory(source)
         return replaced
 
-    def probe_lost_log(self, site: Node, paused_nodes: list[Node]) -> None:
+    def probe_lost_log(self, site: Node, paused_nodes: list[Node]) -> list[Batch]:
         """Posts events until 1 s after the answer shows `log_lost`, and resumes `paused_nodes` after the first 2 s."""
-        positions: list[int] = []
+        probes: list[Batch] = []
 
         def send_probe() -> bool:
             status, body = call_node(site.url, "/v1/events", b"/probe")
             if status == 200:
-                positions.append(json.loads(body)["watermark"])
+                probes.append(Batch(site.id, 0, "probe", 0, [b"/probe"], 0.0, time.monotonic(), 1, json.loads(body)))
             return self.cluster.get_site_entry(site).get("state") == "log_lost"
 
         def send_probes(count: int) -> None:
@@ -206,12 +218,13 @@ class Faults:
         for node in paused_nodes:
             node.resume_process()
         wait_until(send_probe, f"state log_lost of {site.id}")
-        early_count = len(positions)
+        early_count = len(probes)
         send_probes(10)
-        if positions:
-            evidence = f"{site.id} acknowledged positions {positions} on a lost log, {early_count} before its detection"
-            severity: Severity = "safety" if len(positions) > early_count else "limit"
+        if probes:
+            evidence = f"{site.id} acknowledged {len(probes)} events on a lost log, {early_count} before its detection"
+            severity: Severity = "safety" if len(probes) > early_count else "limit"
             self.history.fault_findings.append(Finding(severity, "lost-log-ack", evidence))
+        return probes
 
 
 def drain_producers(producers: list[Producer]) -> None:

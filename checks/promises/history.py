@@ -66,6 +66,7 @@ class History:
     intervals: list[Interval] = field(default_factory=list)
     leader_failure_times: list[float] = field(default_factory=list)
     reset_times: dict[tuple[str, int], float] = field(default_factory=dict)
+    retained_watermarks: dict[tuple[str, int], int] = field(default_factory=dict)  # The prefix that a reset keeps.
     load_averages: list[tuple[float, float]] = field(default_factory=list)
     stable_message_count: int = 0
     stable_event_count: int = 0

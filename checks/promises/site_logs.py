@@ -37,6 +37,8 @@ def build_logs(history: History) -> dict[LogId, SiteLog]:
     for batch in history.batches:
         if batch.reply:
             batches[batch.site, batch.generation].append(batch)
+    for (site, generation), watermark in sorted(history.retained_watermarks.items()):
+        batches[site, generation] += [batch for batch in batches[site, generation - 1] if get_watermark(batch) <= watermark]
     return defaultdict(lambda: SiteLog([]), {log_id: SiteLog(members) for log_id, members in batches.items()})
 
 
