@@ -38,10 +38,12 @@ final class SiteProcess implements AutoCloseable {
                 "cluster",
                 "--sites=1",
                 "--coordinators=1",
-                "--mirrors=" + mirrorCount,
                 "--k=" + k,
                 "--base-port=" + basePort,
                 "--data-dir=" + directory);
+        if (mirrorCount > 0) { // The baseline version has no such option.
+            command.command().add("--mirrors=" + mirrorCount);
+        }
         cluster = command.redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
