@@ -49,3 +49,8 @@ Each was compared with the version of its time in the same run.
 The benchmark's roofline takes about 107 ns an event on a quiet machine, and has no network, log or cut. The site
 spends about as much on HTTP alone. Its writer has three misses an event to the roofline's two, reads the body from
 another core's cache, and pays for the buffers' bounds checks and the sync.
+
+## Against `baseline`
+
+Through HTTP with batches of 4,000 on the busy VM, `baseline` gave 0.85 million events per CPU-second in one run, and
+this version 2.02, 2.02 and 2.38 million. The runs did not alternate, and the gain includes the faster body parsing.
