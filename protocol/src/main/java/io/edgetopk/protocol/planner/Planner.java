@@ -46,6 +46,7 @@ public final class Planner {
     public Decision update(Situation situation) {
         Map<Key, Trend> trends = trendTracker.update(situation);
         Limits limits = borderPolicy.chooseLimits(situation, targets.limits());
+        watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasResolving = resolving;
         resolving = !situation.reachableVerdict().isProved();
         if (!situation.reachableVerdict().borderProved()
