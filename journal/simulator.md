@@ -37,6 +37,7 @@ skip tests.
 | `blocked` with every site reachable | 1 in 15,000 | The guard of the k-th key reached below the sum of the borders. The planner took that for high borders, and never narrowed the guard |
 | `state_limit` below the limit | 1 in 15,000 | The sites' capacity was raised only if it could double |
 | A site kept its relay although the direct link worked | 8 in the first part of a run of 100,000 | It offered its direct links once a term, so a second relay in the same term stayed. It now offers them once for each relay |
+| `blocked` for a few seconds with every site reachable | 2 in 100,000 | The planner remembered that the cold-start capacity had truncated its watch list, and started no round until its next review, although the capacity had grown since |
 | Endless urgent rounds for one key, with a held cut | 1 in 2,500 | Seen with the first planner only, and not diagnosed. It has not recurred with the look-ahead planner |
 
 Both of the first two appeared in the first 300 seeds, after the scripted fault scenarios had passed.
@@ -58,6 +59,9 @@ The first run of `plant-bugs` missed 4 of 18 in 1,000 seeds, which showed gaps i
 | A retried batch applied twice | Proposals reached the log in order, where a repetition is harmless | Proposals can be delayed by up to 6 s |
 | No sync after recovery | It needs a kill between a write and its sync, and then a power loss inside the next recovery | A crashing disk now keeps crashing, in recoveries too |
 | Order rules ignored | The planner uses them only between steady keys that are close | A stream of that shape did not help: order rules appeared in 5 of its 35 runs, and the planner removes them before keys meet. A check that every committed certificate is true did |
+
+The script's least reliable bug is the missing sync after a recovery: caught after 441 seeds on one commit, and missed in
+3,000 on a later one.
 
 One bug is still missed, and is not in the script: a verifier that ignores the slack of an order rule. It was caught once,
 after 676 seeds, and then not in 1,500. It matters only if two keys meet while an order rule holds. `VerifierPropertiesTest`
