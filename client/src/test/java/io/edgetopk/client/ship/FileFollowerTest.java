@@ -347,9 +347,10 @@ class FileFollowerTest {
         if (follower == null) {
             Path path = log.getPath("");
             var statistics = new ShipStatistics();
-            stateFile = StateFile.lock(directory.resolve("state"), "log", path);
-            var sender = new BatchSender(
-                    new SiteClient(site.getUrl(), OPTIONS), "test", stateFile, statistics, notice -> {});
+            var client = new SiteClient(site.getUrl(), OPTIONS);
+            stateFile = StateFile.lock(
+                    directory.resolve("state"), client.getStatus().logId(), path);
+            var sender = new BatchSender(client, "test", stateFile, statistics, notice -> {});
             Checkpoint saved = sender.recover();
             pipeline = new LinePipeline(new WholeLineParser(), sender, statistics, notices::add);
             follower = new FileFollower(path, saved, pipeline, rotationWait, notices::add);
