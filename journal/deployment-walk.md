@@ -49,5 +49,8 @@ A match means that every row had the rank, key and count of `sort | uniq -c` ove
 - A site pointed at the Raft port logged `Connected` and `TLSV1_ALERT_INTERNAL_ERROR` several times a second at INFO, with no
   cause. The symptom table now lists it.
 
+The first four were then fixed in the code: renewal keeps the names, clients try the other replicas, and the messages name
+the option or the scheme. The first two have tests; the walk was not repeated.
+
 These errors were clear: a missing `init`, a second `init`, a read token for an admin command, an id that differs from the
 certificate, a locked data directory, a misspelt option in a config file, and a URL without a scheme.
