@@ -198,7 +198,7 @@ class Faults:
         return replaced
 
     def probe_lost_log(self, site: Node, paused_nodes: list[Node]) -> list[Batch]:
-        """Posts events until 1 s after the answer shows `log_lost`, and resumes `paused_nodes` after the first 2 s."""
+        """Posts events until 1 s after the answer shows `log_lost`, and resumes `paused_nodes` after the first 6 s."""
         probes: list[Batch] = []
 
         def send_probe() -> bool:
@@ -214,7 +214,7 @@ class Faults:
 
         if paused_nodes:
             wait_until(lambda: call_node(site.url, "/healthz")[0] == 200, f"/healthz of {site.id}")
-            send_probes(20)
+            send_probes(60)
         for node in paused_nodes:
             node.resume_process()
         wait_until(send_probe, f"state log_lost of {site.id}")
