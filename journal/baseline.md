@@ -96,3 +96,30 @@ right. Figures are for seconds 10 to 50.
 
 The late answers of `drifting` and `ties` are the start-up stall reaching past second 10. Flat traffic had not caught up
 20 s after its end, even with 20,000 keys.
+
+## Ingest, against a later commit
+
+`baseline` and `1e5a0cf` alternately, three runs each, on a 32-core AMD EPYC VM with 125 GiB and OpenJDK 17.0.15 that ran
+nothing else. One saturated site, plain keys in batches of 4,000 on 8 connections, Zipf 0.9 over 5 million keys. The
+baseline has no ingest benchmark, so that of `1e5a0cf`, built in `../candidate`, measured both. In each built checkout:
+
+```sh
+java -XX:+UseZGC -Xmx2g -Dedgetopk.home=../candidate -cp ../candidate/benchmarks/target/benchmarks.jar \
+    io.edgetopk.benchmarks.ingest.IngestBenchmark --launcher "$PWD/bin/edgetopk" --warmup 4 --seconds 8 keys:4000:8
+```
+
+| Runs 1, 2, 3 | `baseline` | `1e5a0cf` |
+|---|---|---|
+| Events per CPU-second | 1,418,150; 1,239,666; 1,369,944 | 2,181,883; 2,563,035; 2,945,328 |
+| Events/s | 2,008,122; 1,669,838; 1,843,351 | 3,038,780; 3,291,477; 4,214,639 |
+| HTTP thread, ns an event | 189; 204; 193 | 111; 115; 89 |
+| GC, ns an event | 25; 26; 24 | 3; 3; 4 |
+| Ack p99, ms | 46.4; 53.9; 58.5 | 30.6; 16.5; 12.5 |
+| Disk bytes an event | 3.1; 3.1; 3.1 | 3.2; 3.2; 13.1 |
+| Peak resident memory, MB | 631; 636; 637 | 618; 621; 623 |
+| SIGKILL to first ack, s | 3.8; 4.2; 3.9 | 4.6; 4.2; 3.0 |
+
+The median rose from 1.37 to 2.56 million events per CPU-second, 1.87 times, and the ranges do not overlap. The top 100
+was exact in every run. Each run measured only 8 s, against the default of 15 s, and those of `1e5a0cf` vary by 15% either
+side of their median. Its median restart was slower, 4.2 s against 3.9 s, after more events, and its third run wrote four
+times the disk bytes an event. Neither was investigated.
