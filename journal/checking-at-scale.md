@@ -48,3 +48,9 @@ subscription, so streams cannot prove an answer stale or old; they give the dela
 
 - A run that stayed blocked reported a delay of 0, since only counted events had a delay.
 - The longest gap between answers included the idle time before the first event.
+
+## The full-scale check
+
+From the table above I expected under 5 minutes for 113 billion events. It took 9 min 13 s and 68 CPU-minutes, so 28
+threads used 7 cores on average. The machine had other work (load average up to 56), and the threads wait for each other
+at every version and for the one thread that parses the histories. I did not measure which of these matters most.
