@@ -97,7 +97,13 @@ class OpenApiIT {
                     .isEqualTo(200);
         }
         String line = "h ::1 - - [07/Jan/2027:23:00:00 +0000] \"GET /a HTTP/1.1\" 200 1\ninvalid";
-        for (JsonNode part : ingest.definition().at("/parameters/5/schema/enum")) {
+        JsonNode keyPart = ingest.definition()
+                .get("parameters")
+                .valueStream()
+                .filter(parameter -> parameter.get("name").asText().equals("key_part"))
+                .findAny()
+                .orElseThrow();
+        for (JsonNode part : keyPart.get("schema").get("enum")) {
             assertThat(call(ingest, "s1", "ingest", "?format=combined&key_part=" + part.asText(), line))
                     .isEqualTo(200);
         }
