@@ -58,6 +58,11 @@ the rule only for keys without drift, expecting drift to defeat it. That was wor
 
 A key far from any other may exceed the limit, up to 1% of its gap: it will not swap soon.
 
+On the final seeds one run blocked for 18 s, which no guard limit would change. A key at three times the rate of rank 100
+came from far below, and five of the eight lost sites had never tracked it. Its bounds were 1,650,785 counts wide, against
+about 1,400 for a watched key, and it gained 130,000 a tick. A longer watch list would make this rarer, at the price of
+more entries; it was not tried.
+
 ## Tuning that mattered, and tuning that did not
 
 On young counts, 50 sites, the first version ran 15 rounds in 400 ticks (1.11 messages a tick). The cause was slope error,
