@@ -42,10 +42,14 @@ swapped ranks, an old version and a batch counted twice. It reported all of them
 1. **A reset on a restored directory kept the backup's events.** The docs said that `sites reset` removes all of the site's
    earlier events. With a backup at watermark 50,063 and 67,339 acknowledged, generation 2 began at 50,063; a second cluster
    did the same. With that prefix added to the oracle, every answer of both was exact. The behavior is intended, since saved
-   data is never discarded, so the docs were corrected. The checker now expects the prefix. It takes the prefix's length from
-   the site, and requires a batch boundary at or above the site's watermark just before the backup.
+   data is never discarded, so the docs were corrected. The checker now expects the prefix. Its first form took the prefix's length
+   from the site and checked only a lower bound, which a second review found weaker than before. It now drains the producers
+   for the backup, and requires exactly the acknowledged watermark, or 0 for an empty directory.
 2. **A rolled-back site acknowledges while no coordinator answers.** It refuses events for about 3 s, then reuses positions
    that it had reported, until a coordinator detects it. Putting the current directory back then drops those new events.
    This is a limit of P1 without mirrors, which [Guarantees](../docs/guarantees.md) states. The second run missed it because
    it probed for only 2 s; a separate experiment found it, and the checker now probes for 6 s.
 3. `cluster --coordinator-arg=--exact-counts` was rejected as a missing parameter at 5e11e58. `cluster --exact-counts` works.
+
+With that stricter check, the two unmirrored clusters ran again on the final code (`--seed 3`): 38 faults, 76,333 answers,
+no violation, and all planted errors reported.

@@ -86,6 +86,17 @@ class Faults:
         time.sleep(3.0)
         return backup
 
+    def take_drained_backup(self, site: Node, producers: list[Producer]) -> tuple[Path, int]:
+        """Copies `site` with no request in flight. Returns the copy, and its watermark by the acknowledgements."""
+        wait_until(lambda: all(producer.batches for producer in producers), f"acknowledgements of {site.id}")
+        drain_producers(producers)
+        watermark = max(batch.reply["watermark"] for producer in producers for batch in producer.batches if batch.reply)
+        backup = self.take_backup(site)
+        for producer in producers:
+            producer.draining = False
+        time.sleep(3.0)
+        return backup, watermark
+
     def restore_node(self, node: Node, backup: Path | None) -> None:
         self.cluster.kill_nodes([node])
         node.replace_directory(backup)
@@ -137,8 +148,11 @@ class Faults:
         """Starts an unmirrored site on a log that lacks reported events, then resets it or returns its directory."""
         [site] = self.select_nodes("site")
         producers = [producer for producer in self.clients.producers if producer.site is site]
-        minimum_watermark = get_json(site.url, "/v1/status")["watermark"] if is_old else 0
-        backup = self.take_backup(site) if is_old else None
+        backup, backup_watermark = None, 0
+        if is_old and is_reset:
+            backup, backup_watermark = self.take_drained_backup(site, producers)
+        elif is_old:
+            backup = self.take_backup(site)
         self.wait_for_report(site)
         if is_reset:
             drain_producers(producers)  # The positions of a batch without a reply would be lost with the log.
@@ -150,7 +164,7 @@ class Faults:
         probes = self.probe_lost_log(site, paused_nodes)
         generation = producers[0].generation + 1
         if is_reset:
-            self.record_retained_log(site, generation, probes, minimum_watermark)
+            self.record_retained_log(site, generation, probes, backup_watermark)
             self.history.reset_times[site.id, generation] = time.monotonic()
             self.cluster.run_admin_command(f"sites/{site.id}/reset")
             wait_until(lambda: self.cluster.get_site_entry(site).get("generation") == generation, f"reset of {site.id}")
@@ -163,13 +177,13 @@ class Faults:
         if is_reset:
             self.restore_previous_generation(site, producers, original)
 
-    def record_retained_log(self, site: Node, generation: int, probes: list[Batch], minimum_watermark: int) -> None:
-        """A reset keeps what the log holds: the backup, which has at least `minimum_watermark` events, and `probes`."""
+    def record_retained_log(self, site: Node, generation: int, probes: list[Batch], backup_watermark: int) -> None:
+        """A reset keeps what the log holds: the backup's `backup_watermark` events, and `probes`."""
         watermark = get_json(site.url, "/v1/status")["watermark"] - len(probes)
-        if watermark < minimum_watermark:
-            evidence = f"{site.id} recovered {watermark} events from a backup of at least {minimum_watermark}"
+        if watermark != backup_watermark:
+            evidence = f"{site.id} recovered {watermark} events from a backup of {backup_watermark}"
             self.history.fault_findings.append(Finding("safety", "positions", evidence))
-        self.history.retained_watermarks[site.id, generation] = watermark
+        self.history.retained_watermarks[site.id, generation] = backup_watermark
         self.history.batches.extend(dataclasses.replace(probe, generation=generation) for probe in probes)
 
     def restore_previous_generation(self, site: Node, producers: list[Producer], old_directory: Path) -> None:
