@@ -80,6 +80,9 @@ public final class SiteServer {
                 var httpLoops = new EventLoops("http", settings.httpThreadCount());
                 var linkLoop = new EventLoops("link", 1)) {
             addressConsumer.accept(startHttpServer(httpLoops));
+            if (!waitForDiskSpace(disk, storeThreads)) {
+                return;
+            }
             var client = new LinkClient(linkLoop, credentials, NodeRole.COORDINATOR, wan);
             if (settings.mirrors().isEmpty()) {
                 runWithoutMirrors(disk, storeThreads, client);
@@ -127,6 +130,17 @@ public final class SiteServer {
             throw new HttpException(503, "not_ready", queue.getRefusal().orElse(IngestQueue.RECOVERING));
         }
         return current;
+    }
+
+    /** Returns false if the site stops while its disk is full. */
+    private boolean waitForDiskSpace(Disk disk, Executor storeThreads) throws IOException, InterruptedException {
+        if (DiskSpaceGate.findWriteFailure(disk).isEmpty()) {
+            return true;
+        }
+        // A recovery needs no space, and deletes the unfinished files that may have filled the disk.
+        Replica.open(disk, settings.store(), storeThreads, System::gc).close();
+        System.gc(); // Frees the direct memory of its count table.
+        return DiskSpaceGate.waitUntilWritable(disk, queue, stopRequested::isDone);
     }
 
     private void runWithoutMirrors(Disk disk, Executor storeThreads, LinkClient client)
