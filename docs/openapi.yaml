@@ -74,7 +74,7 @@ paths:
           description: "`other_log`, `sequence_gap`, `sequence_conflict` or `sequence_too_old`. Nothing is saved."
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "413":
-          description: The body has more than 32 MiB.
+          description: The body has more than 32 MiB, or more than 1,000,000 events (250,000 with source offsets).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "415":
           description: Another Content-Type or Content-Encoding.

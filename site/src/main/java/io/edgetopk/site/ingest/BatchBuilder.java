@@ -5,6 +5,7 @@ import io.edgetopk.client.format.AccessLogParser;
 import io.edgetopk.client.format.KeyValidator;
 import io.edgetopk.client.format.Rejection;
 import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.transport.http.HttpException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -14,9 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class BatchBuilder {
     static final int MAX_REPORTED_ERRORS = 10;
 
+    /** With the body limit, these bound the memory of one request, and what it adds to the count table and a frame. */
+    static final int MAX_EVENTS = 1_000_000;
+
+    static final int MAX_EVENTS_WITH_SOURCES = 250_000;
+
     private static final int EVENTS_PER_RESERVATION = 256;
+
     /** An event's slice, with room for the growth of the array. */
     private static final int BYTES_PER_EVENT = 16;
+
     /** An event's source range object and the reference to it. */
     private static final int BYTES_PER_SOURCE_RANGE = 40;
 
@@ -26,6 +34,7 @@ final class BatchBuilder {
     private final @Nullable AccessLogParser accessLogParser;
     private final LongConsumer memoryReserver;
     private final int bytesPerEvent;
+    private final int maxEventCount;
     private final boolean copiesKeys;
     private final int bodyEnd;
     private int nextCopyOffset;
@@ -40,6 +49,7 @@ final class BatchBuilder {
         this.memoryReserver = memoryReserver;
         accessLogParser = options.accessLogKeyPart() == null ? null : new AccessLogParser(options.accessLogKeyPart());
         bytesPerEvent = BYTES_PER_EVENT + (options.sourceFields() == null ? 0 : BYTES_PER_SOURCE_RANGE);
+        maxEventCount = options.sourceFields() == null ? MAX_EVENTS : MAX_EVENTS_WITH_SOURCES;
         copiesKeys = options.syntax() != IngestOptions.Syntax.LINES || accessLogParser != null;
         nextCopyOffset = start;
         bodyEnd = end;
@@ -95,6 +105,12 @@ final class BatchBuilder {
         Rejection rejection =
                 isAsciiLine ? KeyValidator.validateLength(end - start) : validator.validateKey(bytes, start, end);
         if (rejection == null) {
+            if (batch.getEventCount() == maxEventCount) {
+                throw new HttpException(
+                        413,
+                        "too_many_events",
+                        "the body has more than " + maxEventCount + " events; send it in several requests");
+            }
             if ((batch.getEventCount() + 1) % EVENTS_PER_RESERVATION == 0) {
                 memoryReserver.accept((long) EVENTS_PER_RESERVATION * bytesPerEvent);
             }

@@ -12,7 +12,7 @@ final class ByteWriter {
 
     private static final int INITIAL_CAPACITY = 256;
     private static final int MAX_RETAINED_CAPACITY = 4 << 20;
-    private static final int MAX_VARINT_BYTES = 10;
+    static final int MAX_VARINT_BYTES = 10;
 
     private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int size;

@@ -36,6 +36,7 @@ final class DurableSiteStore implements SiteStore {
     /** The ids from this one on have no {@code KEYS} record yet. */
     private int loggedKeyCount;
 
+    private long loggedKeyBytes;
     private boolean writeFailed;
     private @Nullable StoreCut cut;
     private long commitCount;
@@ -48,7 +49,7 @@ final class DurableSiteStore implements SiteStore {
         log = logged.getLog();
         group = new CommitGroup(state);
         scanner = new ColdScanner(state.getCounts());
-        loggedKeyCount = getTable().getKeyCount();
+        markKeysLogged();
     }
 
     static SiteStore open(StoreDirectory directory, StoreSettings settings, RandomGenerator random) throws IOException {
@@ -258,7 +259,7 @@ final class DurableSiteStore implements SiteStore {
                 || getTable().getKeyCount() >= settings.maxKeysInMemory()) {
             int[] retainedIds = state.getCounts().selectRetainedIds();
             if (trySaveRecord(output -> LogRecords.writeSpill(output, retainedIds))) {
-                loggedKeyCount = getTable().getKeyCount();
+                markKeysLogged();
                 spillCount++;
             }
         } else if (snapshotter.isDue()) {
@@ -269,19 +270,29 @@ final class DurableSiteStore implements SiteStore {
 
     /** Writes the keys that are not logged yet, and {@code records}, as one frame. */
     private boolean tryWriteFrame(ByteWriter records) {
-        int keyCount = getTable().getKeyCount();
+        KeyArena arena = getTable().getArena();
+        int keyCount = arena.getKeyCount();
         boolean written = tryAppendFrame(output -> {
-            LogRecords.writeKeys(output, getTable().getArena().openCursor(loggedKeyCount, keyCount));
+            // Growing by steps would leave twice the size of a large frame as garbage.
+            output.ensureCapacity(Math.toIntExact(
+                    LogRecords.getMaxKeysBytes(keyCount - loggedKeyCount, arena.getKeyBytes() - loggedKeyBytes)
+                            + records.getSize()));
+            LogRecords.writeKeys(output, arena.openCursor(loggedKeyCount, keyCount));
             output.writeBytes(records.getBytes(), 0, records.getSize());
         });
         if (written) {
-            loggedKeyCount = keyCount;
+            markKeysLogged();
         }
         if (written == writeFailed) {
             LOGGER.warn(written ? "the log accepts writes again" : DISK_FULL.message());
         }
         writeFailed = !written;
         return written;
+    }
+
+    private void markKeysLogged() {
+        loggedKeyCount = getTable().getKeyCount();
+        loggedKeyBytes = getTable().getArena().getKeyBytes();
     }
 
     /** Writes, syncs and applies one record in a frame of its own. */

@@ -39,6 +39,11 @@ final class LogRecords {
         }
     }
 
+    /** Returns an upper bound on the capacity that {@link #writeKeys} needs. A key's length takes at most 2 bytes. */
+    static long getMaxKeysBytes(int keyCount, long keyBytes) {
+        return 3 * ByteWriter.MAX_VARINT_BYTES + 2L * keyCount + keyBytes;
+    }
+
     /** Writes events whose key ids are all below {@code keyCount}. */
     static void writeEvents(ByteWriter output, int[] keyIds, int eventCount, int keyCount) {
         int width = (Integer.SIZE - Integer.numberOfLeadingZeros(keyCount | 1) + Byte.SIZE - 1) / Byte.SIZE;

@@ -129,6 +129,20 @@ class BodyParserTest {
     }
 
     @Test
+    void limitsEvents() {
+        String largest = "a\n".repeat(BatchBuilder.MAX_EVENTS);
+        assertThat(parseText(Syntax.LINES, largest).getBatch().getEventCount()).isEqualTo(1_000_000);
+        assertThatThrownBy(() -> parseText(Syntax.LINES, largest + "a"))
+                .hasMessageContaining("more than 1000000 events");
+
+        var options = new IngestOptions(Syntax.JSON_LINES, "key", null, new SourceFields("s", "o", null));
+        byte[] records = "{\"key\":1,\"s\":1,\"o\":1}\n"
+                .repeat(BatchBuilder.MAX_EVENTS_WITH_SOURCES + 1)
+                .getBytes(UTF_8);
+        assertThatThrownBy(() -> parseBytes(options, records)).hasMessageContaining("more than 250000 events");
+    }
+
+    @Test
     void limitsSyntaxErrors() {
         assertThatThrownBy(() -> parseText(Syntax.JSON_LINES, "{x}\n".repeat(1_000_000)))
                 .hasMessageContaining("more than 50000 objects have syntax errors; line 50001");
