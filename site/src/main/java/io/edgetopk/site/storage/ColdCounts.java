@@ -41,6 +41,10 @@ final class ColdCounts {
         return frozenTable;
     }
 
+    boolean isEmpty() {
+        return frozenTable == null && runs.getRuns().isEmpty();
+    }
+
     long getLookupCount() {
         return lookupCount;
     }
@@ -75,7 +79,7 @@ final class ColdCounts {
 
     /** Returns the exact count, from disk unless it is known. It can make other counts unknown. */
     ColdCount getCount(Key key) throws IOException {
-        if (frozenTable == null && runs.getRuns().isEmpty()) {
+        if (isEmpty()) {
             return ColdCount.ZERO;
         }
         ColdCount count = knownCounts.get(key);

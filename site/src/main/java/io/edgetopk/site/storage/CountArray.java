@@ -1,8 +1,6 @@
 package io.edgetopk.site.storage;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.CharBuffer;
@@ -38,7 +36,7 @@ final class CountArray {
     private final LongArrayList unsealedPages = new LongArrayList();
     private final Int2LongOpenHashMap unsealedOverflow = new Int2LongOpenHashMap();
     /** Holds every id whose sealed count is greater than {@link #floor}, and none whose count is less. */
-    private final IntOpenHashSet largeIds = new IntOpenHashSet();
+    private IntOpenHashSet largeIds = new IntOpenHashSet();
 
     private final long[] addresses = new long[GROUP_SIZE];
     private final char[] groupUnsealed = new char[GROUP_SIZE];
@@ -144,18 +142,13 @@ final class CountArray {
     }
 
     /** Returns at most {@code limit} ids whose sealed count is greater than {@code threshold}, by descending count. */
-    IntList findLargest(long threshold, int limit) {
+    int[] findLargest(long threshold, int limit) {
         if (threshold < floor && largeIds.size() < limit) {
             rebuildLargeIds(threshold, limit);
         }
-        var ids = new IntArrayList();
-        largeIds.forEach(id -> {
-            if (getSealed(id) > threshold) {
-                ids.add(id);
-            }
-        });
-        ids.unstableSort((left, right) -> Long.compare(getSealed(right), getSealed(left)));
-        return ids.subList(0, Math.min(limit, ids.size()));
+        var largest = new LargestIds(limit, threshold);
+        largeIds.forEach(id -> largest.offerId(id, getSealed(id)));
+        return largest.selectIds();
     }
 
     void free() {
@@ -194,12 +187,9 @@ final class CountArray {
     /** Chooses a floor with some margin below what this query needs, so that similar queries need no scan. */
     private void rebuildLargeIds(long threshold, int limit) {
         int capacity = (int) Math.min(Math.max(2L * limit, MIN_LARGE_ID_COUNT), size + 1L);
-        var largest = new Largest<Integer>(capacity, threshold / 2);
-        scanGroups((startId, idCount, sealedCounts, totals) ->
-                largest.offerAll(sealedCounts, idCount, index -> startId + index));
-        largeIds.clear();
-        largeIds.addAll(largest.getItems());
-        largeIds.trim();
+        var largest = new LargestIds(capacity, threshold / 2);
+        scanGroups((startId, idCount, sealedCounts, totals) -> largest.offerGroup(startId, idCount, sealedCounts));
+        largeIds = new IntOpenHashSet(largest.selectIds());
         floor = largest.getFloor();
         maxLargeIdCount = 4 * Math.max(largeIds.size(), MIN_LARGE_ID_COUNT);
     }

@@ -1,8 +1,7 @@
 package io.edgetopk.site.storage;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * The exact count of every key: the sum of its count in the table and its cold count.
@@ -65,17 +64,16 @@ final class Counts {
         CountArray counts = table.getCounts();
         int capacity = Math.max(1, Math.min(hotKeyCount, counts.getSize() / RETAINED_DIVISOR));
         // A single event shows nothing about a key.
-        var byTotal = new Largest<Integer>(capacity, 1);
-        var byGrowth = new Largest<Integer>(capacity, 1);
+        var byTotal = new LargestIds(capacity, 1);
+        var byGrowth = new LargestIds(capacity, 1);
         counts.scanGroups((startId, idCount, sealedCounts, totals) -> {
-            byTotal.offerAll(totals, idCount, index -> startId + index);
+            byTotal.offerGroup(startId, idCount, totals);
             for (int index = 0; index < Math.min(idCount, retainedTotals.length - startId); index++) {
                 totals[index] -= retainedTotals[startId + index];
             }
-            byGrowth.offerAll(totals, idCount, index -> startId + index);
+            byGrowth.offerGroup(startId, idCount, totals);
         });
-        return Stream.concat(limitKeyBytes(byTotal.getItems()), limitKeyBytes(byGrowth.getItems()))
-                .mapToInt(Integer::intValue)
+        return IntStream.concat(limitKeyBytes(byTotal.selectIds()), limitKeyBytes(byGrowth.selectIds()))
                 .sorted()
                 .distinct()
                 .toArray();
@@ -90,13 +88,13 @@ final class Counts {
     }
 
     /** Truncates {@code ids} so that long keys cannot fill the next table. */
-    private Stream<Integer> limitKeyBytes(List<Integer> ids) {
+    private IntStream limitKeyBytes(int[] ids) {
         KeyArena arena = table.getArena();
         long remainingBytes = arena.getKeyBytes() / RETAINED_DIVISOR;
         int count = 0;
-        while (count < ids.size() && (remainingBytes -= arena.getLength(arena.findAddress(ids.get(count)))) >= 0) {
+        while (count < ids.length && (remainingBytes -= arena.getLength(arena.findAddress(ids[count]))) >= 0) {
             count++;
         }
-        return ids.stream().limit(count);
+        return Arrays.stream(ids, 0, count);
     }
 }

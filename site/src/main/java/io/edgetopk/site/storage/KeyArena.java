@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -7,19 +8,20 @@ import java.util.Arrays;
 /**
  * Append-only key records, in the order of their ids: {@code int32 id | int16 length | bytes}, aligned to 4 bytes.
  *
- * <p>A record does not cross a page. A length of 0, or no room for a header, ends a page.
+ * <p>A record does not cross a page. A length of 0, or no room for a header, ends a page. A position is a
+ * byte offset in the sequence of the arena's pages.
  */
 final class KeyArena {
     static final int ALIGNMENT = 4;
 
     private static final int LENGTH_OFFSET = 4;
     private static final int HEADER_BYTES = 6;
-    private static final int SAMPLE_INTERVAL = 32;
+    private static final int SAMPLE_INTERVAL = 8;
 
     private final PageMemory memory;
     private final LongArrayList pages = new LongArrayList();
-    /** The page index and the offset of every id that is a multiple of {@link #SAMPLE_INTERVAL}. */
-    private final LongArrayList sampledPositions = new LongArrayList();
+    /** The position, in units of {@link #ALIGNMENT}, of every id that is a multiple of {@link #SAMPLE_INTERVAL}. */
+    private final IntArrayList sampledPositions = new IntArrayList();
 
     private int endOffset = PageMemory.PAGE_BYTES;
     private int keyCount;
@@ -45,7 +47,7 @@ final class KeyArena {
             endOffset = 0;
         }
         if (keyCount % SAMPLE_INTERVAL == 0) {
-            sampledPositions.add((pages.size() - 1L) << PageMemory.PAGE_SHIFT | endOffset);
+            sampledPositions.add((int) (((pages.size() - 1L) << PageMemory.PAGE_SHIFT | endOffset) / ALIGNMENT));
         }
         long address = pages.topLong() + endOffset;
         int recordOffset = PageMemory.getOffset(address);
@@ -110,34 +112,42 @@ final class KeyArena {
     }
 
     long findAddress(int id) {
-        return openCursor(id, id + 1).nextAddress();
+        return getAddress(findPosition(id));
     }
 
     /** Returns a cursor over the ids {@code [startId, endId)}. Another thread may use it while keys are added. */
     Cursor openCursor(int startId, int endId) {
         if (startId == endId) {
-            return new Cursor(new long[0], 0, 0, 0);
+            return new Cursor(new long[0], 0, 0);
         }
-        long position = sampledPositions.getLong(startId / SAMPLE_INTERVAL);
-        int endSample = endId / SAMPLE_INTERVAL + 1;
-        int endPage = endSample < sampledPositions.size()
-                ? (int) (sampledPositions.getLong(endSample) >>> PageMemory.PAGE_SHIFT) + 1
-                : pages.size();
-        int skippedCount = startId % SAMPLE_INTERVAL;
-        var cursor = new Cursor(
-                pages.subList((int) (position >>> PageMemory.PAGE_SHIFT), endPage)
-                        .toLongArray(),
-                0,
-                (int) position & (PageMemory.PAGE_BYTES - 1),
-                endId - startId + skippedCount);
-        for (int i = 0; i < skippedCount; i++) {
-            cursor.nextAddress();
-        }
-        return cursor;
+        long position = findPosition(startId);
+        long[] cursorPages = pages.subList((int) (position >>> PageMemory.PAGE_SHIFT), pages.size())
+                .toLongArray();
+        return new Cursor(cursorPages, position & (PageMemory.PAGE_BYTES - 1), endId - startId);
     }
 
     void free() {
         pages.forEach(memory::freePage);
+    }
+
+    private long findPosition(int id) {
+        long position = Integer.toUnsignedLong(sampledPositions.getInt(id / SAMPLE_INTERVAL)) * ALIGNMENT;
+        for (int i = id % SAMPLE_INTERVAL; i > 0; i--) {
+            position = findNextPosition(position, getAddress(position));
+        }
+        return position;
+    }
+
+    /** Returns the position of the record after the one at {@code position} and {@code address}. It must exist. */
+    private long findNextPosition(long position, long address) {
+        int size = getRecordSize(getLength(address));
+        boolean endsPage = (position & (PageMemory.PAGE_BYTES - 1)) + size + HEADER_BYTES > PageMemory.PAGE_BYTES
+                || getLength(address + size) == 0;
+        return endsPage ? (position | (PageMemory.PAGE_BYTES - 1)) + 1 : position + size;
+    }
+
+    private long getAddress(long position) {
+        return pages.getLong((int) (position >>> PageMemory.PAGE_SHIFT)) + (position & (PageMemory.PAGE_BYTES - 1));
     }
 
     private static int getRecordSize(int keyLength) {
@@ -147,38 +157,29 @@ final class KeyArena {
     final class Cursor {
         private final long[] cursorPages;
         private int remainingCount;
-        private int pageIndex;
-        private int offset;
+        private long position;
 
-        private Cursor(long[] cursorPages, int pageIndex, int offset, int remainingCount) {
+        private Cursor(long[] cursorPages, long position, int remainingCount) {
             this.cursorPages = cursorPages;
-            this.pageIndex = pageIndex;
-            this.offset = offset;
+            this.position = position;
             this.remainingCount = remainingCount;
         }
 
         Cursor copy() {
-            return new Cursor(cursorPages, pageIndex, offset, remainingCount);
+            return new Cursor(cursorPages, position, remainingCount);
         }
 
         int getRemainingCount() {
             return remainingCount;
         }
 
-        long nextAddress() {
-            if (offset + HEADER_BYTES > PageMemory.PAGE_BYTES || getLength(cursorPages[pageIndex] + offset) == 0) {
-                pageIndex++;
-                offset = 0;
-            }
-            long address = cursorPages[pageIndex] + offset;
-            offset += getRecordSize(getLength(address));
-            remainingCount--;
-            return address;
-        }
-
         /** Writes the next key as a varint length and its bytes. */
         void writeNextKey(ByteWriter output) {
-            long address = nextAddress();
+            long address =
+                    cursorPages[(int) (position >>> PageMemory.PAGE_SHIFT)] + (position & (PageMemory.PAGE_BYTES - 1));
+            if (--remainingCount > 0) {
+                position = findNextPosition(position, address);
+            }
             output.writeVarint(getLength(address));
             int targetOffset = output.reserve(getLength(address));
             copyKey(address, output.getBytes(), targetOffset);

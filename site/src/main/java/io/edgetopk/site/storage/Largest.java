@@ -3,7 +3,6 @@ package io.edgetopk.site.storage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.IntFunction;
 
 /** Selects the items with the largest counts from a stream. */
 final class Largest<T> {
@@ -37,15 +36,6 @@ final class Largest<T> {
         }
         if (heap.size() == capacity) {
             floor = heap.element().count();
-        }
-    }
-
-    /** Adds the item at each of the first {@code length} indexes of {@code counts} whose count is large enough. */
-    void offerAll(long[] counts, int length, IntFunction<T> itemAtIndex) {
-        for (int index = 0; index < length; index++) {
-            if (counts[index] > floor) {
-                add(itemAtIndex.apply(index), counts[index]);
-            }
         }
     }
 

@@ -3,9 +3,9 @@ package io.edgetopk.site.storage;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.site.Cut;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,11 +59,22 @@ final class StoreCut implements Cut {
             throw new IllegalArgumentException(
                     "threshold=" + threshold + " and limit=" + limit + " must not be negative");
         }
-        List<KeyCount> largest = scanResult
-                .findLargest(threshold, limit)
-                .or(() -> findWithBound(threshold, limit))
-                .orElseGet(() -> findWithScan(threshold, limit));
+        List<KeyCount> largest = counts.getCold().isEmpty()
+                ? findInTable(threshold, limit)
+                : scanResult
+                        .findLargest(threshold, limit)
+                        .or(() -> findWithBound(threshold, limit))
+                        .orElseGet(() -> findWithScan(threshold, limit));
         counts.recordResultSize(largest.size());
+        return largest;
+    }
+
+    private List<KeyCount> findInTable(long threshold, int limit) {
+        CountTable table = counts.getTable();
+        List<KeyCount> largest = new ArrayList<>();
+        for (int id : table.getCounts().findLargest(threshold, limit)) {
+            largest.add(new KeyCount(table.getKey(id), table.getCounts().getSealed(id)));
+        }
         return largest;
     }
 
@@ -81,20 +92,20 @@ final class StoreCut implements Cut {
         long tableThreshold = Math.max(0, threshold - bound);
         int maxIdCount = (int) Math.min(Integer.MAX_VALUE, limit + (bound == 0 ? 1L : MAX_EXTRA_LOOKUPS));
         CountTable table = counts.getTable();
-        IntList ids = table.getCounts().findLargest(tableThreshold, maxIdCount);
+        int[] ids = table.getCounts().findLargest(tableThreshold, maxIdCount);
         // An upper bound on the table count of every key that is not offered yet.
         long remainingCount = tableThreshold;
-        for (int i = 0; i < ids.size(); i++) {
-            long tableCount = table.getCounts().getSealed(ids.getInt(i));
+        for (int id : ids) {
+            long tableCount = table.getCounts().getSealed(id);
             if (tableCount + bound <= largest.getFloor()) {
                 return Optional.of(largest.getItems());
             }
-            Key key = table.getKey(ids.getInt(i));
+            Key key = table.getKey(id);
             long count = tableCount + getColdCount(key);
             if (count > largest.getFloor() && offeredKeys.add(key)) {
                 largest.add(new KeyCount(key, count), count);
             }
-            remainingCount = ids.size() == maxIdCount ? tableCount : tableThreshold;
+            remainingCount = ids.length == maxIdCount ? tableCount : tableThreshold;
         }
         return remainingCount + bound <= largest.getFloor() ? Optional.of(largest.getItems()) : Optional.empty();
     }

@@ -111,8 +111,7 @@ final class CountTableTest {
                     .sorted()
                     .limit(limit)
                     .toArray();
-            assertThat(counts.findLargest(threshold, limit)
-                            .intStream()
+            assertThat(IntStream.of(counts.findLargest(threshold, limit))
                             .mapToLong(id -> -expected[id])
                             .toArray())
                     .isEqualTo(largest);
