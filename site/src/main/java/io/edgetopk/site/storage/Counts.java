@@ -24,6 +24,7 @@ final class Counts {
     private long[] retainedTotals = new long[0];
 
     private long cutWatermark;
+    private long usedBytesAtSpill;
     private int hotKeyCount = MIN_HOT_KEY_COUNT;
 
     Counts(RunSet runs, KeyHasher hasher) {
@@ -42,6 +43,11 @@ final class Counts {
     /** Returns the direct memory of the table and the frozen table. */
     long getUsedBytes() {
         return memory.getUsedBytes();
+    }
+
+    /** Returns {@link #getUsedBytes} as it was when the table was started. */
+    long getUsedBytesAtSpill() {
+        return usedBytesAtSpill;
     }
 
     void seal(long watermark) {
@@ -83,6 +89,7 @@ final class Counts {
     void spill(int[] retainedIds) {
         cold.addFrozenTable(new FrozenTable(table, retainedIds, cutWatermark));
         table = table.copyEntries(retainedIds);
+        usedBytesAtSpill = getUsedBytes();
         retainedTotals = new long[retainedIds.length];
         Arrays.setAll(retainedTotals, table.getCounts()::getTotal);
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ final class DurableSiteStore implements SiteStore {
             AppendResult.Reason.DISK_FULL, "the site cannot write to its data directory, whose disk may be full");
     private static final AppendResult.Refused OVERLOADED = new AppendResult.Refused(
             AppendResult.Reason.OVERLOADED, "the site is at its memory limit while cold keys move to disk");
+
+    /** The fractions of the free memory that the new table may take at the start and at the end of a spill's run. */
+    private static final double FIRST_SPILL_ALLOWANCE = 0.15;
+
+    private static final double LAST_SPILL_ALLOWANCE = 0.9;
 
     private enum Phase {
         APPENDING,
@@ -72,7 +78,7 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public boolean hasCapacity() {
-        return !isAtMemoryLimit() || isDiskFull();
+        return !(isAtMemoryLimit() || isAheadOfSpill()) || isDiskFull();
     }
 
     @Override
@@ -328,6 +334,18 @@ final class DurableSiteStore implements SiteStore {
     private boolean isAtMemoryLimit() {
         return state.getCounts().getUsedBytes() >= settings.tableBytes()
                 || state.getSenders().getUsedBytes() > 2 * settings.senderBytes();
+    }
+
+    /** Pacing the new table by the run's progress turns one long wait at the memory limit into many short ones. */
+    private boolean isAheadOfSpill() {
+        OptionalDouble progress = logged.getSnapshotter().getSpillProgress();
+        if (progress.isEmpty()) {
+            return false;
+        }
+        double allowance =
+                FIRST_SPILL_ALLOWANCE + (LAST_SPILL_ALLOWANCE - FIRST_SPILL_ALLOWANCE) * progress.getAsDouble();
+        long startBytes = state.getCounts().getUsedBytesAtSpill();
+        return state.getCounts().getUsedBytes() - startBytes > allowance * (settings.tableBytes() - startBytes);
     }
 
     private boolean isDiskFull() {

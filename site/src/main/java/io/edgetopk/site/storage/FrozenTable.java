@@ -41,6 +41,10 @@ final class FrozenTable {
         return id == KeyDictionary.NO_ID || retainedIds.get(id) ? ColdCount.ZERO : getCount(id);
     }
 
+    int getKeyCount() {
+        return table.getKeyCount();
+    }
+
     long estimateRunBytes() {
         return table.getArena().getKeyBytes() + (long) ENTRY_OVERHEAD_BYTES * table.getKeyCount();
     }

@@ -31,7 +31,10 @@ public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
         return DurableSiteStore.open(new StoreDirectory(disk, backgroundExecutor), settings, random);
     }
 
-    /** Returns false while {@link #append} would refuse with {@link AppendResult.Reason#OVERLOADED}. */
+    /**
+     * Returns false while batches should wait for cold keys to move to disk. Only then can {@link #append} refuse with
+     * {@link AppendResult.Reason#OVERLOADED}.
+     */
     boolean hasCapacity();
 
     /** Returns the message of {@link AppendResult.Reason#DISK_FULL} while batches are refused for that reason. */

@@ -2,6 +2,8 @@ package io.edgetopk.site.storage;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ final class Snapshot {
     private final String countRunName;
     private final String senderRunName;
     private final long estimatedBytes;
+    private final AtomicInteger spilledKeyCount = new AtomicInteger();
 
     /** Every key of {@code state} must be in the log, and every frame up to {@code position} must be applied. */
     Snapshot(StoreState state, long position, long maxSenderBytes) {
@@ -89,10 +92,23 @@ final class Snapshot {
         return estimatedBytes;
     }
 
+    /** Returns the fraction of the frozen table that has been written, or nothing if there is none. Thread-safe. */
+    OptionalDouble getSpillProgress() {
+        return frozenTable == null
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(spilledKeyCount.getOpaque() / (frozenTable.getKeyCount() + 1.0));
+    }
+
     /** Writes the runs and the snapshot. It can be called again after a failure. */
     void writeAndSync(StoreDirectory directory) throws IOException {
         if (frozenTable != null) {
-            Run.writeAndSync(directory, countRunName, frozenTable.openCursor(), frozenTable.estimateRunBytes());
+            RunCursor entries = frozenTable.openCursor();
+            spilledKeyCount.set(0);
+            RunCursor countedEntries = () -> {
+                spilledKeyCount.setOpaque(spilledKeyCount.getPlain() + 1);
+                return entries.readNext();
+            };
+            Run.writeAndSync(directory, countRunName, countedEntries, frozenTable.estimateRunBytes());
         }
         if (!senders.evicted().isEmpty()) {
             Run.writeAndSync(directory, senderRunName, state.getSenders().openCursor(senders.evicted()), 0);

@@ -3,6 +3,7 @@ package io.edgetopk.site.storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,11 @@ final class Snapshotter {
 
     boolean isPending() {
         return pending != null;
+    }
+
+    /** See {@link Snapshot#getSpillProgress}. */
+    OptionalDouble getSpillProgress() {
+        return pending == null ? OptionalDouble.empty() : pending.getSpillProgress();
     }
 
     boolean isWaitingForSpace() {

@@ -83,8 +83,15 @@ final class ColdKeyTest {
     @Test
     void memoryLimitRefusesUntilTheSpillHasFinished() throws IOException {
         var fixture = new StoreFixture(StoreSettings.forMemoryLimit(StoreSettings.MIN_MEMORY_LIMIT_BYTES));
-        for (int i = 0; fixture.store.hasCapacity(); i++) {
-            assertThat(fixture.commitKeys(createKeys(i + "/", 1000))).isInstanceOf(AppendResult.Saved.class);
+        int batchCount = 0;
+        while (fixture.store.hasCapacity()) {
+            assertThat(fixture.commitKeys(createKeys(batchCount++ + "/", 1000))).isInstanceOf(AppendResult.Saved.class);
+        }
+        // The run has made no progress, so batches are asked to wait well before they are refused.
+        assertThat(fixture.store.getStatistics().tableBytes()).isLessThan(fixture.settings.tableBytes() * 15 / 16);
+        while (fixture.store.getStatistics().tableBytes() < fixture.settings.tableBytes()) {
+            assertThat(fixture.store.hasCapacity()).isFalse();
+            assertThat(fixture.commitKeys(createKeys(batchCount++ + "/", 1000))).isInstanceOf(AppendResult.Saved.class);
         }
         StoreFixture.assertRefused(fixture.commitKeys("a"), AppendResult.Reason.OVERLOADED);
         assertThat(fixture.store.getStatistics().tableBytes()).isLessThan(fixture.settings.tableBytes() * 9 / 8);
