@@ -29,17 +29,35 @@ public final class ConnectionOptions {
     /** Returns a builder that has the token in {@code file}, and the CA. */
     public ClientOptions.Builder createBuilder(@Nullable Path file) throws IOException {
         ClientOptions.Builder builder = ClientOptions.builder();
-        String tokenVariable =
-                System.getenv().getOrDefault("EDGETOPK_TOKEN", "").strip();
-        if (file != null) {
+        String token = readToken(file);
+        if (token != null) {
             try {
-                builder.token(Files.readString(file).replace("\uFEFF", "").strip());
-            } catch (IOException | IllegalArgumentException e) {
-                throw new IOException("cannot use --token-file " + file, e);
+                builder.token(token);
+            } catch (IllegalArgumentException e) {
+                throw new IOException("cannot use " + (file == null ? "EDGETOPK_TOKEN" : "--token-file " + file), e);
             }
-        } else if (!tokenVariable.isEmpty()) {
-            builder.token(tokenVariable);
         }
         return caFile == null ? builder : builder.caFile(caFile);
+    }
+
+    public @Nullable Path getCaFile() {
+        return caFile;
+    }
+
+    /** Returns null if no token is configured. */
+    public @Nullable String readToken() throws IOException {
+        return readToken(tokenFile);
+    }
+
+    private static @Nullable String readToken(@Nullable Path file) throws IOException {
+        if (file == null) {
+            String variable = System.getenv().getOrDefault("EDGETOPK_TOKEN", "").strip();
+            return variable.isEmpty() ? null : variable;
+        }
+        try {
+            return Files.readString(file).replace("\uFEFF", "").strip();
+        } catch (IOException e) {
+            throw new IOException("cannot use --token-file " + file, e);
+        }
     }
 }

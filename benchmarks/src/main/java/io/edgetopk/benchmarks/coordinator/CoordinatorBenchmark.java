@@ -8,16 +8,19 @@ import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
+import io.edgetopk.workload.readload.ReadLoad;
+import io.edgetopk.workload.readload.ReadLoadReport;
+import io.edgetopk.workload.readload.ReadLoadSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -108,7 +111,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
                 var poller = new AnswerPoller(traffic, fleet, urls)) {
             fleet.connectSites(authority, tlsDirectory, replicas);
             waitForFreshAnswer(poller);
-            new ReadLoad(urls, seconds).runRequests(connectionCount, readsPerSecond / 5);
+            runReadLoad(urls, readsPerSecond / 5, 0);
             System.out.println(
                     "| phase | cores | peak RSS MB | longest gap s | elections | result |\n" + "|---".repeat(6) + "|");
             for (Phase phase : phases) {
@@ -158,7 +161,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
 
     private String runPhase(Phase phase, ReplicaProcess leader, ReplicaProcess measured, AnswerPoller poller)
             throws IOException, InterruptedException, ExecutionException {
-        var load = new ReadLoad(List.of(measured.getUrl()), seconds);
+        List<URI> urls = List.of(measured.getUrl());
         return switch (phase) {
             case STEADY -> {
                 poller.startDelayMeasurement();
@@ -169,14 +172,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
                         poller.getMaxDelaySeconds(),
                         leader.getStatus().statistics());
             }
-            case LEADER_READS, FOLLOWER_READS -> {
-                load.runRequests(connectionCount, readsPerSecond);
-                yield describeLoad(load);
-            }
-            case STREAMS -> {
-                load.runStreams(streamCount);
-                yield describeLoad(load);
-            }
+            case LEADER_READS, FOLLOWER_READS ->
+                runReadLoad(urls, readsPerSecond, 0).requests().toString();
+            case STREAMS -> runReadLoad(urls, 0, streamCount).streams().toString();
             case KILL -> {
                 leader.killProcess();
                 Thread.sleep(FAULT_MS);
@@ -224,15 +222,21 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         }
     }
 
-    private static String describeLoad(ReadLoad load) {
-        Histogram latency = load.getLatencyMicros();
-        return String.format(
-                Locale.ROOT,
-                "%,d answers, %d failures, p50 %.1f ms, p99 %.1f ms, max %.0f ms",
-                latency.getTotalCount(),
-                load.getFailureCount(),
-                latency.getValueAtPercentile(50) / 1e3,
-                latency.getValueAtPercentile(99) / 1e3,
-                latency.getMaxValue() / 1e3);
+    private ReadLoadReport runReadLoad(List<URI> urls, int requestsPerSecond, int readerCount)
+            throws IOException, InterruptedException {
+        ReadLoadReport report = ReadLoad.run(new ReadLoadSettings(
+                urls,
+                null,
+                null,
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(seconds),
+                requestsPerSecond,
+                connectionCount,
+                /* acceptsGzip= */ false,
+                readerCount));
+        if (!report.violations().isEmpty()) {
+            throw new IOException("the reads broke a promise: " + report.violations());
+        }
+        return report;
     }
 }

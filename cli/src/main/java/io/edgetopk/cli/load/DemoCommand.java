@@ -87,8 +87,8 @@ public final class DemoCommand implements Callable<Integer> {
                 var cluster = startCluster(directory.getPath())) {
             report = runWorkload(cluster.getManifest(), workload, out);
         }
-        ReportOptions.printLines(ReportText.formatSummary(report), out);
-        return ReportOptions.getExitCode(report.isPassed());
+        OutputOptions.printLines(ReportText.formatSummary(report), out);
+        return OutputOptions.getExitCode(report.isPassed());
     }
 
     private LocalCluster startCluster(Path directory) throws IOException, InterruptedException {

@@ -62,7 +62,7 @@ final class FeedCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         var feed = new RecordedRun.FeedSettings(
                 siteCount, start, workload.getDuration(), isResuming, interfaceName, historyFile);
-        return ReportOptions.getExitCode(
+        return OutputOptions.getExitCode(
                 RecordedRun.feedSites(workload.createSettings(siteUrls, coordinatorUrls, credentials), feed));
     }
 }

@@ -37,7 +37,7 @@ final class ReadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return ReportOptions.getExitCode(
+        return OutputOptions.getExitCode(
                 RecordedRun.readAnswers(coordinatorUrls, connection::createBuilder, duration, historyFile));
     }
 }

@@ -1,25 +1,19 @@
 package io.edgetopk.cli.load;
 
-import io.edgetopk.cli.terminal.TerminalText;
-import io.edgetopk.client.api.Json;
 import io.edgetopk.workload.history.AnalysisSettings;
 import io.edgetopk.workload.history.LoadReport;
 import io.edgetopk.workload.history.ReportText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say how a run is judged and reported. */
 final class ReportOptions {
-    enum Output {
-        TEXT,
-        JSON
-    }
-
     @Option(
             names = "--max-delay",
             paramLabel = "DURATION",
@@ -39,8 +33,8 @@ final class ReportOptions {
             description = "Time covered by each row of the report. Default: 10s.")
     private Duration reportInterval = AnalysisSettings.DEFAULT.reportInterval();
 
-    @Option(names = "--output", paramLabel = "FORMAT", description = "text or json. Default: text.")
-    private Output output = Output.TEXT;
+    @Mixin
+    private OutputOptions output = new OutputOptions();
 
     AnalysisSettings createSettings(Duration clockSkew) {
         return new AnalysisSettings(warmup, reportInterval, maxDelay, clockSkew);
@@ -48,23 +42,10 @@ final class ReportOptions {
 
     /** Prints {@code report}, and returns the exit code. */
     int printReport(LoadReport report, PrintWriter out) throws IOException {
-        if (output == Output.JSON) {
-            out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report));
-        } else {
-            printLines(ReportText.formatIntervals(report), out);
-            out.println();
-            printLines(ReportText.formatSummary(report), out);
-        }
-        out.flush();
-        return getExitCode(report.isPassed());
-    }
-
-    static void printLines(List<String> lines, PrintWriter out) {
-        lines.forEach(line -> out.println(TerminalText.escape(line)));
-        out.flush();
-    }
-
-    static int getExitCode(boolean isPassed) {
-        return isPassed ? ExitCode.OK : ExitCode.SOFTWARE;
+        List<String> lines = new ArrayList<>(ReportText.formatIntervals(report));
+        lines.add("");
+        lines.addAll(ReportText.formatSummary(report));
+        output.printReport(report, lines, out);
+        return OutputOptions.getExitCode(report.isPassed());
     }
 }

@@ -40,6 +40,18 @@ class LoadCommandIT {
                             "--duration=2s"))
                     .contains("PASSED");
 
+            assertThat(runEdgetopk(
+                            directory,
+                            "load",
+                            "query",
+                            "--coordinator-urls="
+                                    + joinUrls(cluster.getManifest().coordinators()),
+                            "--rate=20",
+                            "--streams=5",
+                            "--warmup=1s",
+                            "--duration=2s"))
+                    .contains("Requests     40 answers", "PASSED");
+
             try (ProgramRun otherSeed =
                     startEdgetopk(directory, "load", "--cluster=data", "--workload=ties", "--seed=2")) {
                 assertThat(otherSeed.waitForError()).contains("events that this workload does not account for");

@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Collects violations. One fault can break every later version, so only the first few of each promise are kept. */
-final class Violations {
+public final class Violations {
     private static final int MAX_KEPT_PER_PROMISE = 10;
 
     private final List<Violation> kept = new ArrayList<>();
 
-    synchronized void add(Promise promise, String message) {
+    public synchronized void add(Promise promise, String message) {
         if (kept.stream().filter(violation -> violation.promise() == promise).count() < MAX_KEPT_PER_PROMISE) {
             kept.add(new Violation(promise, message));
         }
@@ -19,7 +19,7 @@ final class Violations {
         violations.forEach(violation -> add(violation.promise(), violation.message()));
     }
 
-    synchronized List<Violation> toList() {
+    public synchronized List<Violation> toList() {
         return List.copyOf(kept);
     }
 }

@@ -24,13 +24,13 @@ final class FigureAccumulator {
     void addEntry(HistoryEntry entry) {
         if (entry instanceof HistoryEntry.Acknowledgement ack) {
             eventCount += ack.eventCount();
-            eventBytes += ack.bodyBytes();
             ackLatenciesUs.recordValue(ack.latencyUs());
         } else if (entry instanceof HistoryEntry.Answer read) {
             TopK answer = read.answer();
             versionCount++;
             notLiveVersionCount += answer != null && answer.status() != TopK.Status.LIVE ? 1 : 0;
         } else if (entry instanceof HistoryEntry.WanTraffic traffic) {
+            eventBytes += traffic.eventBytes();
             wanSiteMs += traffic.durationMs();
             wanMessageCount += traffic.messageCount();
             wanByteCount += traffic.byteCount();

@@ -30,8 +30,7 @@ public sealed interface HistoryEntry {
      *
      * @param latencyUs the time since the first attempt to send the batch
      */
-    record Acknowledgement(
-            long timeMs, int site, long first, long watermark, int eventCount, int bodyBytes, long latencyUs)
+    record Acknowledgement(long timeMs, int site, long first, long watermark, int eventCount, long latencyUs)
             implements HistoryEntry {}
 
     /**
@@ -46,8 +45,13 @@ public sealed interface HistoryEntry {
             long version,
             @Nullable TopK answer) implements HistoryEntry {}
 
-    /** One site's traffic with the coordinators in the last {@code durationMs}, in both directions, with TLS. */
-    record WanTraffic(long timeMs, long durationMs, long messageCount, long byteCount) implements HistoryEntry {}
+    /**
+     * One site's traffic with the coordinators in the last {@code durationMs}, in both directions, with TLS.
+     *
+     * @param eventBytes the size as text of the events that the site acknowledged meanwhile
+     */
+    record WanTraffic(long timeMs, long durationMs, long messageCount, long byteCount, long eventBytes)
+            implements HistoryEntry {}
 
     /** The IP traffic of a machine with {@code siteCount} sites in the last {@code durationMs}, in both directions. */
     record IpTraffic(long timeMs, long durationMs, int siteCount, long byteCount) implements HistoryEntry {}

@@ -22,6 +22,7 @@ final class HistoryReader implements Closeable {
     private final JsonParser parser;
     private final HistoryHeader header;
     private final RecentAnswers recentAnswers = new RecentAnswers();
+    private final RowCodec rows = new RowCodec();
 
     HistoryReader(Path file) throws IOException {
         this.file = file;
@@ -51,12 +52,20 @@ final class HistoryReader implements Closeable {
     @Nullable
     HistoryEntry readEntry() throws IOException {
         try {
-            HistoryEntry entry = parser.nextToken() == null ? null : parser.readValueAs(HistoryEntry.class);
+            if (parser.nextToken() == null) {
+                return null;
+            }
+            HistoryEntry entry = parser.isExpectedStartArrayToken()
+                    ? rows.decodeRow(parser.readValueAs(long[].class))
+                    : parser.readValueAs(HistoryEntry.class);
+            rows.advance(entry);
             return entry instanceof HistoryEntry.Answer answer ? recentAnswers.restoreContent(answer) : entry;
-        } catch (EOFException e) {
-            LOG.warn("{} is truncated, as by a killed process; using its complete entries", file);
-            return null;
         } catch (IOException e) {
+            // Jackson wraps an exception that occurs inside an array.
+            if (e instanceof EOFException || e.getCause() instanceof EOFException) {
+                LOG.warn("{} is truncated, as by a killed process; using its complete entries", file);
+                return null;
+            }
             throw new IOException("cannot read " + file, e);
         }
     }

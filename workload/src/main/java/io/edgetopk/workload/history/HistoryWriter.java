@@ -9,12 +9,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a history file: gzip-compressed JSON lines, a {@link HistoryHeader} and then entries. It is flushed every
+ * Writes a history file: gzip-compressed JSON lines, a {@link HistoryHeader} and then entries or their {@link RowCodec rows}. It is flushed every
  * second, so the file of a killed process is readable up to then. Thread-safe.
  */
 public final class HistoryWriter implements Consumer<HistoryEntry>, Closeable {
@@ -24,6 +25,7 @@ public final class HistoryWriter implements Consumer<HistoryEntry>, Closeable {
     private final Path file;
     private final OutputStream output;
     private final RecentAnswers recentAnswers = new RecentAnswers();
+    private final RowCodec rows = new RowCodec();
     private long nextFlushMs;
 
     /** @throws IOException if {@code file} exists */
@@ -39,7 +41,12 @@ public final class HistoryWriter implements Consumer<HistoryEntry>, Closeable {
     @Override
     public synchronized void accept(HistoryEntry entry) {
         try {
-            writeLine(entry instanceof HistoryEntry.Answer answer ? recentAnswers.omitRepeatedContent(answer) : entry);
+            if (entry instanceof HistoryEntry.Answer answer) {
+                writeLine(recentAnswers.omitRepeatedContent(answer));
+            } else {
+                writeLine(Objects.requireNonNullElse(rows.encodeRow(entry), entry));
+            }
+            rows.advance(entry);
             if (entry.timeMs() >= nextFlushMs) {
                 nextFlushMs = entry.timeMs() + FLUSH_INTERVAL_MS;
                 output.flush();

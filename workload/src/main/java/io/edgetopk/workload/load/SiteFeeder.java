@@ -32,6 +32,7 @@ final class SiteFeeder {
     private byte[] buffer = new byte[0];
     private WanCounters wanCounters;
     private long wanSampleMs;
+    private long eventBytesSinceSample;
 
     SiteFeeder(
             ClusterSurvey.Site site,
@@ -96,8 +97,9 @@ final class SiteFeeder {
         }
         long latencyUs = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs);
         history.accept(new HistoryEntry.Acknowledgement(
-                RunClock.getTimeMs(), site.index(), ack.first(), ack.watermark(), eventCount, body.length, latencyUs));
+                RunClock.getTimeMs(), site.index(), ack.first(), ack.watermark(), eventCount, latencyUs));
         position += eventCount;
+        eventBytesSinceSample += body.length;
         if (ack.watermark() != position) {
             throw new IOException("watermark=" + ack.watermark() + " after " + position + " events were sent");
         }
@@ -126,7 +128,9 @@ final class SiteFeeder {
                 nowMs,
                 nowMs - wanSampleMs,
                 hasRestarted ? sumMessages(current) : messageCount,
-                hasRestarted ? sumBytes(current) : byteCount));
+                hasRestarted ? sumBytes(current) : byteCount,
+                eventBytesSinceSample));
+        eventBytesSinceSample = 0;
         wanCounters = current;
         wanSampleMs = nowMs;
     }

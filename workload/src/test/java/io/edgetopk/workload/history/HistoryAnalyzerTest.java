@@ -44,7 +44,7 @@ class HistoryAnalyzerTest {
             long timeMs = batch * 1000L;
             for (int site = 0; site < LOGS.size(); site++) {
                 feeders.get(site).add(createAck(timeMs, site, batch));
-                feeders.get(site).add(new HistoryEntry.WanTraffic(timeMs, 1000, 2, 100));
+                feeders.get(site).add(new HistoryEntry.WanTraffic(timeMs, 1000, 2, 100, 65 * BATCH_SIZE));
             }
             TopK answer = createAnswer(batch, (batch + 1L) * BATCH_SIZE, RUN);
             reader.add(new HistoryEntry.Answer(timeMs + 700, "stream", 0, batch, answer));
@@ -64,6 +64,7 @@ class HistoryAnalyzerTest {
         assertThat(report.checkedVersionCount()).isEqualTo(BATCH_COUNT);
         Figures summary = report.summary();
         assertThat(summary.eventCount()).isEqualTo(9 * 2 * BATCH_SIZE);
+        assertThat(summary.eventBytes()).isEqualTo(65 * summary.eventCount());
         assertThat(summary.delay().maxMs()).isEqualTo(700);
         assertThat(summary.delay().longestGapMs()).isEqualTo(1000);
         assertThat(summary.wanMessagesPerSiteSecond()).isEqualTo(2);
@@ -116,7 +117,7 @@ class HistoryAnalyzerTest {
 
     @Test
     void reportsTooManyMessagesOnStableTraffic() throws IOException {
-        feeders.get(1).add(new HistoryEntry.WanTraffic(5000, 1000, 400, 100));
+        feeders.get(1).add(new HistoryEntry.WanTraffic(5000, 1000, 400, 100, 0));
 
         assertViolations(AnalysisSettings.DEFAULT, Promise.P5);
     }
@@ -132,19 +133,31 @@ class HistoryAnalyzerTest {
     }
 
     @Test
-    void readsCompleteEntriesOfTruncatedFile() throws IOException {
-        Path file = writeFile("feeder", RUN, feeders.get(0));
+    void readsCompleteEntriesOfAFileTruncatedAtAnyByte() throws IOException {
+        List<HistoryEntry> written = feeders.get(0);
+        written.add(new HistoryEntry.Acknowledgement(11_000, 0, 11L * BATCH_SIZE + 1, 11L * BATCH_SIZE + 5, 5, 700));
+        written.add(new HistoryEntry.Acknowledgement(11_100, 0, 11L * BATCH_SIZE + 6, 11L * BATCH_SIZE + 9, 5, 700));
+        written.add(new HistoryEntry.Failure(12_000, "watermark"));
+        Path file = writeFile("feeder", RUN, written);
         byte[] content = Files.readAllBytes(file);
-        Files.write(file, Arrays.copyOf(content, content.length - 40));
+        long headerLength = Files.size(writeFile("header", RUN, List.of()));
 
+        assertThat(readEntries(file)).isEqualTo(written);
+        for (int length = content.length - 1; length > headerLength; length--) {
+            List<HistoryEntry> entries = readEntries(Files.write(file, Arrays.copyOf(content, length)));
+            assertThat(entries).isEqualTo(written.subList(0, entries.size()));
+            assertThat(entries).hasSizeGreaterThanOrEqualTo(length > content.length - 40 ? written.size() - 1 : 0);
+        }
+    }
+
+    private static List<HistoryEntry> readEntries(Path file) throws IOException {
         List<HistoryEntry> entries = new ArrayList<>();
         try (HistoryFiles history = new HistoryFiles(List.of(file))) {
             for (HistoryEntry entry = history.readEntry(); entry != null; entry = history.readEntry()) {
                 entries.add(entry);
             }
         }
-
-        assertThat(entries).hasSizeBetween(15, 21).isEqualTo(feeders.get(0).subList(0, entries.size()));
+        return entries;
     }
 
     @Test
@@ -190,7 +203,7 @@ class HistoryAnalyzerTest {
 
     private static HistoryEntry createAck(long timeMs, int site, long batch) {
         return new HistoryEntry.Acknowledgement(
-                timeMs, site, batch * BATCH_SIZE + 1, (batch + 1) * BATCH_SIZE, BATCH_SIZE, 65 * BATCH_SIZE, 3000);
+                timeMs, site, batch * BATCH_SIZE + 1, (batch + 1) * BATCH_SIZE, BATCH_SIZE, 3000);
     }
 
     private static TopK createAnswer(long version, long watermark, RunDescription run) {
