@@ -20,6 +20,13 @@ final class PageMemory {
 
     private static final int SLAB_SHIFT = 23;
     private static final int FIRST_SLAB_SHIFT = 18;
+
+    /**
+     * Room for malloc's header. Without it a slab's mapping is no multiple of the huge page size, and Linux does not
+     * align it.
+     */
+    private static final int MALLOC_HEADER_BYTES = 64;
+
     private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
 
     private final ByteBuffer[] slabs = new ByteBuffer[1 << (ADDRESS_BITS - SLAB_SHIFT)];
@@ -101,7 +108,7 @@ final class PageMemory {
 
     /** Slabs double in size up to a limit, so that a site with few keys stays small. */
     private void addSlab() {
-        int slabBytes = 1 << Math.min(FIRST_SLAB_SHIFT + slabCount, SLAB_SHIFT);
+        int slabBytes = (1 << Math.min(FIRST_SLAB_SHIFT + slabCount, SLAB_SHIFT)) - MALLOC_HEADER_BYTES;
         slabs[slabCount] = ByteBuffer.allocateDirect(slabBytes).order(ByteOrder.LITTLE_ENDIAN);
         for (int page = slabBytes / PAGE_BYTES - 1; page >= 0; page--) {
             freePages.push(((long) slabCount << SLAB_SHIFT) + (long) page * PAGE_BYTES);
