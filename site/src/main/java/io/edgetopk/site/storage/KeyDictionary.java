@@ -27,10 +27,6 @@ final class KeyDictionary {
             this.address = address;
             this.depth = depth;
         }
-
-        long getSlotAddress(int slotIndex) {
-            return address + (long) (slotIndex & (SLOTS_PER_PAGE - 1)) * Long.BYTES;
-        }
     }
 
     private final PageMemory memory;
@@ -39,14 +35,19 @@ final class KeyDictionary {
     private final int[] groupHashes = new int[GROUP_SIZE];
     private final long[] groupSlots = new long[GROUP_SIZE];
     private final long[] slotAddresses = new long[GROUP_SIZE];
-    private final long[] recordAddresses = new long[2 * GROUP_SIZE];
+    private final long[] recordAddresses = new long[GROUP_SIZE];
+    private final long[] recordEndAddresses = new long[GROUP_SIZE];
     private IndexPage[] directory;
+
+    /** The address of each page of {@link #directory}. Reading it from the page's object is one more cache miss. */
+    private long[] pageAddresses;
 
     KeyDictionary(PageMemory memory, KeyHasher hasher) {
         this.memory = memory;
         this.hasher = hasher;
         this.arena = new KeyArena(memory);
         this.directory = new IndexPage[] {new IndexPage(memory.allocatePage(), 0)};
+        this.pageAddresses = new long[] {directory[0].address};
     }
 
     KeyArena getArena() {
@@ -130,10 +131,10 @@ final class KeyDictionary {
             }
             groupSlots[i] = slot;
             long recordAddress = slot == 0 ? address : getRecordAddress(slot);
-            recordAddresses[2 * i] = recordAddress;
-            recordAddresses[2 * i + 1] = KeyArena.getLastByteAddress(recordAddress, batch.getKeyLength(start + i));
+            recordAddresses[i] = recordAddress;
+            recordEndAddresses[i] = KeyArena.getLastByteAddress(recordAddress, batch.getKeyLength(start + i));
         }
-        memory.prefetch(recordAddresses, 2 * count);
+        memory.prefetchRanges(recordAddresses, recordEndAddresses, count);
     }
 
     private void compareKeys(EventBatch batch, int start, int count, int[] ids, int idOffset) {
@@ -159,7 +160,7 @@ final class KeyDictionary {
     }
 
     private long getFirstSlotAddress(int hash) {
-        return directory[getDirectoryIndex(hash)].getSlotAddress(hash);
+        return pageAddresses[getDirectoryIndex(hash)] + (long) (hash & (SLOTS_PER_PAGE - 1)) * Long.BYTES;
     }
 
     /** Wraps around at the end of the page. */
@@ -177,6 +178,8 @@ final class KeyDictionary {
             IndexPage[] previous = directory;
             directory = new IndexPage[2 * previous.length];
             Arrays.setAll(directory, index -> previous[index / 2]);
+            pageAddresses =
+                    Arrays.stream(directory).mapToLong(entry -> entry.address).toArray();
         }
         int span = directory.length >> page.depth;
         int start = getDirectoryIndex(hashInPage) & -span;
@@ -184,22 +187,23 @@ final class KeyDictionary {
         page.depth++;
         page.keyCount = 0;
         memory.clearPage(page.address);
-        Arrays.fill(directory, start + span / 2, start + span, new IndexPage(memory.allocatePage(), page.depth));
+        var upperPage = new IndexPage(memory.allocatePage(), page.depth);
+        Arrays.fill(directory, start + span / 2, start + span, upperPage);
+        Arrays.fill(pageAddresses, start + span / 2, start + span, upperPage.address);
         for (long slot : slots) {
-            IndexPage target = directory[getDirectoryIndex(getHash(slot))];
-            int slotIndex = getHash(slot);
-            while (memory.getLong(target.getSlotAddress(slotIndex)) != 0) {
-                slotIndex++;
+            long slotAddress = getFirstSlotAddress(getHash(slot));
+            while (memory.getLong(slotAddress) != 0) {
+                slotAddress = getNextSlotAddress(slotAddress);
             }
-            memory.putLong(target.getSlotAddress(slotIndex), slot);
-            target.keyCount++;
+            memory.putLong(slotAddress, slot);
+            directory[getDirectoryIndex(getHash(slot))].keyCount++;
         }
     }
 
     private long[] copySlots(IndexPage page) {
         long[] slots = new long[page.keyCount];
         for (int slotIndex = 0, count = 0; count < slots.length; slotIndex++) {
-            slots[count] = memory.getLong(page.getSlotAddress(slotIndex));
+            slots[count] = memory.getLong(page.address + (long) slotIndex * Long.BYTES);
             count += slots[count] == 0 ? 0 : 1;
         }
         return slots;

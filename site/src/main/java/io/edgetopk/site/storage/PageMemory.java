@@ -81,6 +81,16 @@ final class PageMemory {
         prefetchSum = sum;
     }
 
+    /** Like {@link #prefetch}, for both ends of ranges that each lie within one page. */
+    void prefetchRanges(long[] firstAddresses, long[] lastAddresses, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            ByteBuffer slab = getSlab(firstAddresses[i]);
+            sum += slab.get(getOffset(firstAddresses[i])) + slab.get(getOffset(lastAddresses[i]));
+        }
+        prefetchSum = sum;
+    }
+
     /** Returns a view of {@code length} bytes within one page. */
     ByteBuffer slice(long address, int length) {
         return getSlab(address).slice(getOffset(address), length).order(ByteOrder.LITTLE_ENDIAN);
