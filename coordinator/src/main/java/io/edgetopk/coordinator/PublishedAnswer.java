@@ -3,6 +3,7 @@ package io.edgetopk.coordinator;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.transport.http.Event;
 import io.edgetopk.transport.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class PublishedAnswer {
     private final Answer answer;
     private byte @Nullable [] json;
+    private @Nullable Event event;
     private @Nullable Response plainResponse;
     private @Nullable Response gzipResponse;
 
@@ -32,12 +34,11 @@ final class PublishedAnswer {
         return answer.version();
     }
 
-    /** Returns one line of JSON, which the caller must not change. */
-    synchronized byte[] getJson() {
-        if (json == null) {
-            json = Json.toBytes(convertAnswer(answer));
+    synchronized Event getEvent() {
+        if (event == null) {
+            event = Event.of(getVersion(), getJson());
         }
-        return json;
+        return event;
     }
 
     synchronized Response getPlainResponse() {
@@ -49,9 +50,16 @@ final class PublishedAnswer {
 
     synchronized Response getGzipResponse() {
         if (gzipResponse == null) {
-            gzipResponse = Response.json(200, compressBytes(getJson())).withHeader("Content-Encoding", "gzip");
+            gzipResponse = Response.json(200, compressBytes(getJson())).withGzipEncoding();
         }
         return gzipResponse;
+    }
+
+    private synchronized byte[] getJson() {
+        if (json == null) {
+            json = Json.toBytes(convertAnswer(answer));
+        }
+        return json;
     }
 
     private static byte[] compressBytes(byte[] bytes) {

@@ -34,13 +34,12 @@ final class ReadApi {
                 .addAsyncRoute("GET", "/v1/topk/stream", Scope.READ, this::openStream);
     }
 
+    /** The read may complete on the thread that applies log entries, which must not spend time on encoding. */
     private CompletableFuture<Response> respond(
             Request request, Function<AppliedState, @Nullable PublishedAnswer> selector) {
-        boolean acceptsGzip = request.getHeader("Accept-Encoding")
-                .filter(ACCEPTS_GZIP.asPredicate())
-                .isPresent();
-        return readAnswer(selector)
-                .thenApply(answer -> acceptsGzip ? answer.getGzipResponse() : answer.getPlainResponse());
+        Function<PublishedAnswer, Response> encoder =
+                acceptsGzip(request) ? PublishedAnswer::getGzipResponse : PublishedAnswer::getPlainResponse;
+        return readAnswer(selector).thenApplyAsync(encoder, request.getExecutor());
     }
 
     private CompletableFuture<Response> openStream(Request request) {
@@ -48,8 +47,9 @@ final class ReadApi {
                 .filter(text -> !text.isEmpty())
                 .map(ReadApi::parseVersion)
                 .orElse(Long.MIN_VALUE);
-        return readAnswer(AppliedState::answer)
-                .thenApply(answer -> Response.eventStream(stream -> streams.addStream(stream, lastSeenVersion)));
+        Response plainResponse = Response.eventStream(stream -> streams.addStream(stream, lastSeenVersion));
+        Response response = acceptsGzip(request) ? plainResponse.withGzipEncoding() : plainResponse;
+        return readAnswer(AppliedState::answer).thenApply(answer -> response);
     }
 
     private CompletableFuture<PublishedAnswer> readAnswer(Function<AppliedState, @Nullable PublishedAnswer> selector) {
@@ -61,6 +61,12 @@ final class ReadApi {
             }
             return answer;
         });
+    }
+
+    private static boolean acceptsGzip(Request request) {
+        return request.getHeader("Accept-Encoding")
+                .filter(ACCEPTS_GZIP.asPredicate())
+                .isPresent();
     }
 
     private static long parseVersion(String text) {

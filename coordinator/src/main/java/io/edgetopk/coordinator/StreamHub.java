@@ -116,7 +116,7 @@ final class StreamHub implements AutoCloseable {
         for (EventStream stream : recipients) {
             if (sentVersions.getOrDefault(stream, Long.MAX_VALUE) < answer.getVersion()) {
                 sentVersions.put(stream, answer.getVersion());
-                stream.send(answer.getVersion(), answer.getJson());
+                stream.sendEvent(answer.getEvent());
             }
         }
     }

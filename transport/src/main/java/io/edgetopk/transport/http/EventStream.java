@@ -4,37 +4,47 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.LastHttpContent;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.Future;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** An open stream of server-sent events. Thread-safe. A reader that falls 2 MiB behind is disconnected. */
+/**
+ * An open stream of server-sent events, of which each supersedes the earlier ones. Thread-safe; its state belongs to
+ * the connection's I/O thread.
+ *
+ * <p>One event is being written and at most one waits, so a slow reader skips events and its memory is bounded.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, which close listeners observe.
 public final class EventStream {
-    private static final int MAX_QUEUED_BYTES = 2 << 20;
-    private static final byte[] EVENT_END = {'\n', '\n'};
-    private static final byte[] HEARTBEAT = {':', '\n', '\n'};
-
     private final Channel channel;
+    private final long writeTimeoutNanos;
+    private final @Nullable GzipEventEncoder gzipEncoder;
+    private @Nullable Event waitingEvent;
+    private boolean isWriting;
+    private long writeStartNanos;
+    private boolean isEnded;
 
-    EventStream(Channel channel) {
+    /** @param writeTimeoutNanos a reader that takes longer to accept one event is disconnected */
+    EventStream(Channel channel, boolean usesGzip, long writeTimeoutNanos) {
         this.channel = channel;
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES));
-        Future<?> heartbeat = channel.eventLoop().scheduleWithFixedDelay(this::sendHeartbeat, 1, 1, TimeUnit.SECONDS);
-        addCloseListener(() -> heartbeat.cancel(false));
+        this.writeTimeoutNanos = writeTimeoutNanos;
+        gzipEncoder = usesGzip ? new GzipEventEncoder() : null;
+        if (usesGzip) {
+            channel.writeAndFlush(new DefaultHttpContent(GzipEventEncoder.encodeHeader()));
+        }
+        Future<?> timer = channel.eventLoop().scheduleWithFixedDelay(this::handleTimer, 1, 1, TimeUnit.SECONDS);
+        addCloseListener(() -> timer.cancel(false));
     }
 
-    /** Sends one event. {@code data} is one line without a terminator; it is not copied, so streams can share it. */
-    public void send(long id, byte[] data) {
-        byte[] prefix = ("id: " + id + "\ndata: ").getBytes(StandardCharsets.US_ASCII);
-        writeOrDisconnect(Unpooled.wrappedBuffer(prefix, data, EVENT_END));
-    }
-
-    public boolean isOpen() {
-        return channel.isActive();
+    public void sendEvent(Event event) {
+        channel.eventLoop().execute(() -> {
+            if (!isEnded) {
+                waitingEvent = event;
+                continueWriting();
+            }
+        });
     }
 
     /** Runs {@code listener} on an I/O thread when the stream ends, also if it has ended already. */
@@ -42,22 +52,52 @@ public final class EventStream {
         channel.closeFuture().addListener(closed -> listener.run());
     }
 
-    /** Ends the stream after the events sent so far. */
+    /** Ends the stream after the last event that was sent. */
     public void close() {
-        channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
+        channel.eventLoop().execute(() -> {
+            isEnded = true;
+            continueWriting();
+        });
     }
 
-    /** Sends a comment line, so that either end can tell a quiet stream from a dead peer. */
-    private void sendHeartbeat() {
-        writeOrDisconnect(Unpooled.wrappedBuffer(HEARTBEAT));
-    }
-
-    private void writeOrDisconnect(ByteBuf bytes) {
-        if (channel.isWritable()) {
-            channel.writeAndFlush(new DefaultHttpContent(bytes)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        } else {
-            bytes.release();
+    private void handleTimer() {
+        if (!isWriting) {
+            writeEvent(Event.HEARTBEAT);
+        } else if (System.nanoTime() - writeStartNanos > writeTimeoutNanos) {
             channel.close();
         }
+    }
+
+    private void continueWriting() {
+        if (isWriting) {
+            return;
+        }
+        Event event = waitingEvent;
+        waitingEvent = null;
+        if (event != null) {
+            writeEvent(event);
+        } else if (isEnded) {
+            startWrite();
+            ByteBuf trailer = gzipEncoder == null ? Unpooled.EMPTY_BUFFER : gzipEncoder.encodeTrailer();
+            channel.writeAndFlush(new DefaultLastHttpContent(trailer)).addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    private void writeEvent(Event event) {
+        startWrite();
+        ByteBuf bytes = gzipEncoder == null ? event.getPlainBytes() : gzipEncoder.encodeEvent(event);
+        channel.writeAndFlush(new DefaultHttpContent(bytes)).addListener(written -> {
+            if (written.isSuccess()) {
+                isWriting = false;
+                continueWriting();
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    private void startWrite() {
+        isWriting = true;
+        writeStartNanos = System.nanoTime();
     }
 }

@@ -249,7 +249,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ChannelFuture written = channel.writeAndFlush(message);
         if (streamConsumer != null && !current.head.method().equals(HttpMethod.HEAD)) {
             timer.cancel(false);
-            streamConsumer.accept(new EventStream(channel));
+            streamConsumer.accept(new EventStream(channel, response.isGzip(), timeoutNanos));
             return;
         }
         written.addListener(result -> {

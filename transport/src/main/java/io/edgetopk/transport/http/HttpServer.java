@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,6 +89,7 @@ public final class HttpServer {
         if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         }
+        channel.pipeline().addLast(new ChunkedWriteHandler(), new LargeWriteSplitter());
         HttpDecoderConfig decoding = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)

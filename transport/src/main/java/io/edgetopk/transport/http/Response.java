@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable HTTP response; one instance can answer many requests. Body arrays are not copied. */
 public final class Response {
+    private static final String CONTENT_ENCODING = "Content-Encoding";
+
     private final int status;
     private final String contentType;
     private final byte[] body;
@@ -75,6 +77,15 @@ public final class Response {
         Map<String, String> extended = new LinkedHashMap<>(headers);
         extended.put(name, value);
         return new Response(status, contentType, body, extended, streamConsumer);
+    }
+
+    /** Declares that the body is gzip, or makes an event stream compress its events. */
+    public Response withGzipEncoding() {
+        return withHeader(CONTENT_ENCODING, "gzip");
+    }
+
+    boolean isGzip() {
+        return headers.containsKey(CONTENT_ENCODING);
     }
 
     public int getStatus() {

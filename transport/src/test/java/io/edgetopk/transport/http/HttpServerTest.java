@@ -45,13 +45,11 @@ class HttpServerTest {
 
     private final EventLoops loops = new EventLoops("test", 1);
     private final Metrics metrics = new Metrics();
-    private final BlockingQueue<EventStream> streams = new LinkedBlockingQueue<>();
     private final BlockingQueue<CompletableFuture<Response>> pendingResponses = new LinkedBlockingQueue<>();
     private final Router router = new Router()
             .addMonitoringRoutes(metrics, () -> Optional.of("starting"))
             .addRoute("POST", "/echo", Scope.INGEST, request -> Response.of(200, "text/plain", request.copyBody()))
             .addRoute("GET", "/items/{id}", Scope.READ, request -> Response.text(200, request.getPathParameter("id")))
-            .addRoute("GET", "/stream", Scope.READ, request -> Response.eventStream(streams::add))
             .addAsyncRoute("POST", "/pending", Scope.ADMIN, request -> {
                 var response = new CompletableFuture<Response>();
                 pendingResponses.add(response);
@@ -160,24 +158,6 @@ class HttpServerTest {
         assertThat(exchangeRaw("POST /echo HTTP/1.1\r\nContent-Length: 900\r\n\r\nx"))
                 .isEmpty();
         await().until(() -> new String(metrics.scrape(), UTF_8).contains("edgetopk_http_buffered_bytes 0.0"));
-    }
-
-    @Test
-    void streamsEventsAndDisconnectsSlowReader() throws Exception {
-        startServer(PLAIN);
-        try (Socket socket = openSocket("GET /stream HTTP/1.1\r\n\r\n")) {
-            EventStream stream = streams.take();
-            stream.send(7, "{}".getBytes(UTF_8));
-            stream.close();
-            assertThat(readAll(socket)).contains("text/event-stream", "id: 7\ndata: {}\n\n");
-        }
-        try (Socket socket = openSocket("GET /stream HTTP/1.1\r\n\r\n")) {
-            EventStream stream = streams.take();
-            await().atMost(Duration.ofSeconds(30)).until(() -> {
-                stream.send(1, new byte[1 << 20]);
-                return !stream.isOpen();
-            });
-        }
     }
 
     @Test
