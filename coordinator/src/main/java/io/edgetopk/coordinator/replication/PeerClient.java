@@ -28,7 +28,7 @@ final class PeerClient implements AutoCloseable {
                 .build();
     }
 
-    /** The result fails with {@link UnavailableException}. */
+    /** The result fails with {@link UnavailableException}. It completes on an I/O thread, which must not block. */
     synchronized <Q, R> CompletableFuture<R> callPeer(
             String address, MethodDescriptor<Q, R> method, Q request, long timeoutMs) {
         if (isClosed) {
@@ -80,6 +80,7 @@ final class PeerClient implements AutoCloseable {
                 .proxyDetector(target -> null)
                 .sslContext(sslContext)
                 .disableRetry()
+                .directExecutor()
                 .build();
     }
 }

@@ -47,6 +47,9 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Bounds the time that a restart spends on replaying the log. */
     private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A large state raises that bound, so that snapshots cost at most this share of the time spent on entries. */
+    private static final int MAX_SNAPSHOT_COST_PERCENT = 10;
+
     private static final Logger SNAPSHOT_LOG = LoggerFactory.getLogger(SnapshotStore.class);
 
     private final SnapshotStore storage = new SnapshotStore();
@@ -60,6 +63,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private Future<?> pendingSnapshot = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
     private long applyNanosSinceSnapshot;
+    private volatile long replayLimitNanos = MAX_REPLAY_NANOS;
     private volatile long lastCommandIndex = -1;
     private volatile long originEpochMs;
     private volatile boolean isPaused;
@@ -199,7 +203,7 @@ final class RatisStateMachine extends BaseStateMachine {
         bytesSinceSnapshot += command.length + ENTRY_OVERHEAD_BYTES;
         applyNanosSinceSnapshot += System.nanoTime() - startNanos;
         boolean isSnapshotDue =
-                bytesSinceSnapshot > snapshotThresholdBytes || applyNanosSinceSnapshot > MAX_REPLAY_NANOS;
+                bytesSinceSnapshot > snapshotThresholdBytes || applyNanosSinceSnapshot > replayLimitNanos;
         if (isSnapshotDue && pendingSnapshot.isDone()) {
             bytesSinceSnapshot = 0;
             applyNanosSinceSnapshot = 0;
@@ -211,7 +215,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private void writeSnapshot(TermIndex lastEntry, Supplier<byte[]> capturedState) {
         try {
+            long startNanos = System.nanoTime();
             byte[] state = capturedState.get();
+            long encodeNanos = System.nanoTime() - startNanos;
+            replayLimitNanos = Math.max(MAX_REPLAY_NANOS, encodeNanos * 100 / MAX_SNAPSHOT_COST_PERCENT);
             ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_HEADER_BYTES + state.length)
                     .put(FORMAT_VERSION)
                     .putLong(originEpochMs)
