@@ -2,13 +2,11 @@ package io.edgetopk.benchmarks.coordinator;
 
 import io.edgetopk.benchmarks.wan.AnswerMonitor;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
-import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -33,14 +31,12 @@ final class AnswerPoller implements AutoCloseable {
     private double lastFreshSeconds = Double.NaN;
     private double maxGapSeconds;
 
-    AnswerPoller(Traffic traffic, SiteFleet fleet, List<URI> urls) {
+    AnswerPoller(Traffic traffic, SiteFleet fleet, List<ReplicaProcess> replicas) throws IOException {
         this.traffic = traffic;
         this.fleet = fleet;
         monitor = fleet.createMonitor();
-        ClientOptions options =
-                ClientOptions.builder().retryTimeout(Duration.ZERO).build();
-        for (URI url : urls) {
-            var reader = new TopKReader(List.of(url), options);
+        for (ReplicaProcess replica : replicas) {
+            var reader = new TopKReader(List.of(replica.getUrl()), replica.createClientOptions(Duration.ZERO));
             var unused = threads.scheduleWithFixedDelay(
                     () -> pollReplica(reader), 0, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
         }

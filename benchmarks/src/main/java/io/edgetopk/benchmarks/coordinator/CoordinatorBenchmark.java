@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -70,6 +71,12 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     @Option(names = "--flash-crowd", description = "300 keys climb to rank 100 in the first 30 s, and stay there.")
     private boolean hasFlashCrowd;
 
+    @Option(names = "--https-token", description = "Serve HTTPS, and require this token of 16 or more characters.")
+    private @Nullable String token;
+
+    @Option(names = "--gzip", description = "The readers ask for compressed answers.")
+    private boolean acceptsGzip;
+
     @Option(names = "--reads", defaultValue = "10000", description = "Requests a second to one replica.")
     private int readsPerSecond;
 
@@ -102,13 +109,13 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         for (int index = 0; index < ReplicaProcess.COUNT; index++) {
             String id = ReplicaProcess.getId(index);
             authority.issueCertificate(new NodeIdentity(NodeRole.COORDINATOR, id), tlsDirectory.resolve(id));
-            replicas.add(new ReplicaProcess(launcher, directory, index, basePort));
+            replicas.add(new ReplicaProcess(launcher, directory, index, basePort, token));
         }
         Traffic traffic = createTraffic();
-        replicas.get(0).createClient().post("/v1/admin/init", null, Admin.Result.class);
+        replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
         try (var fleet = new SiteFleet(traffic);
-                var poller = new AnswerPoller(traffic, fleet, urls)) {
+                var poller = new AnswerPoller(traffic, fleet, replicas)) {
             fleet.connectSites(authority, tlsDirectory, replicas);
             waitForFreshAnswer(poller);
             runReadLoad(urls, readsPerSecond / 5, 0);
@@ -226,13 +233,13 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             throws IOException, InterruptedException {
         ReadLoadReport report = ReadLoad.run(new ReadLoadSettings(
                 urls,
-                null,
-                null,
+                token,
+                replicas.get(0).getCaFile(),
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(seconds),
                 requestsPerSecond,
                 connectionCount,
-                /* acceptsGzip= */ false,
+                acceptsGzip,
                 readerCount));
         if (!report.violations().isEmpty()) {
             throw new IOException("the reads broke a promise: " + report.violations());

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One of three coordinator processes on loopback. */
 final class ReplicaProcess {
@@ -20,11 +21,15 @@ final class ReplicaProcess {
     private final ProcessBuilder command;
     private final InetSocketAddress siteAddress;
     private final URI url;
+    private final @Nullable String token;
+    private final Path caFile;
+    private final AdminClient adminClient;
     private Process process;
 
-    ReplicaProcess(Path launcher, Path directory, int index, int basePort) throws IOException {
+    /** @param token an admin token for HTTPS, or null for plain HTTP */
+    ReplicaProcess(Path launcher, Path directory, int index, int basePort, @Nullable String token) throws IOException {
         String id = getId(index);
-        url = URI.create("http://" + HOST + ":" + (basePort + index));
+        url = URI.create((token == null ? "http://" : "https://") + HOST + ":" + (basePort + index));
         siteAddress = InetSocketAddress.createUnresolved(HOST, basePort + COUNT + index);
         String peers = IntStream.range(0, COUNT)
                 .mapToObj(peer -> getId(peer) + "=" + HOST + ":" + (basePort + 2 * COUNT + peer))
@@ -41,6 +46,13 @@ final class ReplicaProcess {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         directory.resolve(id + ".log").toFile()));
+        if (token != null) {
+            command.command().add("--https");
+            command.environment().put("EDGETOPK_ADMIN_TOKEN", token);
+        }
+        this.token = token;
+        caFile = directory.resolve("tls").resolve(id).resolve("ca.crt");
+        adminClient = new AdminClient(List.of(url), createClientOptions(Duration.ofMinutes(5)));
         process = command.start();
     }
 
@@ -56,19 +68,26 @@ final class ReplicaProcess {
         return siteAddress;
     }
 
+    Path getCaFile() {
+        return caFile;
+    }
+
     long getPid() {
         return process.pid();
     }
 
     /** Returns a client that waits for the process to start. */
-    AdminClient createClient() {
-        return new AdminClient(
-                List.of(url),
-                ClientOptions.builder().retryTimeout(Duration.ofMinutes(5)).build());
+    AdminClient getAdminClient() {
+        return adminClient;
+    }
+
+    ClientOptions createClientOptions(Duration retryTimeout) throws IOException {
+        ClientOptions.Builder options = ClientOptions.builder().retryTimeout(retryTimeout);
+        return (token == null ? options : options.token(token).caFile(caFile)).build();
     }
 
     CoordinatorStatus getStatus() throws IOException {
-        return createClient().get("/v1/status", CoordinatorStatus.class);
+        return adminClient.get("/v1/status", CoordinatorStatus.class);
     }
 
     void sendSignal(String name) throws IOException, InterruptedException {

@@ -12,13 +12,17 @@ import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Every site of a modelled workload in this process, each with its own certificate and a link to each replica. */
 final class SiteFleet implements AutoCloseable {
@@ -28,7 +32,9 @@ final class SiteFleet implements AutoCloseable {
 
     private final Traffic traffic;
     private final long startMs = ModelledSite.getNowMs();
-    private final List<EventLoops> threads = new ArrayList<>();
+    private final List<EventLoops> threads = Stream.generate(() -> new EventLoops("sites", 1))
+            .limit(THREAD_COUNT)
+            .toList();
     private final List<ModelledLog> logs = new ArrayList<>();
     private final Map<String, Integer> siteIndexes = new HashMap<>();
     private final LinkCounters counters = new LinkCounters();
@@ -51,39 +57,46 @@ final class SiteFleet implements AutoCloseable {
         return new AnswerMonitor(traffic, logs, siteIndexes);
     }
 
-    void connectSites(CertificateAuthority authority, Path tlsDirectory, List<ReplicaProcess> replicas)
-            throws IOException {
+    /** Issues every certificate first, so that all sites connect at once. */
+    void connectSites(CertificateAuthority authority, Path tlsDirectory, List<ReplicaProcess> replicas) {
+        List<LinkClient> clients = IntStream.range(0, logs.size())
+                .parallel()
+                .mapToObj(index -> createClient(authority, tlsDirectory, index))
+                .toList();
         for (int threadIndex = 0; threadIndex < THREAD_COUNT; threadIndex++) {
-            var loops = new EventLoops("sites", 1);
-            threads.add(loops);
-            List<ModelledSite> sites = new ArrayList<>();
-            List<LinkClient> clients = new ArrayList<>();
-            for (int index = threadIndex; index < logs.size(); index += THREAD_COUNT) {
-                var identity = new NodeIdentity(NodeRole.SITE, getSiteId(index));
-                Path directory = tlsDirectory.resolve(identity.id());
-                authority.issueCertificate(identity, directory);
-                clients.add(new LinkClient(
-                        loops, NodeCredentials.load(directory, identity), NodeRole.COORDINATOR, counters));
-                var settings = new SiteSettings(identity.id(), LINK_BYTES_PER_SECOND);
-                sites.add(new ModelledSite(new SiteProtocol(settings, logs.get(index), ModelledSite.getNowMs())));
-            }
-            var unused = loops.getNextLoop()
-                    .scheduleWithFixedDelay(
-                            () -> sites.forEach(ModelledSite::runTimerIfDue),
-                            0,
-                            TIMER_INTERVAL_MS,
-                            TimeUnit.MILLISECONDS);
-            for (int index = 0; index < sites.size(); index++) {
-                for (ReplicaProcess replica : replicas) {
-                    clients.get(index).connectPersistently(replica.getSiteAddress(), sites.get(index));
+            int firstIndex = threadIndex;
+            EventLoop loop = threads.get(threadIndex).getNextLoop();
+            loop.execute(() -> {
+                List<ModelledSite> sites = new ArrayList<>();
+                for (int index = firstIndex; index < logs.size(); index += THREAD_COUNT) {
+                    var settings = new SiteSettings(getSiteId(index), LINK_BYTES_PER_SECOND);
+                    var site = new ModelledSite(new SiteProtocol(settings, logs.get(index), ModelledSite.getNowMs()));
+                    sites.add(site);
+                    for (ReplicaProcess replica : replicas) {
+                        clients.get(index).connectPersistently(replica.getSiteAddress(), site);
+                    }
                 }
-            }
+                var unused = loop.scheduleWithFixedDelay(
+                        () -> sites.forEach(ModelledSite::runTimerIfDue), 0, TIMER_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            });
         }
     }
 
     @Override
     public void close() {
         threads.forEach(EventLoops::close);
+    }
+
+    private LinkClient createClient(CertificateAuthority authority, Path tlsDirectory, int index) {
+        var identity = new NodeIdentity(NodeRole.SITE, getSiteId(index));
+        Path directory = tlsDirectory.resolve(identity.id());
+        try {
+            authority.issueCertificate(identity, directory);
+            NodeCredentials credentials = NodeCredentials.load(directory, identity);
+            return new LinkClient(threads.get(index % THREAD_COUNT), credentials, NodeRole.COORDINATOR, counters);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String getSiteId(int index) {
