@@ -1,5 +1,6 @@
 package io.edgetopk.protocol;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,10 @@ public final class Key implements Comparable<Key> {
 
     public byte[] toByteArray() {
         return bytes.clone();
+    }
+
+    public void writeTo(ByteBuffer buffer) {
+        buffer.put(bytes);
     }
 
     @Override

@@ -25,6 +25,7 @@ final class Scenarios {
     private static final Consumer<Scenario> DRIFTING = s -> s.traffic.driftSigma = 0.5;
     private static final Consumer<Scenario> FLASH_CROWD = addKeys(ExtraKeys.FLASH_CROWD);
     private static final Consumer<Scenario> SLOW_LINKS = s -> s.minRoundTripMs = s.maxRoundTripMs = 300;
+    private static final Consumer<Scenario> MIXED_LINKS = s -> s.maxRoundTripMs = 300;
 
     private static final List<Definition> DEFINITIONS = List.of(
             define("core", "identical", IDENTICAL),
@@ -35,7 +36,7 @@ final class Scenarios {
             define("links", "regional-300ms", SLOW_LINKS),
             define("links", "drifting-300ms", DRIFTING, SLOW_LINKS),
             define("links", "flash-crowd-300ms", FLASH_CROWD, SLOW_LINKS),
-            define("links", "drifting-80-300ms", DRIFTING, s -> s.maxRoundTripMs = 300),
+            define("links", "drifting-80-300ms", DRIFTING, MIXED_LINKS),
             define("links", "drifting-few-600ms", DRIFTING, s -> s.distantSiteCount = 4),
             define("links", "drifting-loss", DRIFTING, s -> s.lossRate = 0.01),
             define("links", "drifting-300ms-loss", DRIFTING, SLOW_LINKS, s -> s.lossRate = 0.01),
@@ -44,6 +45,7 @@ final class Scenarios {
             define("lost", "lost-8-young", DRIFTING, YOUNG, s -> s.lostSiteCount = 8),
             define("lost", "lost-1-flash-crowd", FLASH_CROWD, s -> s.lostSiteCount = 1),
             define("shapes", "from-empty", FROM_EMPTY),
+            define("shapes", "from-empty-80-300ms", FROM_EMPTY, MIXED_LINKS),
             define("shapes", "from-empty-staggered", FROM_EMPTY, s -> s.traffic.startSpreadSeconds = 5),
             define("shapes", "zipf-0.6", s -> s.traffic.zipfExponent = 0.6, s -> s.traffic.modelledKeyCount = 12_000),
             define("shapes", "zipf-1.2", s -> s.traffic.zipfExponent = 1.2),
@@ -68,6 +70,10 @@ final class Scenarios {
                 s.maxTrackedEntries = 400_000;
             }),
             define("large", "sites-4000", s -> s.traffic.siteCount = 4_000, measure(120, 180)),
+            define("large", "sites-4000-young", YOUNG, MIXED_LINKS, measure(30, 60), s -> {
+                s.traffic.siteCount = 4_000;
+                s.traffic.meanEventsPerSecond = 2_000;
+            }),
             define("large", "drifting-24h", DRIFTING, s -> s.traffic.siteCount = 40, measure(120, 86_400)));
 
     private Scenarios() {}

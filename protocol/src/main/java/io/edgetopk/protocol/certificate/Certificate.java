@@ -6,11 +6,13 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A site's complete statement about its counts at one watermark. Immutable. It states that:
@@ -74,12 +76,12 @@ public record Certificate(
             return 0;
         }
         return entry.isWatched()
-                ? (long) (Width.getMultiple(entry.rule().guard()) * getDeviation(entry))
+                ? (long) (Width.getMultiple(entry.guard()) * getDeviation(entry))
                 : getPlannedBorder() / LOCAL_GUARD_DIVISOR;
     }
 
     public long getSlack(Entry predecessor, Entry entry) {
-        return (long) (Width.getMultiple(entry.rule().slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2);
+        return (long) (Width.getMultiple(entry.slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2);
     }
 
     /** Returns true if a report at this watermark must give the entry's count, whatever it is. */
@@ -98,24 +100,17 @@ public record Certificate(
 
     /** Returns the index of the entry with {@code handle}, or -1. */
     public int findIndex(int handle) {
-        return EntryList.copyOf(entries).findIndex(handle);
+        return getEntryList().findIndex(handle);
     }
 
-    public Map<Key, Integer> indexByKey() {
-        Map<Key, Integer> indexes = new HashMap<>(entries.size() * 2);
-        for (int index = 0; index < entries.size(); index++) {
-            indexes.put(entries.get(index).key(), index);
-        }
-        return indexes;
+    /** Returns the entries' keys, in their order. */
+    public List<Key> getKeys() {
+        return getEntryList().getKeys();
     }
 
     /** Returns the capacity that the entries take. */
     public int getWeight() {
-        int weight = 0;
-        for (Entry entry : entries) {
-            weight += Limits.getWeight(entry.key());
-        }
-        return weight;
+        return getEntryList().getWeight();
     }
 
     /** Returns true if {@code capacity} may be what keeps the site from tracking another key. */
@@ -133,33 +128,38 @@ public record Certificate(
     }
 
     private Certificate adopt(Plan plan) {
-        List<Entry> updated = new ArrayList<>(entries);
-        Map<Key, Integer> indexes = plan.newKeys().isEmpty() ? new HashMap<>() : indexByKey();
-        int handle = nextHandle;
-        List<Integer> newKeyIndexes = new ArrayList<>();
-        for (Key key : plan.newKeys()) {
-            if (indexes.putIfAbsent(key, updated.size()) == null) {
-                updated.add(Entry.createUnreported(handle++, key));
-            }
-            newKeyIndexes.add(indexes.get(key));
+        Map<Key, Integer> handles = findHandles(plan.newKeys());
+        List<Entry> appended = new ArrayList<>();
+        int[] newKeyHandles = new int[plan.newKeys().size()];
+        for (int index = 0; index < newKeyHandles.length; index++) {
+            newKeyHandles[index] = handles.computeIfAbsent(plan.newKeys().get(index), key -> {
+                int handle = nextHandle + appended.size();
+                appended.add(Entry.createUnreported(handle, key));
+                return handle;
+            });
         }
+        EntryList extended = getEntryList().splice(new BitSet(), appended);
+        IntUnaryOperator resolveHandle = reference -> reference < 0 ? newKeyHandles[-1 - reference] : reference;
+        List<EntryList.RuleChange> changes = new ArrayList<>();
         for (Plan.Assignment assignment : plan.assignments()) {
-            int index = resolveReference(assignment.reference(), newKeyIndexes);
+            Rule rule = assignment.rule();
+            int index = extended.findIndex(resolveHandle.applyAsInt(assignment.reference()));
+            int predecessor = resolveHandle.applyAsInt(rule.predecessor());
+            if (extended.findIndex(predecessor) < 0) {
+                predecessor = Rule.NO_PREDECESSOR;
+            }
             if (index >= 0) {
-                Rule rule = assignment.rule();
-                int predecessorIndex = resolveReference(rule.predecessor(), newKeyIndexes);
-                int predecessor = predecessorIndex < 0
-                        ? Rule.NO_PREDECESSOR
-                        : updated.get(predecessorIndex).handle();
-                updated.set(index, updated.get(index).withRule(new Rule(rule.guard(), predecessor, rule.slack())));
+                changes.add(new EntryList.RuleChange(index, new Rule(rule.guard(), predecessor, rule.slack())));
             }
         }
-        Limits newLimits = plan.limits() == null ? limits : plan.limits();
-        return new Certificate(watermark, eventsPerTick, planEpoch + 1, newLimits, raisedBorder, handle, updated);
-    }
-
-    private int resolveReference(int reference, List<Integer> newKeyIndexes) {
-        return reference < 0 ? newKeyIndexes.get(-1 - reference) : findIndex(reference);
+        return new Certificate(
+                watermark,
+                eventsPerTick,
+                planEpoch + 1,
+                plan.limits() == null ? limits : plan.limits(),
+                raisedBorder,
+                nextHandle + appended.size(),
+                extended.withRules(changes));
     }
 
     /**
@@ -181,25 +181,47 @@ public record Certificate(
         long newWatermark = diff.watermark();
         checkRange("raisedBorder", diff.raisedBorder(), 0, newWatermark);
         diff.exactCounts().forEach(exact -> checkRange("count", exact.count(), 0, newWatermark));
-        List<Entry> updated = EntryList.copyOf(entries).withAnchors(newWatermark, diff.exactCounts());
-        if (!diff.evictedIndexes().isEmpty() || !diff.addedKeys().isEmpty()) {
-            updated = new ArrayList<>(updated);
-            Set<Integer> evictedHandles = new HashSet<>();
-            diff.evictedIndexes()
-                    .forEach(index -> evictedHandles.add(entries.get(index).handle()));
-            updated.removeIf(entry -> evictedHandles.contains(entry.handle()));
-        }
-        int handle = nextHandle;
-        Map<Key, Integer> indexes = diff.addedKeys().isEmpty() ? new HashMap<>() : indexByKey();
+        BitSet evicted = new BitSet();
+        diff.evictedIndexes().forEach(evicted::set);
+        Map<Key, Integer> handles =
+                findHandles(diff.addedKeys().stream().map(KeyCount::key).toList());
+        List<Entry> appended = new ArrayList<>();
         for (KeyCount added : diff.addedKeys()) {
-            if (indexes.put(added.key(), -1) != null) {
+            int handle = nextHandle + appended.size();
+            if (handles.put(added.key(), handle) != null) {
                 throw new MalformedDataException("the report adds a key that is tracked already");
             }
             long count = checkRange("count", added.count(), 0, newWatermark);
-            updated.add(Entry.createUnreported(handle++, added.key()).withAnchor(newWatermark, count));
+            appended.add(Entry.createUnreported(handle, added.key()).withAnchor(newWatermark, count));
         }
+        EntryList updated =
+                getEntryList().withAnchors(newWatermark, diff.exactCounts()).splice(evicted, appended);
         checkRange("entry count", updated.size(), 0, 2L * Limits.MAX_CAPACITY);
         return new Certificate(
-                newWatermark, diff.eventsPerTick(), planEpoch, limits, diff.raisedBorder(), handle, updated);
+                newWatermark,
+                diff.eventsPerTick(),
+                planEpoch,
+                limits,
+                diff.raisedBorder(),
+                nextHandle + appended.size(),
+                updated);
+    }
+
+    /** Returns a mutable map with the handle of each of {@code keys} that has an entry. */
+    private Map<Key, Integer> findHandles(List<Key> keys) {
+        Map<Key, Integer> handles = new HashMap<>();
+        if (!keys.isEmpty()) {
+            Set<Key> keySet = new HashSet<>(keys);
+            for (Entry entry : entries) {
+                if (keySet.contains(entry.key())) {
+                    handles.put(entry.key(), entry.handle());
+                }
+            }
+        }
+        return handles;
+    }
+
+    private EntryList getEntryList() {
+        return (EntryList) entries;
     }
 }

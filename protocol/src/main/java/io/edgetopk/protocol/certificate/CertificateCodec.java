@@ -24,7 +24,7 @@ public final class CertificateCodec {
             writer.writeUnsigned(entry.anchorWatermark(), 30);
             writer.writeUnsigned(entry.anchorCount(), 16);
             writer.writeUnsigned(entry.slope(), 36);
-            PlanCodec.writeRule(writer, entry.rule(), entry.handle());
+            PlanCodec.writeRule(writer, entry.getRule(), entry.handle());
         });
     }
 

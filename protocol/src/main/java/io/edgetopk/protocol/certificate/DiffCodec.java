@@ -120,7 +120,7 @@ public final class DiffCodec {
     }
 
     private static void writeAddedKeys(BitWriter writer, List<KeyCount> added, Certificate draft) {
-        KeyListCodec.writeKeys(writer, added.stream().map(KeyCount::key).toList(), () -> getKeys(draft));
+        KeyListCodec.writeKeys(writer, added.stream().map(KeyCount::key).toList(), draft.getKeys());
         long previous = draft.getPlannedBorder();
         long step = previous >> 6;
         for (KeyCount keyCount : added) {
@@ -134,7 +134,7 @@ public final class DiffCodec {
         List<KeyCount> added = new ArrayList<>();
         long previous = draft.getPlannedBorder();
         long step = previous >> 6;
-        for (Key key : KeyListCodec.readKeys(reader, () -> getKeys(draft))) {
+        for (Key key : KeyListCodec.readKeys(reader, draft.getKeys())) {
             long count = checkRange("count", previous + reader.readSigned(getOrder(step)), 0, draft.watermark());
             added.add(new KeyCount(key, count));
             step = Math.abs(count - previous);
@@ -176,9 +176,5 @@ public final class DiffCodec {
     /** Returns the order of the exponential Golomb code for values near {@code typicalValue}. */
     private static int getOrder(long typicalValue) {
         return Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(typicalValue));
-    }
-
-    private static List<Key> getKeys(Certificate draft) {
-        return draft.entries().stream().map(Entry::key).toList();
     }
 }

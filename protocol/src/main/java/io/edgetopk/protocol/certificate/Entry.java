@@ -4,13 +4,21 @@ import io.edgetopk.protocol.Key;
 
 /**
  * One tracked key of a certificate. Its estimate is a line through the anchor, the last exact count that the site
- * reported.
+ * reported. The last three components are its {@link Rule}, inlined so that the compiler can avoid allocating an entry.
  *
  * @param handle positive, and never reused within a certificate stream
  * @param anchorWatermark the watermark of that count, or {@link #UNREPORTED} between a plan and its report
  * @param slope the key's expected {@link Share} of the site's next events
  */
-public record Entry(int handle, Key key, long anchorWatermark, long anchorCount, long slope, Rule rule) {
+public record Entry(
+        int handle,
+        Key key,
+        long anchorWatermark,
+        long anchorCount,
+        long slope,
+        int guard,
+        int predecessor,
+        int slack) {
     private static final long UNREPORTED = -1;
 
     /** The gain of the slope filter for a residual that Poisson noise explains. */
@@ -18,6 +26,10 @@ public record Entry(int handle, Key key, long anchorWatermark, long anchorCount,
 
     /** The squared residual, in Poisson variances, at which the gain is halfway to 1. */
     private static final double SURPRISE = 3;
+
+    Entry(int handle, Key key, long anchorWatermark, long anchorCount, long slope, Rule rule) {
+        this(handle, key, anchorWatermark, anchorCount, slope, rule.guard(), rule.predecessor(), rule.slack());
+    }
 
     static Entry createUnreported(int handle, Key key) {
         return new Entry(handle, key, UNREPORTED, 0, 0, Rule.LOCAL);
@@ -28,7 +40,11 @@ public record Entry(int handle, Key key, long anchorWatermark, long anchorCount,
     }
 
     public boolean isWatched() {
-        return rule.guard() != Width.LOCAL;
+        return guard != Width.LOCAL;
+    }
+
+    public Rule getRule() {
+        return new Rule(guard, predecessor, slack);
     }
 
     long estimateAt(long watermark) {
@@ -40,19 +56,18 @@ public record Entry(int handle, Key key, long anchorWatermark, long anchorCount,
      * further the less noise explains the difference. Java's floating point gives both the same result.
      */
     public Entry withAnchor(long watermark, long count) {
+        return new Entry(handle, key, watermark, count, computeSlope(watermark, count), guard, predecessor, slack);
+    }
+
+    private long computeSlope(long watermark, long count) {
         if (!isReported()) {
-            return new Entry(handle, key, watermark, count, Share.divide((double) count, (double) watermark), rule);
+            return Share.divide((double) count, (double) watermark);
         }
         long eventCount = watermark - anchorWatermark;
         double expected = Share.toDouble(slope) * eventCount;
         double residual = count - anchorCount - expected;
         double squared = residual * residual;
         double gain = MIN_GAIN + (1 - MIN_GAIN) * squared / (squared + SURPRISE * (expected + 1));
-        long newSlope = eventCount == 0 ? slope : Share.divide(expected + gain * residual, (double) eventCount);
-        return new Entry(handle, key, watermark, count, newSlope, rule);
-    }
-
-    Entry withRule(Rule newRule) {
-        return new Entry(handle, key, anchorWatermark, anchorCount, slope, newRule);
+        return eventCount == 0 ? slope : Share.divide(expected + gain * residual, (double) eventCount);
     }
 }

@@ -3,16 +3,21 @@ package io.edgetopk.protocol.certificate;
 import io.edgetopk.protocol.Key;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.RandomAccess;
 
 /**
  * An immutable list of entries in ascending order of handle, stored by column. The coordinator scans every entry of
- * every site in each tick, and with one object an entry that scan waits for memory.
+ * every site in each tick, and with one object an entry that scan waits for memory. A changed copy shares the columns
+ * that stay the same.
  */
 final class EntryList extends AbstractList<Entry> implements RandomAccess {
     private static final int ANCHOR_FIELDS = 3;
     private static final int RULE_FIELDS = 2;
+    private static final EntryList EMPTY = new EntryList(new int[0], new Key[0], new int[0], new long[0], 0);
 
     private final int[] handles;
     private final Key[] keys;
@@ -23,30 +28,21 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     /** For each entry: watermark, count and slope. */
     private final long[] anchors;
 
-    private EntryList(int[] handles, Key[] keys, int[] rules, long[] anchors) {
+    private final int weight;
+
+    /** A new rule for the entry at {@code index}. */
+    record RuleChange(int index, Rule rule) {}
+
+    private EntryList(int[] handles, Key[] keys, int[] rules, long[] anchors, int weight) {
         this.handles = handles;
         this.keys = keys;
         this.rules = rules;
         this.anchors = anchors;
+        this.weight = weight;
     }
 
     static EntryList copyOf(List<Entry> entries) {
-        if (entries instanceof EntryList list) {
-            return list;
-        }
-        int size = entries.size();
-        EntryList list = new EntryList(
-                new int[size], new Key[size], new int[RULE_FIELDS * size], new long[ANCHOR_FIELDS * size]);
-        for (int index = 0; index < size; index++) {
-            Entry entry = entries.get(index);
-            list.handles[index] = entry.handle();
-            list.keys[index] = entry.key();
-            list.rules[RULE_FIELDS * index] = entry.rule().predecessor();
-            list.rules[RULE_FIELDS * index + 1] =
-                    entry.rule().guard() << Width.BITS | entry.rule().slack();
-            list.setAnchor(index, entry);
-        }
-        return list;
+        return entries instanceof EntryList list ? list : EMPTY.splice(new BitSet(), entries);
     }
 
     @Override
@@ -57,9 +53,42 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     @Override
     public Entry get(int index) {
         int widths = rules[RULE_FIELDS * index + 1];
-        Rule rule = new Rule(widths >> Width.BITS, rules[RULE_FIELDS * index], widths & ((1 << Width.BITS) - 1));
         int offset = ANCHOR_FIELDS * index;
-        return new Entry(handles[index], keys[index], anchors[offset], anchors[offset + 1], anchors[offset + 2], rule);
+        return new Entry(
+                handles[index],
+                keys[index],
+                anchors[offset],
+                anchors[offset + 1],
+                anchors[offset + 2],
+                widths >> Width.BITS,
+                rules[RULE_FIELDS * index],
+                widths & ((1 << Width.BITS) - 1));
+    }
+
+    /** Unlike the inherited iterator, this one calls {@link #get} directly, so that its result need not be allocated. */
+    @Override
+    public Iterator<Entry> iterator() {
+        return new Iterator<>() {
+            private int index;
+
+            @Override
+            public boolean hasNext() {
+                return index < handles.length;
+            }
+
+            @Override
+            public Entry next() {
+                return get(index++);
+            }
+        };
+    }
+
+    List<Key> getKeys() {
+        return Collections.unmodifiableList(Arrays.asList(keys));
+    }
+
+    int getWeight() {
+        return weight;
     }
 
     /** Returns the index of the entry with {@code handle}, or -1. */
@@ -67,16 +96,66 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return handle == Rule.NO_PREDECESSOR ? -1 : Math.max(-1, Arrays.binarySearch(handles, handle));
     }
 
-    /** Returns a copy with new anchors at {@code watermark}, which shares the other columns. */
+    /** Returns a copy with new anchors at {@code watermark}. */
     EntryList withAnchors(long watermark, List<CertificateDiff.ExactCount> exactCounts) {
         if (exactCounts.isEmpty()) {
             return this;
         }
-        EntryList copy = new EntryList(handles, keys, rules, anchors.clone());
+        EntryList copy = new EntryList(handles, keys, rules, anchors.clone(), weight);
         for (CertificateDiff.ExactCount exact : exactCounts) {
             copy.setAnchor(exact.index(), get(exact.index()).withAnchor(watermark, exact.count()));
         }
         return copy;
+    }
+
+    EntryList withRules(List<RuleChange> changes) {
+        if (changes.isEmpty()) {
+            return this;
+        }
+        EntryList copy = new EntryList(handles, keys, rules.clone(), anchors, weight);
+        changes.forEach(change -> copy.setRule(change.index(), change.rule()));
+        return copy;
+    }
+
+    /** Returns a copy without the entries at {@code removedIndexes}, and with {@code appended} at its end. */
+    EntryList splice(BitSet removedIndexes, List<Entry> appended) {
+        if (removedIndexes.isEmpty() && appended.isEmpty()) {
+            return this;
+        }
+        int size = size() - removedIndexes.cardinality() + appended.size();
+        int newWeight = weight
+                - removedIndexes.stream()
+                        .map(index -> Limits.getWeight(keys[index]))
+                        .sum()
+                + appended.stream()
+                        .mapToInt(entry -> Limits.getWeight(entry.key()))
+                        .sum();
+        EntryList copy = new EntryList(
+                new int[size], new Key[size], new int[RULE_FIELDS * size], new long[ANCHOR_FIELDS * size], newWeight);
+        int target = 0;
+        for (int start = removedIndexes.nextClearBit(0); start < size(); ) {
+            int nextRemoved = removedIndexes.nextSetBit(start);
+            int length = (nextRemoved < 0 ? size() : nextRemoved) - start;
+            System.arraycopy(handles, start, copy.handles, target, length);
+            System.arraycopy(keys, start, copy.keys, target, length);
+            System.arraycopy(rules, RULE_FIELDS * start, copy.rules, RULE_FIELDS * target, RULE_FIELDS * length);
+            System.arraycopy(
+                    anchors, ANCHOR_FIELDS * start, copy.anchors, ANCHOR_FIELDS * target, ANCHOR_FIELDS * length);
+            target += length;
+            start = removedIndexes.nextClearBit(start + length);
+        }
+        for (Entry entry : appended) {
+            copy.handles[target] = entry.handle();
+            copy.keys[target] = entry.key();
+            copy.setRule(target, entry.getRule());
+            copy.setAnchor(target++, entry);
+        }
+        return copy;
+    }
+
+    private void setRule(int index, Rule rule) {
+        rules[RULE_FIELDS * index] = rule.predecessor();
+        rules[RULE_FIELDS * index + 1] = rule.guard() << Width.BITS | rule.slack();
     }
 
     private void setAnchor(int index, Entry entry) {

@@ -24,7 +24,7 @@ public final class PlanCodec {
         if (limits != null) {
             writeLimits(writer, limits);
         }
-        KeyListCodec.writeKeys(writer, plan.newKeys(), List::of);
+        KeyListCodec.writeKeys(writer, plan.newKeys(), List.of());
         writer.writeUnsigned(plan.assignments().size());
         long previous = -1L - plan.newKeys().size();
         for (Plan.Assignment assignment : plan.assignments()) {
@@ -39,7 +39,7 @@ public final class PlanCodec {
         BitReader reader = new BitReader(bytes);
         boolean urgent = reader.readBoolean();
         Limits limits = reader.readBoolean() ? readLimits(reader) : null;
-        List<Key> newKeys = KeyListCodec.readKeys(reader, List::of);
+        List<Key> newKeys = KeyListCodec.readKeys(reader, List.of());
         List<Plan.Assignment> assignments = new ArrayList<>();
         int reference = -1 - newKeys.size();
         for (int remaining = reader.readInt("assignment count"); remaining > 0; remaining--) {

@@ -10,8 +10,10 @@ import java.util.Set;
  * @param candidates the tracked keys that are not far below rank k, by descending estimate
  * @param borderProved true if no untracked key can be in the ranking, provided that the k-th key is not unproved
  * @param unprovedKeys the keys whose bounds are too wide to prove the order
+ * @param trackedKeyCount the number of distinct keys in the certificates
  */
-public record Verdict(int k, List<Bounds> candidates, boolean borderProved, Set<Key> unprovedKeys) {
+public record Verdict(
+        int k, List<Bounds> candidates, boolean borderProved, Set<Key> unprovedKeys, int trackedKeyCount) {
     /** A key's total count, which is in {@code lower..upper}. The estimate counts 0 where the key is untracked. */
     public record Bounds(Key key, long estimate, long lower, long upper) {}
 

@@ -77,24 +77,26 @@ public final class Verifier {
         List<Verdict.Bounds> bounds = candidates.stream()
                 .map(total -> new Verdict.Bounds(total.key, total.estimate, total.lower, total.upper))
                 .toList();
-        return new Verdict(k, bounds, borderProved, unproved);
+        return new Verdict(k, bounds, borderProved, unproved, totals.size());
     }
 
     private static void addCertificate(Certificate certificate, Map<Key, Total> totals, Map<Pair, Long> extraLeads) {
         long border = certificate.getBorder();
-        List<Entry> entries = certificate.entries();
-        for (int index = 0; index < entries.size(); index++) {
-            Entry entry = entries.get(index);
-            Total total = totals.computeIfAbsent(entry.key(), Total::new);
+        for (Entry entry : certificate.entries()) {
+            Total total = totals.get(entry.key()); // Unlike computeIfAbsent, this is small enough to be inlined.
+            if (total == null) {
+                total = new Total(entry.key());
+                totals.put(entry.key(), total);
+            }
             long estimate = certificate.getEstimate(entry);
             long upper = certificate.getUpperBound(entry);
             total.estimate = addExact(total.estimate, estimate);
             total.lower = addExact(total.lower, certificate.getLowerBound(entry));
             total.upper = addExact(total.upper, upper - border); // The caller adds every site's border.
 
-            int predecessorIndex = certificate.findIndex(entry.rule().predecessor());
+            int predecessorIndex = certificate.findIndex(entry.predecessor());
             if (predecessorIndex >= 0) {
-                Entry predecessor = entries.get(predecessorIndex);
+                Entry predecessor = certificate.entries().get(predecessorIndex);
                 long leadByRule =
                         certificate.getEstimate(predecessor) - estimate - certificate.getSlack(predecessor, entry);
                 long leadByGuards = certificate.getLowerBound(predecessor) - upper;

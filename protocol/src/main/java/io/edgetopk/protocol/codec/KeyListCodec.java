@@ -4,10 +4,10 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Key;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -19,8 +19,8 @@ public final class KeyListCodec {
 
     private KeyListCodec() {}
 
-    /** {@code knownKeys} has the keys most likely to resemble the new ones last. It is not called for an empty list. */
-    public static void writeKeys(BitWriter writer, List<Key> keys, Supplier<List<Key>> knownKeys) {
+    /** {@code knownKeys} has the keys most likely to resemble the new ones last. */
+    public static void writeKeys(BitWriter writer, List<Key> keys, List<Key> knownKeys) {
         writer.writeUnsigned(keys.size());
         if (keys.isEmpty()) {
             return;
@@ -32,7 +32,7 @@ public final class KeyListCodec {
         }
         Deflater deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, /* nowrap= */ true);
         try {
-            deflater.setDictionary(createDictionary(knownKeys.get()));
+            deflater.setDictionary(createDictionary(knownKeys));
             deflater.setInput(concatenate(keys));
             deflater.finish();
             ByteArrayOutputStream compressed = new ByteArrayOutputStream();
@@ -46,7 +46,7 @@ public final class KeyListCodec {
         }
     }
 
-    public static List<Key> readKeys(BitReader reader, Supplier<List<Key>> knownKeys) {
+    public static List<Key> readKeys(BitReader reader, List<Key> knownKeys) {
         List<Integer> lengths = new ArrayList<>();
         long totalLength = 0;
         long length = 0;
@@ -58,7 +58,7 @@ public final class KeyListCodec {
         if (lengths.isEmpty()) {
             return List.of();
         }
-        byte[] bytes = inflate(reader.readBytes(), (int) totalLength, createDictionary(knownKeys.get()));
+        byte[] bytes = inflate(reader.readBytes(), (int) totalLength, createDictionary(knownKeys));
         List<Key> keys = new ArrayList<>();
         int offset = 0;
         for (int keyLength : lengths) {
@@ -93,8 +93,9 @@ public final class KeyListCodec {
     }
 
     private static byte[] concatenate(List<Key> keys) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        keys.forEach(key -> bytes.writeBytes(key.toByteArray()));
-        return bytes.toByteArray();
+        ByteBuffer bytes =
+                ByteBuffer.allocate(keys.stream().mapToInt(Key::getLength).sum());
+        keys.forEach(key -> key.writeTo(bytes));
+        return bytes.array();
     }
 }

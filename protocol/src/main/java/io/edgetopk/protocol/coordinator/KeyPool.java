@@ -4,7 +4,6 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.CertificateDiff;
 import io.edgetopk.protocol.certificate.Plan;
-import io.edgetopk.protocol.certificate.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +27,12 @@ final class KeyPool {
         return instances.computeIfAbsent(key, unused -> key);
     }
 
-    /** Drops the keys that no site tracks, once they are the majority, and adds those of a restored snapshot. */
-    void retainCandidates(Verdict verdict) {
-        int candidateCount = verdict.candidates().size();
-        if (instances.size() > 2 * candidateCount || instances.size() < candidateCount) {
+    /** Drops the keys that no site of {@code scope} tracks, once they are the majority, and adds those of a snapshot. */
+    void retainTrackedKeys(Scope scope) {
+        int trackedCount = scope.verdict().trackedKeyCount();
+        if (instances.size() > 2 * trackedCount || instances.size() < trackedCount) {
             instances = new HashMap<>();
-            verdict.candidates().forEach(bounds -> instances.put(bounds.key(), bounds.key()));
+            scope.sites().forEach(site -> site.certificate.getKeys().forEach(this::intern));
         }
     }
 }

@@ -9,9 +9,9 @@ import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
+import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.Situation;
-import io.edgetopk.protocol.planner.Targets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -56,7 +56,7 @@ final class Leader {
     private final Set<String> awaitedSites = new HashSet<>();
 
     /** Null until this term's first batch is applied, which shows that the state is current. */
-    private @Nullable Targets targets;
+    private @Nullable PlanBuilder planBuilder;
 
     private long awaitDeadlineMs;
     private long roundDeadlineMs;
@@ -160,9 +160,9 @@ final class Leader {
             return;
         }
         processedBatchStartMs = OptionalLong.of(proposedAtMs);
-        if (targets == null) {
+        if (planBuilder == null) {
             reachability.inherit(state.sites.values(), nowMs);
-            targets = planner.update(createSituation(nowMs)).targets();
+            planBuilder = new PlanBuilder(planner.update(createSituation(nowMs)).targets());
         }
         result.rejectedSites().forEach((siteId, cause) -> {
             Session session = sessions.get(siteId);
@@ -175,7 +175,7 @@ final class Leader {
             if (update instanceof Open) {
                 SiteLink link = openingLinks.removeFirst();
                 if (link != null) {
-                    completeOpen(link, targets, nowMs, output);
+                    completeOpen(link, planBuilder, nowMs, output);
                 }
             }
         }
@@ -211,10 +211,10 @@ final class Leader {
     private void runPlanner(long nowMs, Output output) {
         Situation situation = createSituation(nowMs);
         Planner.Decision decision = planner.update(situation);
-        Targets updated = decision.targets();
+        PlanBuilder updated = new PlanBuilder(decision.targets());
         boolean urgent = decision.urgent();
-        boolean changed = !updated.equals(targets);
-        targets = updated;
+        boolean changed = planBuilder == null || !decision.targets().equals(planBuilder.getTargets());
+        planBuilder = updated;
         boolean sent = false;
         for (Session session : sessions.values()) {
             if (session.sendTargets(updated, changed || urgent, urgent, output)) {
@@ -233,7 +233,7 @@ final class Leader {
     }
 
     private long getProposalTimeMs() {
-        return targets == null ? proposeAtMs : Math.min(proposeAtMs, state.getNextExpiryMs());
+        return planBuilder == null ? proposeAtMs : Math.min(proposeAtMs, state.getNextExpiryMs());
     }
 
     /** The caller runs this before each event, so that a report is never compared with a tick that has passed. */
@@ -292,7 +292,7 @@ final class Leader {
                 link.hello().logId()));
     }
 
-    private void completeOpen(SiteLink link, Targets currentTargets, long nowMs, Output output) {
+    private void completeOpen(SiteLink link, PlanBuilder currentBuilder, long nowMs, Output output) {
         if (state.clusterId == 0 || !link.equals(links.get(link.id()))) {
             return;
         }
@@ -307,7 +307,7 @@ final class Leader {
             link.close("another link of the site has a session", output);
         } else {
             Session session =
-                    new Session(link, state, site, queue.getBatchNumber(), schedule, currentTargets, nowMs, output);
+                    new Session(link, state, site, queue.getBatchNumber(), schedule, currentBuilder, nowMs, output);
             sessions.put(site.id, session);
             awaitSite(session, nowMs);
         }

@@ -117,7 +117,7 @@ final class ReplicatedState {
         List<SiteRecord> reachable =
                 sites.values().stream().filter(site -> site.reachable).toList();
         reachableScope = reachable.size() == sites.size() ? allScope : Scope.verify(reachable, settings, sites.size());
-        keyPool.retainCandidates(allScope.verdict());
+        keyPool.retainTrackedKeys(allScope);
     }
 
     private boolean hasAnswer() {

@@ -13,7 +13,7 @@ import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.TickTimeCoder;
-import io.edgetopk.protocol.planner.Targets;
+import io.edgetopk.protocol.planner.PlanBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -57,7 +57,7 @@ final class Session {
             SiteRecord site,
             long number,
             TickSchedule schedule,
-            Targets targets,
+            PlanBuilder planBuilder,
             long nowMs,
             Output output) {
         this.link = link;
@@ -85,7 +85,7 @@ final class Session {
                         CertificateCodec.computeDigest(committed),
                         schedule.createMessage(nowMs)),
                 output);
-        sendPlan(createPlan(targets, true), output);
+        sendPlan(createPlan(planBuilder, true), output);
     }
 
     SiteLink getLink() {
@@ -167,11 +167,11 @@ final class Session {
     }
 
     /**
-     * Sends what the site lacks of {@code targets}, and returns true if that is anything.
+     * Sends what the site lacks of the builder's targets, and returns true if that is anything.
      *
      * @param compare false if the targets are those of the last call, so that the comparison can usually be skipped
      */
-    boolean sendTargets(Targets targets, boolean compare, boolean urgent, Output output) {
+    boolean sendTargets(PlanBuilder planBuilder, boolean compare, boolean urgent, Output output) {
         if (!compare && !planIncomplete) {
             return false;
         }
@@ -179,7 +179,7 @@ final class Session {
             planIncomplete = true;
             return false;
         }
-        Plan plan = createPlan(targets, urgent);
+        Plan plan = createPlan(planBuilder, urgent);
         boolean lastPlanWaitsForTick =
                 !unadoptedPlans.isEmpty() && !plans.get(plans.size() - 1).urgent();
         if (plan.isEmpty() && !(urgent && lastPlanWaitsForTick)) {
@@ -189,9 +189,9 @@ final class Session {
         return true;
     }
 
-    private Plan createPlan(Targets targets, boolean urgent) {
+    private Plan createPlan(PlanBuilder planBuilder, boolean urgent) {
         int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES);
-        Targets.Delta delta = targets.computeDelta(committed.adopt(plans), urgent, keyByteBudget);
+        PlanBuilder.Delta delta = planBuilder.computeDelta(committed.adopt(plans), urgent, keyByteBudget);
         planIncomplete = !delta.complete();
         return delta.plan();
     }

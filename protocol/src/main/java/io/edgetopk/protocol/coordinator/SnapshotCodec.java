@@ -70,7 +70,7 @@ final class SnapshotCodec {
     private static void writeCertificates(BitWriter writer, List<Certificate> certificates) {
         Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
         for (Certificate certificate : certificates) {
-            certificate.entries().forEach(entry -> keyIndexes.putIfAbsent(entry.key(), keyIndexes.size()));
+            certificate.getKeys().forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size()));
         }
         writer.writeList(keyIndexes.keySet(), writer::writeKey);
         for (Certificate certificate : certificates) {

@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -36,7 +37,9 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
         BitSet retained = new BitSet(entries.size());
         long[] counts = new long[entries.size()];
         int capacity = draft.limits().capacity();
+        Map<Key, Integer> indexes = new HashMap<>(2 * entries.size());
         for (int index = 0; index < entries.size(); index++) {
+            indexes.put(entries.get(index).key(), index);
             if (entries.get(index).isWatched()) {
                 retained.set(index);
                 capacity -= Limits.getWeight(entries.get(index).key());
@@ -46,7 +49,6 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
         // The limit leaves at least one result that cannot be added, so a truncated list always raises the border.
         long maxAddedCount = Math.max(0, Math.min(capacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
         long border = draft.getPlannedBorder();
-        Map<Key, Integer> indexes = draft.indexByKey();
         List<KeyCount> added = new ArrayList<>();
         long raisedBorder = 0;
         long remainingBytes = byteBudget;

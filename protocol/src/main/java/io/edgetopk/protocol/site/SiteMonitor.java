@@ -60,7 +60,7 @@ public final class SiteMonitor {
                     || Math.abs(counts[index] - draft.getEstimate(entry)) > draft.getGuardWidth(entry)) {
                 repair.accept(index);
             }
-            int predecessor = draft.findIndex(entry.rule().predecessor());
+            int predecessor = draft.findIndex(entry.predecessor());
             if (predecessor >= 0 && retained.get(predecessor)) {
                 pairs.add(new OrderedPair(predecessor, index));
             }

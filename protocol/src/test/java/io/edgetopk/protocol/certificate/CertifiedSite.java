@@ -66,14 +66,13 @@ final class CertifiedSite {
     }
 
     private void checkCertificateIsTrue() {
-        Map<Key, Integer> indexes = certificate.indexByKey();
         keys.stream()
-                .filter(key -> !indexes.containsKey(key))
+                .filter(key -> !certificate.getKeys().contains(key))
                 .forEach(key -> assertThat(cut.getCount(key)).isLessThanOrEqualTo(certificate.getBorder()));
         for (Entry entry : certificate.entries()) {
             assertThat(cut.getCount(entry.key()))
                     .isBetween(certificate.getLowerBound(entry), certificate.getUpperBound(entry));
-            int index = certificate.findIndex(entry.rule().predecessor());
+            int index = certificate.findIndex(entry.predecessor());
             if (index >= 0) {
                 Entry predecessor = certificate.entries().get(index);
                 assertThat(getResidual(entry) - getResidual(predecessor))

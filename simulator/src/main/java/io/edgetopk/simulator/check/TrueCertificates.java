@@ -54,7 +54,7 @@ final class TrueCertificates {
         if (count < certificate.getLowerBound(entry) || count > certificate.getUpperBound(entry)) {
             throw createViolation(entry + " has count=" + count + ", outside its guard");
         }
-        int predecessorIndex = certificate.findIndex(entry.rule().predecessor());
+        int predecessorIndex = certificate.findIndex(entry.predecessor());
         if (predecessorIndex >= 0) {
             Entry predecessor = certificate.entries().get(predecessorIndex);
             long lead = counts[getKeyId(predecessor)] - count;

@@ -1,0 +1,86 @@
+package io.edgetopk.protocol.planner;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.Plan.Assignment;
+import io.edgetopk.protocol.certificate.Rule;
+import io.edgetopk.protocol.planner.Targets.Target;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds each site's plan from one set of targets, which it indexes once for all sites. Immutable. */
+public final class PlanBuilder {
+    private static final int NO_REFERENCE = Rule.NO_PREDECESSOR;
+
+    /** A plan, which is not {@code complete} if keys were omitted to pace the link. */
+    public record Delta(Plan plan, boolean complete) {}
+
+    private final Targets targets;
+    private final Key[] keys;
+    private final Target[] keyTargets;
+    private final Map<Key, Integer> indexes = new HashMap<>();
+
+    /** The index of each key's predecessor, or -1. */
+    private final int[] predecessorIndexes;
+
+    public PlanBuilder(Targets targets) {
+        this.targets = targets;
+        keys = targets.watchList().keySet().toArray(Key[]::new);
+        keyTargets = targets.watchList().values().toArray(Target[]::new);
+        for (Key key : keys) {
+            indexes.put(key, indexes.size());
+        }
+        predecessorIndexes = targets.watchList().values().stream()
+                .mapToInt(target -> indexes.getOrDefault(target.predecessor(), -1))
+                .toArray();
+    }
+
+    public Targets getTargets() {
+        return targets;
+    }
+
+    /** Returns the plan that gives {@code draft} the targets, with new keys up to about {@code keyByteBudget}. */
+    public Delta computeDelta(Certificate draft, boolean urgent, int keyByteBudget) {
+        List<Assignment> assignments = new ArrayList<>();
+        int[] references = new int[keys.length];
+        Rule[] currentRules = new Rule[keys.length];
+        for (Entry entry : draft.entries()) {
+            Integer index = indexes.get(entry.key());
+            if (index != null) {
+                references[index] = entry.handle();
+                currentRules[index] = entry.getRule();
+            } else if (entry.isWatched()) {
+                assignments.add(new Assignment(entry.handle(), Rule.LOCAL));
+            }
+        }
+
+        List<Key> newKeys = new ArrayList<>();
+        int remainingBytes = keyByteBudget;
+        boolean complete = true;
+        for (int index = 0; index < keys.length; index++) {
+            if (references[index] == NO_REFERENCE && remainingBytes > 0) {
+                references[index] = -1 - newKeys.size();
+                newKeys.add(keys[index]);
+                remainingBytes -= keys[index].getLength();
+            }
+            complete &= references[index] != NO_REFERENCE;
+        }
+
+        for (int index = 0; index < keys.length; index++) {
+            Target target = keyTargets[index];
+            int predecessor = predecessorIndexes[index] < 0 ? NO_REFERENCE : references[predecessorIndexes[index]];
+            Rule rule = new Rule(target.guard(), predecessor, predecessor == NO_REFERENCE ? 0 : target.slack());
+            if (references[index] != NO_REFERENCE && !rule.equals(currentRules[index])) {
+                assignments.add(new Assignment(references[index], rule));
+            }
+        }
+        assignments.sort(Comparator.comparingInt(Assignment::reference));
+        boolean sameLimits = targets.limits().equals(draft.limits());
+        return new Delta(new Plan(urgent, sameLimits ? null : targets.limits(), newKeys, assignments), complete);
+    }
+}
