@@ -195,7 +195,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
         for (Output.Send send : output.sends()) {
             Link link = links.get(send.linkId());
             if (link != null) {
-                link.send(send.frame());
+                link.sendPaced(send.frame(), send.linkBytesPerSecond());
             }
         }
         for (Output.Close close : output.closes()) {

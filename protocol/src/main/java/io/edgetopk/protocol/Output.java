@@ -5,9 +5,9 @@ import java.util.List;
 
 /** The work that a protocol step leaves to its driver, which handles the sends before the closes. */
 public record Output(List<Send> sends, List<Close> closes, List<Proposal> proposals) {
-    /** One frame to write to a link. */
+    /** One frame to write to a link, in packets that are paced to {@code linkBytesPerSecond}. */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    public record Send(long linkId, byte[] frame) {}
+    public record Send(long linkId, byte[] frame, int linkBytesPerSecond) {}
 
     /** A link to close, with the cause for the driver's log. */
     public record Close(long linkId, String reason) {}

@@ -8,7 +8,7 @@ import io.edgetopk.protocol.message.MessageCodec;
 /** A link on which an authenticated site has sent {@code hello}. */
 record SiteLink(long id, String siteId, Hello hello) {
     void send(Message message, Output output) {
-        output.sends().add(new Output.Send(id, MessageCodec.encode(message)));
+        output.sends().add(new Output.Send(id, MessageCodec.encode(message), hello.linkBytesPerSecond()));
     }
 
     void close(String reason, Output output) {

@@ -266,7 +266,7 @@ public final class SiteProtocol {
         return new Hello(clusterId, generation, log.getLogId(), stream.getId(), settings.linkBytesPerSecond());
     }
 
-    private static void send(long linkId, Message message, Output output) {
-        output.sends().add(new Output.Send(linkId, MessageCodec.encode(message)));
+    private void send(long linkId, Message message, Output output) {
+        output.sends().add(new Output.Send(linkId, MessageCodec.encode(message), settings.linkBytesPerSecond()));
     }
 }

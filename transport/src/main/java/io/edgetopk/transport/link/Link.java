@@ -24,13 +24,15 @@ public final class Link {
 
     private final long id = LAST_ID.incrementAndGet();
     private final Channel channel;
+    private final WritePacer pacer;
     private final NodeIdentity peer;
     private final InetSocketAddress remoteAddress;
     private final LinkCounters counters;
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
 
-    Link(Channel channel, NodeIdentity peer, LinkCounters counters) {
+    Link(Channel channel, WritePacer pacer, NodeIdentity peer, LinkCounters counters) {
         this.channel = channel;
+        this.pacer = pacer;
         this.peer = peer;
         remoteAddress = (InetSocketAddress) channel.remoteAddress();
         this.counters = counters;
@@ -54,6 +56,12 @@ public final class Link {
     /** Returns true if this end opened the link through a relay. */
     public boolean isRelayed() {
         return channel.hasAttr(RELAYED);
+    }
+
+    /** Sends {@code frame}, and all later ones, no faster than a link of {@code linkBytesPerSecond} carries them. */
+    public void sendPaced(byte[] frame, int linkBytesPerSecond) {
+        pacer.setRate(linkBytesPerSecond);
+        send(frame);
     }
 
     /** Queues {@code frame} and flushes it as one write. It is dropped if the link is closed. */

@@ -26,13 +26,15 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
     private static final int KEEPALIVE_IDLE_SECONDS = 120;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
 
+    private final WritePacer pacer;
     private final SslHandler tls;
     private final LinkCounters counters;
     private final LinkListener listener;
     private final CompletableFuture<Link> connected = new CompletableFuture<>();
     private @Nullable Link link;
 
-    private LinkHandler(SslHandler tls, LinkCounters counters, LinkListener listener) {
+    private LinkHandler(WritePacer pacer, SslHandler tls, LinkCounters counters, LinkListener listener) {
+        this.pacer = pacer;
         this.tls = tls;
         this.counters = counters;
         this.listener = listener;
@@ -52,8 +54,8 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
             Channel channel, SslContext context, LinkCounters counters, LinkListener listener) {
         channel.config()
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(Link.MAX_QUEUED_BYTES, Link.MAX_QUEUED_BYTES));
-        var handler = new LinkHandler(context.newHandler(channel.alloc()), counters, listener);
-        channel.pipeline().addLast(new ByteCounter(counters), handler.tls, new FrameCodec(), handler);
+        var handler = new LinkHandler(new WritePacer(channel), context.newHandler(channel.alloc()), counters, listener);
+        channel.pipeline().addLast(new ByteCounter(counters), handler.pacer, handler.tls, new FrameCodec(), handler);
         return handler.connected;
     }
 
@@ -78,7 +80,7 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
                 return;
             }
             var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
-            link = new Link(context.channel(), NodeIdentity.fromCertificate(certificate), counters);
+            link = new Link(context.channel(), pacer, NodeIdentity.fromCertificate(certificate), counters);
             listener.handleConnected(link);
             connected.complete(link);
         }
