@@ -30,6 +30,9 @@ final class ReplicatedState {
     /** With {@link Certificate#MAX_WATERMARK}, this keeps every sum of counts within a long. */
     static final int MAX_SITES = 8000;
 
+    /** With this unit, the wall clock fits a generation until the year 2650. */
+    private static final long MS_PER_GENERATION = 10_000;
+
     /**
      * What an entry did.
      *
@@ -92,7 +95,7 @@ final class ReplicatedState {
                 result = applyUpdates(batch.updates());
             }
         } else if (!(command instanceof Command.Barrier)) {
-            result = new Result(applyOperatorCommand(command), Map.of());
+            result = new Result(applyOperatorCommand(command, stamp), Map.of());
             changed = result.error() == null;
         }
         if (changed) {
@@ -207,7 +210,7 @@ final class ReplicatedState {
     }
 
     /** Returns why the command was refused, or null. */
-    private @Nullable String applyOperatorCommand(Command command) {
+    private @Nullable String applyOperatorCommand(Command command, Stamp stamp) {
         if (command instanceof Initialize initialize) {
             return applyInitialize(initialize);
         }
@@ -216,7 +219,7 @@ final class ReplicatedState {
         if (site == null) {
             return "site " + siteId + " is not registered";
         } else if (command instanceof Reset) {
-            site.generation++;
+            site.generation = chooseNextGeneration(site, stamp);
             site.logId = 0;
             site.streamId = StreamId.NONE;
             site.sequence = 0;
@@ -230,6 +233,12 @@ final class ReplicatedState {
         }
         site.awaited = false;
         return null;
+    }
+
+    /** A rebuilt cluster does not know the generations of a site that has not connected, so it takes one from the clock. */
+    private static int chooseNextGeneration(SiteRecord site, Stamp stamp) {
+        boolean isUnknown = site.logId == 0 && site.generation == 1;
+        return Math.max(site.generation + 1, isUnknown ? (int) (stamp.epochMs() / MS_PER_GENERATION) : 0);
     }
 
     private @Nullable String applyInitialize(Initialize initialize) {
