@@ -15,7 +15,9 @@ import java.util.zip.Inflater;
 /** Codes keys that the other end does not know yet, with DEFLATE and a dictionary of keys that it does know. */
 public final class KeyListCodec {
     private static final int MAX_TOTAL_BYTES = 4 << 20;
-    private static final int DICTIONARY_BYTES = 16 << 10;
+
+    /** The coordinator rebuilds the dictionary for each report that adds a key, so its size costs time. */
+    private static final int DICTIONARY_BYTES = 4 << 10;
 
     private KeyListCodec() {}
 

@@ -67,6 +67,9 @@ final class Leader {
     /** When the last committed batch was proposed, until the next step shows how long it took to process. */
     private OptionalLong processedBatchStartMs = OptionalLong.empty();
 
+    /** The planner runs in the step after a commit, so that the driver can publish the answer first. */
+    private boolean plannerDue;
+
     private long roundCount;
     private long planCount;
 
@@ -181,9 +184,7 @@ final class Leader {
         }
         // Within a round, the planner runs when the replies are committed or overdue.
         boolean repliesDue = nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || queue.size() > 0);
-        if (!repliesDue && !queue.hasBacklog()) {
-            runPlanner(nowMs, output);
-        }
+        plannerDue = !repliesDue && !queue.hasBacklog();
     }
 
     /** The caller runs this after each event. */
@@ -201,7 +202,7 @@ final class Leader {
             proposeAtMs = Math.max(awaitedSites.isEmpty() ? nowMs : awaitDeadlineMs, nowMs + delayMs);
         }
         queue.retryIfDue(nowMs, output);
-        if (!queue.hasBatchInFlight() && nowMs >= getProposalTimeMs()) {
+        if (!plannerDue && !queue.hasBatchInFlight() && nowMs >= getProposalTimeMs()) {
             queue.proposeNextBatch(output);
             proposedAtMs = nowMs;
             proposeAtMs = queue.size() > 0 ? nowMs : Long.MAX_VALUE;
@@ -240,6 +241,10 @@ final class Leader {
     void beginStep(long nowMs, Output output) {
         processedBatchStartMs.ifPresent(startMs -> schedule.addCommitSample(nowMs - startMs));
         processedBatchStartMs = OptionalLong.empty();
+        if (plannerDue) {
+            plannerDue = false;
+            runPlanner(nowMs, output);
+        }
         startTickIfDue(nowMs, output);
     }
 

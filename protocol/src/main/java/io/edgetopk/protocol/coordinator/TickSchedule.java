@@ -80,7 +80,7 @@ final class TickSchedule {
         }
     }
 
-    /** Records how long a batch took from its proposal until it was verified and the planner had run. */
+    /** Records how long a batch took from its proposal until it was verified. */
     void addCommitSample(long durationMs) {
         commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
     }

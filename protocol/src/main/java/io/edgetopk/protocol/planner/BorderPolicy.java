@@ -32,20 +32,21 @@ final class BorderPolicy {
     private long capacityChangedAtMs = Long.MIN_VALUE / 2;
     private long provedAtMs = Long.MIN_VALUE;
 
-    /**
-     * Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders: those of
-     * {@code limits}, which a site has not reached yet, or still lower ones that {@link #chooseLimits} now returns.
-     */
+    /** Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders. */
     boolean prefersLowerBorder(Situation situation, Limits limits, double newKeyCount) {
         int k = situation.verdict().k();
-        if (isBorderFalling(situation, limits)) {
-            return newKeyCount > MAX_NEW_KEYS + k;
-        } else if (newKeyCount <= MAX_NEW_KEYS + 4 * k || ratio <= MIN_RATIO) {
-            return false;
+        return isBorderFalling(situation, limits)
+                ? newKeyCount > MAX_NEW_KEYS + k
+                : newKeyCount > MAX_NEW_KEYS + 4 * k && ratio > MIN_RATIO;
+    }
+
+    /** Returns limits with half the border, unless a site has yet to reach the border of {@code current}. */
+    Limits lowerBorder(Situation situation, Limits current) {
+        if (!isBorderFalling(situation, current)) {
+            ratio /= 2;
+            ratioChangedAtMs = situation.nowMs();
         }
-        ratio /= 2;
-        ratioChangedAtMs = situation.nowMs();
-        return true;
+        return chooseLimits(situation, current);
     }
 
     /** Returns {@code current} unless it is too far from the best limits. */

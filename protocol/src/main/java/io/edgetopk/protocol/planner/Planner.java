@@ -83,7 +83,7 @@ public final class Planner {
             return new Decision(targets, !situation.isProved());
         }
         if (borderPolicy.prefersLowerBorder(situation, limits, allocation.newKeysPerSite())) {
-            targets = new Targets(borderPolicy.chooseLimits(situation, limits), targets.watchList());
+            targets = new Targets(borderPolicy.lowerBorder(situation, limits), targets.watchList());
         } else {
             targets = new Targets(limits, allocation.watchList());
             watchListFull = allocation.truncated();
