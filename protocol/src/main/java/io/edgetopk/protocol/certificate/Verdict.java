@@ -7,7 +7,8 @@ import java.util.Set;
 /**
  * What a set of certificates proves.
  *
- * @param candidates the tracked keys that are not far below rank k, by descending estimate
+ * @param candidates the tracked keys that are not far below rank k, by descending estimate. Only the first k, and
+ *     no unproved keys, are given while the border is unproved.
  * @param borderProved true if no untracked key can be in the ranking, provided that the k-th key is not unproved
  * @param unprovedKeys the keys whose bounds are too wide to prove the order
  * @param trackedKeyCount the number of distinct keys in the certificates

@@ -5,11 +5,14 @@ import static java.lang.Math.subtractExact;
 
 import io.edgetopk.protocol.Key;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -21,6 +24,8 @@ import java.util.Set;
 public final class Verifier {
     private static final Comparator<Total> BY_ESTIMATE =
             Comparator.<Total>comparingLong(total -> total.estimate).reversed().thenComparing(total -> total.key);
+    private static final Comparator<Total> BY_LOWER_BOUND =
+            Comparator.<Total>comparingLong(total -> total.lower).reversed();
 
     private Verifier() {}
 
@@ -39,16 +44,22 @@ public final class Verifier {
             borderSum = addExact(borderSum, certificate.getBorder());
             addCertificate(certificate, totals, extraLeads);
         }
-        // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked. It remains a
-        // candidate only if it is near enough to interest the planner.
-        long[] lowerBounds = totals.values().stream()
-                .mapToLong(total -> total.lower)
-                .sorted()
-                .toArray();
-        long threshold = lowerBounds.length < k ? 0 : lowerBounds[lowerBounds.length - k];
-        List<Total> candidates = new ArrayList<>();
         for (Total total : totals.values()) {
             total.upper = addExact(total.upper, borderSum);
+        }
+        // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
+        List<Total> leaders = findFirst(totals.values(), k, BY_ESTIMATE);
+        if (borderSum > 0 && (leaders.size() < k || borderSum >= leaders.get(k - 1).estimate)) {
+            return new Verdict(k, toBounds(leaders), /* borderProved= */ false, Set.of(), totals.size());
+        }
+
+        // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked. It remains a
+        // candidate only if it is near enough to interest the planner.
+        long threshold = leaders.size() < k
+                ? 0
+                : findFirst(totals.values(), k, BY_LOWER_BOUND).get(k - 1).lower;
+        List<Total> candidates = new ArrayList<>();
+        for (Total total : totals.values()) {
             if (total.upper >= Math.max(1, threshold) || total.estimate > threshold / 4) {
                 candidates.add(total);
             }
@@ -69,15 +80,30 @@ public final class Verifier {
                 unproved.add(total.key);
             }
         }
-        // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
-        boolean borderProved = borderSum == 0 || (candidates.size() >= k && borderSum < candidates.get(k - 1).estimate);
-        if (borderProved && borderSum > 0 && borderSum >= candidates.get(k - 1).lower) {
+        if (borderSum > 0 && borderSum >= candidates.get(k - 1).lower) {
             unproved.add(candidates.get(k - 1).key);
         }
-        List<Verdict.Bounds> bounds = candidates.stream()
+        return new Verdict(k, toBounds(candidates), /* borderProved= */ true, unproved, totals.size());
+    }
+
+    /** Returns the first {@code count} totals in {@code order}. There can be millions, so the others are not sorted. */
+    private static List<Total> findFirst(Collection<Total> totals, int count, Comparator<Total> order) {
+        Queue<Total> first = new PriorityQueue<>(order.reversed());
+        for (Total total : totals) {
+            if (first.size() < count) {
+                first.add(total);
+            } else if (order.compare(total, first.element()) < 0) {
+                first.remove();
+                first.add(total);
+            }
+        }
+        return first.stream().sorted(order).toList();
+    }
+
+    private static List<Verdict.Bounds> toBounds(List<Total> totals) {
+        return totals.stream()
                 .map(total -> new Verdict.Bounds(total.key, total.estimate, total.lower, total.upper))
                 .toList();
-        return new Verdict(k, bounds, borderProved, unproved, totals.size());
     }
 
     private static void addCertificate(Certificate certificate, Map<Key, Total> totals, Map<Pair, Long> extraLeads) {
