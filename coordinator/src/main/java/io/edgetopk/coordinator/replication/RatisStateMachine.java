@@ -31,15 +31,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adapts a {@link ReplicatedStateMachine} to Ratis, and owns the formats of entries and snapshots.
+ * Adapts a {@link ReplicatedStateMachine} to Ratis, and owns the format of entries.
  *
- * <p>An entry is a format version (1 byte), the leader's monotonic and wall clocks (8 bytes each) and the command. A
- * snapshot is the format version, the {@link #getOriginEpochMs origin} (8 bytes) and the delegate's bytes.
+ * <p>An entry is a format version (1 byte), the leader's monotonic and wall clocks (8 bytes each) and the command.
  */
 final class RatisStateMachine extends BaseStateMachine {
     private static final byte FORMAT_VERSION = 1;
     private static final int ENTRY_HEADER_BYTES = 1 + 2 * Long.BYTES;
-    private static final int SNAPSHOT_HEADER_BYTES = 1 + Long.BYTES;
 
     /** What Ratis stores and caches for an entry beside its payload, with the commit marker that follows it. */
     private static final int ENTRY_OVERHEAD_BYTES = 512;
@@ -186,10 +184,15 @@ final class RatisStateMachine extends BaseStateMachine {
     private Message applyEntry(LogEntryProto entry) {
         long startNanos = System.nanoTime();
         ByteBuffer payload = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
-        checkFormatVersion(payload, "the log entry", entry.getIndex());
+        byte version = payload.get();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException("the log entry at index=" + entry.getIndex() + " has format version="
+                    + version + ", expected " + FORMAT_VERSION);
+        }
         long monotonicMs = payload.getLong();
         long epochMs = payload.getLong();
-        byte[] command = readRemainingBytes(payload);
+        var command = new byte[payload.remaining()];
+        payload.get(command);
         if (originEpochMs == 0) {
             originEpochMs = epochMs;
         }
@@ -219,11 +222,7 @@ final class RatisStateMachine extends BaseStateMachine {
             byte[] state = capturedState.get();
             long encodeNanos = System.nanoTime() - startNanos;
             replayLimitNanos = Math.max(MAX_REPLAY_NANOS, encodeNanos * 100 / MAX_SNAPSHOT_COST_PERCENT);
-            ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_HEADER_BYTES + state.length)
-                    .put(FORMAT_VERSION)
-                    .putLong(originEpochMs)
-                    .put(state);
-            storage.stageAndSync(new Snapshot(lastEntry, content.array()));
+            storage.stageAndSync(new Snapshot(lastEntry, originEpochMs, state));
             requestSnapshot.run();
         } catch (IOException e) {
             SNAPSHOT_LOG.error("Cannot write a snapshot, so the log is not purged: {}", e.toString());
@@ -234,10 +233,8 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private void restoreSnapshot(Snapshot snapshot) {
         long logIndex = snapshot.lastEntry().getIndex();
-        ByteBuffer payload = ByteBuffer.wrap(snapshot.content());
-        checkFormatVersion(payload, "the snapshot", logIndex);
-        originEpochMs = payload.getLong();
-        delegate.restoreSnapshot(logIndex, readRemainingBytes(payload));
+        originEpochMs = snapshot.originEpochMs();
+        delegate.restoreSnapshot(logIndex, snapshot.state());
         lastCommandIndex = logIndex;
         setLastAppliedTermIndex(snapshot.lastEntry());
         completeIndexWaiters();
@@ -248,19 +245,5 @@ final class RatisStateMachine extends BaseStateMachine {
         for (var waiter = reached.pollFirstEntry(); waiter != null; waiter = reached.pollFirstEntry()) {
             waiter.getValue().complete(null);
         }
-    }
-
-    private static void checkFormatVersion(ByteBuffer payload, String description, long logIndex) {
-        byte version = payload.get();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException(description + " at index=" + logIndex + " has format version=" + version
-                    + ", expected " + FORMAT_VERSION);
-        }
-    }
-
-    private static byte[] readRemainingBytes(ByteBuffer payload) {
-        var bytes = new byte[payload.remaining()];
-        payload.get(bytes);
-        return bytes;
     }
 }

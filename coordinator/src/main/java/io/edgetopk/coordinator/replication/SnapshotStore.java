@@ -1,12 +1,16 @@
 package io.edgetopk.coordinator.replication;
 
+import java.io.DataInputStream;
 import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.ratis.io.MD5Hash;
@@ -23,11 +27,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The snapshot files. Ratis takes a snapshot on the thread that applies entries, so the slow part, {@link #stageAndSync},
  * runs before that on another thread, and {@link #publishStaged} only renames the file.
+ *
+ * <p>A file is a format version (1 byte), the origin (8 bytes) and the state.
  */
 final class SnapshotStore extends SimpleStateMachineStorage {
-    /** A snapshot's content, and the last entry that it covers. */
+    private static final byte FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 1 + Long.BYTES;
+
+    /** The state after {@code lastEntry}, in the log that began at {@code originEpochMs}. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Snapshot(TermIndex lastEntry, byte[] content) {}
+    record Snapshot(TermIndex lastEntry, long originEpochMs, byte[] state) {}
 
     private record Staged(TermIndex lastEntry, MD5Hash digest) {}
 
@@ -49,9 +58,17 @@ final class SnapshotStore extends SimpleStateMachineStorage {
             return Optional.empty();
         }
         Path file = info.getFile().getPath();
-        byte[] content = Files.readAllBytes(file);
-        MD5FileUtil.verifySavedMD5(file.toFile(), computeDigest(content));
-        return Optional.of(new Snapshot(info.getTermIndex(), content));
+        MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+        try (var input = new DataInputStream(new FileInputStream(file.toFile()))) {
+            byte version = input.readByte();
+            if (version != FORMAT_VERSION) {
+                throw new IOException(file + " has format version=" + version + ", expected " + FORMAT_VERSION);
+            }
+            long originEpochMs = input.readLong();
+            var state = new byte[Math.toIntExact(Files.size(file) - HEADER_BYTES)];
+            input.readFully(state);
+            return Optional.of(new Snapshot(info.getTermIndex(), originEpochMs, state));
+        }
     }
 
     /** Makes a snapshot durable that Ratis has received from the leader: Ratis only renames its directory into place. */
@@ -68,8 +85,17 @@ final class SnapshotStore extends SimpleStateMachineStorage {
 
     synchronized void stageAndSync(Snapshot snapshot) throws IOException {
         staged = null;
-        syncPath(Files.write(Objects.requireNonNull(stagingFile), snapshot.content()));
-        staged = new Staged(snapshot.lastEntry(), computeDigest(snapshot.content()));
+        Path file = Objects.requireNonNull(stagingFile);
+        byte[] header = ByteBuffer.allocate(HEADER_BYTES)
+                .put(FORMAT_VERSION)
+                .putLong(snapshot.originEpochMs())
+                .array();
+        Files.write(file, header);
+        Files.write(file, snapshot.state(), StandardOpenOption.APPEND);
+        syncPath(file);
+        MessageDigest digest = MD5FileUtil.newMD5();
+        digest.update(header);
+        staged = new Staged(snapshot.lastEntry(), MD5Hash.newInstance(digest.digest(snapshot.state())));
     }
 
     /** Makes the staged snapshot the latest, unless there is a newer one, and returns its index or -1. */
@@ -95,9 +121,5 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
-    }
-
-    private static MD5Hash computeDigest(byte[] content) {
-        return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
     }
 }
