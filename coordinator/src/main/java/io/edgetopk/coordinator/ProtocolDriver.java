@@ -77,6 +77,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
         return callAndWait(() -> {
             runStep(nowMs -> protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, nowMs));
+            checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
             publishState(logIndex, term);
             return protocol.getLastCommandError();
         });
@@ -155,13 +156,17 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     private <T> T callAndWait(Supplier<T> task) {
         return CompletableFuture.supplyAsync(
                         () -> {
-                            if (hasFailed) {
-                                throw new IllegalStateException("the coordinator has failed");
-                            }
+                            checkNotFailed();
                             return task.get();
                         },
                         thread)
                 .join();
+    }
+
+    private void checkNotFailed() {
+        if (hasFailed) {
+            throw new IllegalStateException("the coordinator has failed");
+        }
     }
 
     private void submitStep(LongFunction<Output> step) {

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator;
 import static io.edgetopk.coordinator.TestCoordinators.HTTP;
 import static io.edgetopk.coordinator.TestCoordinators.READ_TOKEN;
 import static io.edgetopk.coordinator.TestCoordinators.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -189,6 +190,12 @@ class CoordinatorServerTest {
             assertThat(sendRequest(compressed.setHeader("Accept-Encoding", "gzip;q=0"))
                             .body())
                     .contains("\"k\":2");
+            var stream =
+                    cluster.createRequest("c1", TOPK + "/stream", READ_TOKEN).header("Accept-Encoding", "gzip");
+            try (var body = new GZIPInputStream(
+                    HTTP.send(stream.build(), BodyHandlers.ofInputStream()).body())) {
+                assertThat(body.readNBytes(100)).asString(UTF_8).contains("data: {\"version\":");
+            }
         }
     }
 

@@ -43,11 +43,15 @@ final class ReadIndex {
                     new ReadState(Math.max(leadership.term(), fence.term()), null, 0, List.of()));
         }
         long nowMs = MonotonicClock.getNowMs();
+        long lastCommandIndex = node.getLastCommandIndex();
+        if (!node.getLeadership().equals(leadership)) {
+            // As a follower, this replica may have applied a command that the new leader has not.
+            return Futures.failAsUnavailable("replica " + settings.id() + " no longer leads");
+        }
         List<Map<String, String>> memberships = node.getMemberships();
         List<String> members =
                 memberships.size() == 1 ? List.copyOf(memberships.get(0).keySet()) : List.of();
-        return CompletableFuture.completedFuture(
-                new ReadState(leadership.term(), node.getLastCommandIndex(), nowMs, members));
+        return CompletableFuture.completedFuture(new ReadState(leadership.term(), lastCommandIndex, nowMs, members));
     }
 
     /**

@@ -21,7 +21,6 @@ public record ReplicaSettings(
         Path dataDirectory,
         InetSocketAddress listenAddress,
         Map<String, String> peers,
-
         int electionTimeoutMs,
         long snapshotThresholdBytes,
         KeyManager keyManager,

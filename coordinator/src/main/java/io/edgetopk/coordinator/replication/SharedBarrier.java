@@ -51,7 +51,8 @@ public final class SharedBarrier<T> {
             next = null;
         }
         Futures.onCompletion(
-                runBarrier.get(),
+                // An exception from runBarrier fails this barrier only, instead of leaving it in flight for good.
+                CompletableFuture.completedFuture(runBarrier).thenCompose(Supplier::get),
                 result -> {
                     if (continueIfReadersWait()) {
                         pacer.execute(this::submitNext);

@@ -2,6 +2,7 @@ package io.edgetopk.coordinator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,5 +46,15 @@ class SharedBarrierTest {
         CompletableFuture<Void> third = barrier.awaitNext();
         commits.get(1).complete(null);
         assertThat(third).isCompleted();
+    }
+
+    @Test
+    void barrierThatThrowsDoesNotBlockLaterReaders() {
+        var results = new ArrayDeque<CompletableFuture<Integer>>();
+        var throwingBarrier = new SharedBarrier<Integer>(results::remove, Runnable::run);
+        assertThat(throwingBarrier.awaitNext()).isCompletedExceptionally();
+
+        results.add(CompletableFuture.completedFuture(1));
+        assertThat(throwingBarrier.awaitNext()).isCompletedWithValue(1);
     }
 }
