@@ -18,6 +18,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -25,11 +26,18 @@ import java.util.function.Consumer;
 /** A group of I/O threads: epoll on Linux, NIO elsewhere. Closing it closes all of its connections. */
 public final class EventLoops implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 4096;
+    private static final int CONNECT_TIMEOUT_MS = 1500;
 
     private final boolean usesEpoll = Epoll.isAvailable();
     private final EventLoopGroup group;
+    private final HostResolvers resolvers;
 
     public EventLoops(String threadName, int threadCount) {
+        this(threadName, threadCount, InetAddress::getByName);
+    }
+
+    EventLoops(String threadName, int threadCount, HostResolvers.Lookup lookup) {
+        resolvers = new HostResolvers(lookup);
         group = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
@@ -43,7 +51,11 @@ public final class EventLoops implements AutoCloseable {
 
     /** Returns a client bootstrap whose connections run on {@code loop}. */
     public Bootstrap createBootstrap(EventLoop loop) {
-        return new Bootstrap().group(loop).channel(usesEpoll ? EpollSocketChannel.class : NioSocketChannel.class);
+        return new Bootstrap()
+                .group(loop)
+                .resolver(resolvers)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .channel(usesEpoll ? EpollSocketChannel.class : NioSocketChannel.class);
     }
 
     /**

@@ -3,6 +3,7 @@ package io.edgetopk.transport.link;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Errors;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +30,7 @@ public final class Link {
     private final InetSocketAddress remoteAddress;
     private final LinkCounters counters;
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
+    private volatile boolean hasTimedOut;
 
     Link(Channel channel, WritePacer pacer, NodeIdentity peer, LinkCounters counters) {
         this.channel = channel;
@@ -78,7 +80,12 @@ public final class Link {
         }
         ByteBuf buffer = FrameCodec.encodeFrame(channel.alloc(), frame);
         counters.messagesSent.increment();
-        channel.writeAndFlush(buffer);
+        // The socket reports an error once, and to a pending write rather than to the next read.
+        channel.writeAndFlush(buffer).addListener(written -> {
+            if (!written.isSuccess()) {
+                handleFailure(written.cause());
+            }
+        });
     }
 
     /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
@@ -91,6 +98,21 @@ public final class Link {
         if (closeReason.compareAndSet(null, reason)) {
             channel.close();
         }
+    }
+
+    /** Returns true if TCP has given up on the peer, as in a partition. A process that ends resets its links instead. */
+    public boolean hasTimedOut() {
+        return hasTimedOut;
+    }
+
+    void handleFailure(Throwable cause) {
+        // After an ICMP error the timeout has that error's code, so the test is for the codes of a reset.
+        if (cause instanceof Errors.NativeIoException failure
+                && failure.expectedErr() != Errors.ERRNO_ECONNRESET_NEGATIVE
+                && failure.expectedErr() != Errors.ERRNO_EPIPE_NEGATIVE) {
+            hasTimedOut = true;
+        }
+        close(LinkHandler.describeFailure(cause));
     }
 
     @Nullable

@@ -6,18 +6,15 @@ import io.edgetopk.transport.tls.NodeRole;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 
-/** Opens links to nodes of one role. Host names are resolved on the I/O thread, at every attempt. */
+/** Opens links to nodes of one role. Host names are resolved at every attempt. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the returned future or the listener.
 public final class LinkClient {
-    static final int CONNECT_TIMEOUT_MS = 1500;
-
     private final EventLoops loops;
     private final SslContext tlsContext;
     private final LinkCounters counters;
@@ -57,7 +54,7 @@ public final class LinkClient {
                 counters.bytesSent.add(Integer.BYTES);
                 channel.write(channel.alloc().buffer().writeInt(Relay.PREAMBLE));
             }
-            return LinkHandler.install(channel, tlsContext, counters, listener);
+            return LinkHandler.install(channel, tlsContext.newHandler(channel.alloc()), counters, listener);
         });
         // Started on the loop, so that the pipeline is installed before the channel can deliver any event.
         loop.execute(() -> connectSocket(loop, address, connected));
@@ -66,7 +63,6 @@ public final class LinkClient {
 
     private void connectSocket(EventLoop loop, InetSocketAddress address, CompletableFuture<Channel> connected) {
         ChannelFuture connecting = loops.createBootstrap(loop)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(address);
         connecting.addListener(attempt -> {

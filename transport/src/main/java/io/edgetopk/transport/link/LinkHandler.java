@@ -1,5 +1,6 @@
 package io.edgetopk.transport.link;
 
+import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,13 +8,14 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // channelInactive observes the result of a close.
 final class LinkHandler extends ChannelInboundHandlerAdapter {
     /** Longest time that sent bytes may stay unacknowledged before the kernel drops the connection. */
-    static final int TCP_USER_TIMEOUT_MS = 4000;
+    private static final int TCP_USER_TIMEOUT_MS = 4000;
 
     private static final int KEEPALIVE_IDLE_SECONDS = 120;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
@@ -51,11 +53,11 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
 
     /** Appends TLS, framing and the listener to the pipeline. The result completes when the handshake ends. */
     static CompletableFuture<Link> install(
-            Channel channel, SslContext context, LinkCounters counters, LinkListener listener) {
+            Channel channel, SslHandler tls, LinkCounters counters, LinkListener listener) {
         channel.config()
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(Link.MAX_QUEUED_BYTES, Link.MAX_QUEUED_BYTES));
-        var handler = new LinkHandler(new WritePacer(channel), context.newHandler(channel.alloc()), counters, listener);
-        channel.pipeline().addLast(new ByteCounter(counters), handler.pacer, handler.tls, new FrameCodec(), handler);
+        var handler = new LinkHandler(new WritePacer(channel), tls, counters, listener);
+        channel.pipeline().addLast(new ByteCounter(counters), handler.pacer, tls, new FrameCodec(), handler);
         return handler.connected;
     }
 
@@ -67,6 +69,8 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
         }
         if (cause instanceof ClosedChannelException) {
             return "closed by the peer";
+        } else if (cause instanceof NotSslRecordException) {
+            return "the peer does not speak TLS, so it may be an HTTP client or port";
         }
         return cause.getMessage() != null ? cause.getMessage() : cause.toString();
     }
@@ -80,7 +84,15 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
                 return;
             }
             var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
-            link = new Link(context.channel(), pacer, NodeIdentity.fromCertificate(certificate), counters);
+            NodeIdentity peer = NodeIdentity.fromCertificate(certificate);
+            if (!NodeCredentials.LINK_PROTOCOL.equals(tls.applicationProtocol())) {
+                exceptionCaught(
+                        context,
+                        new SSLHandshakeException(
+                                peer + " does not speak the link protocol there, so it may be its Raft or HTTPS port"));
+                return;
+            }
+            link = new Link(context.channel(), pacer, peer, counters);
             listener.handleConnected(link);
             connected.complete(link);
         }
@@ -100,7 +112,7 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (link != null) {
-            link.close(describeFailure(cause));
+            link.handleFailure(cause);
         } else {
             connected.completeExceptionally(cause);
             context.close();

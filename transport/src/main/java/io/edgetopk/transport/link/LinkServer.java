@@ -2,6 +2,7 @@ package io.edgetopk.transport.link;
 
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
+import io.edgetopk.transport.ThreadPools;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeRole;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,14 @@ public final class LinkServer {
     private final LinkListener listener;
     private final Supplier<Optional<InetSocketAddress>> relayTarget;
     private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
+
+    /**
+     * Verifies the clients' certificates, which is most of a handshake's CPU time. On the I/O threads, thousands of
+     * connecting sites would delay the established links by seconds (journal/reconnect-storm.md). Each connection has
+     * at most one queued task, which is skipped after the handshake's timeout.
+     */
+    private final Executor verifier = ThreadPools.createOnDemandPool(
+            "handshake", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
     /**
      * Creates a server that does not listen yet.
@@ -96,11 +106,15 @@ public final class LinkServer {
                 input.skipBytes(input.readableBytes());
             } else {
                 SocketAddress client = channel.remoteAddress();
-                LinkHandler.install(channel, tlsContext, counters, listener).whenComplete((link, failure) -> {
-                    if (failure != null) {
-                        LOG.warn("TLS handshake with {} failed: {}", client, LinkHandler.describeFailure(failure));
-                    }
-                });
+                LinkHandler.install(channel, tlsContext.newHandler(channel.alloc(), verifier), counters, listener)
+                        .whenComplete((link, failure) -> {
+                            if (failure != null) {
+                                LOG.warn(
+                                        "TLS handshake with {} failed: {}",
+                                        client,
+                                        LinkHandler.describeFailure(failure));
+                            }
+                        });
             }
             context.pipeline().remove(this);
         }

@@ -15,13 +15,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Reconnects to one address until it is closed. All state is confined to one I/O thread.
  *
- * <p>An unreachable peer is retried at most 500 ms apart. A handshake costs kilobytes on a metered link, so the delay
+ * <p>An unreachable peer is retried at most 500 ms apart at first, and then at most 2 s apart. A handshake costs kilobytes on a metered link, so the delay
  * grows, up to 8 s, while handshakes fail or links end within a second.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles its own failure.
 public final class PersistentLink implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PersistentLink.class);
     private static final long BASE_RETRY_DELAY_MS = 500;
+    private static final int FAILURES_BEFORE_SLOW_RETRIES = 20;
+
+    /** Includes the time of the attempt, so the end of a partition that drops packets is still noticed at once. */
+    private static final long SLOW_RETRY_INTERVAL_MS = 2000;
+
     private static final int REJECTIONS_BEFORE_BACKOFF = 3;
     private static final int MAX_BACKOFF_EXPONENT = 4;
     private static final long STABLE_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -33,6 +38,7 @@ public final class PersistentLink implements AutoCloseable {
     private @Nullable Link link;
     private String lastFailure = "";
     private long connectedNanos;
+    private int failureCount;
     private int rejectionCount;
     private boolean isClosed;
 
@@ -65,22 +71,30 @@ public final class PersistentLink implements AutoCloseable {
         if (isClosed) {
             return;
         }
+        long startNanos = System.nanoTime();
         connector.apply(new Observer()).whenComplete((opened, failure) -> {
             if (failure != null) {
                 String reason = LinkHandler.describeFailure(failure);
                 if (!reason.equals(lastFailure)) {
-                    LOG.warn("Cannot connect to {}, retrying: {}", addressText, reason);
+                    LOG.warn(
+                            "Cannot connect to {}, which must be a --site-listen address; retrying: {}",
+                            addressText,
+                            reason);
                     lastFailure = reason;
                 }
-                scheduleRetry(failure.getCause() instanceof SSLException);
+                long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+                failureCount = Math.min(failureCount + 1, FAILURES_BEFORE_SLOW_RETRIES);
+                scheduleRetry(
+                        failure.getCause() instanceof SSLException,
+                        failureCount == FAILURES_BEFORE_SLOW_RETRIES ? SLOW_RETRY_INTERVAL_MS - elapsedMs : 0);
             }
         });
     }
 
-    private void scheduleRetry(boolean wasRejected) {
+    private void scheduleRetry(boolean wasRejected, long slowDelayMs) {
         rejectionCount = wasRejected ? rejectionCount + 1 : 0;
         int exponent = Math.min(Math.max(0, rejectionCount - REJECTIONS_BEFORE_BACKOFF), MAX_BACKOFF_EXPONENT);
-        long maxDelayMs = BASE_RETRY_DELAY_MS << exponent;
+        long maxDelayMs = Math.max(BASE_RETRY_DELAY_MS << exponent, slowDelayMs);
         if (!isClosed && !loop.isShuttingDown()) {
             long delayMs = ThreadLocalRandom.current().nextLong(maxDelayMs / 5, maxDelayMs);
             loop.schedule(this::attemptConnection, delayMs, TimeUnit.MILLISECONDS);
@@ -93,6 +107,7 @@ public final class PersistentLink implements AutoCloseable {
             LOG.info("Connected to {} at {}", opened.getPeer(), addressText);
             link = opened;
             lastFailure = "";
+            failureCount = 0;
             connectedNanos = System.nanoTime();
             listener.handleConnected(opened);
             if (isClosed) {
@@ -110,7 +125,7 @@ public final class PersistentLink implements AutoCloseable {
             LOG.info("Disconnected from {} at {}: {}", closed.getPeer(), addressText, reason);
             link = null;
             listener.handleDisconnected(closed, reason);
-            scheduleRetry(System.nanoTime() - connectedNanos < STABLE_LINK_NANOS);
+            scheduleRetry(System.nanoTime() - connectedNanos < STABLE_LINK_NANOS, 0);
         }
     }
 }

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 
 /**
@@ -30,7 +29,6 @@ final class Relay extends ChannelInboundHandlerAdapter {
     static void openPipe(EventLoops loops, Channel client, ByteBuf receivedBytes, InetSocketAddress target) {
         client.config().setAutoRead(false);
         ChannelFuture connecting = loops.createBootstrap(client.eventLoop())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, LinkClient.CONNECT_TIMEOUT_MS)
                 .handler(new Relay(client))
                 .connect(target);
         Channel server = connecting.channel();

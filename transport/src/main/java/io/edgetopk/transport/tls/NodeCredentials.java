@@ -1,6 +1,7 @@
 package io.edgetopk.transport.tls;
 
 import io.edgetopk.transport.Metrics;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -32,7 +33,15 @@ public final class NodeCredentials {
     public static final String CERTIFICATE_FILE = "node.crt";
     public static final String KEY_FILE = "node.key";
 
+    /** The ALPN name of links. It tells a node's link port from its Raft and HTTPS ports, which use the same certificate. */
+    public static final String LINK_PROTOCOL = "etk1";
+
     private static final String PROTOCOL = "TLSv1.3";
+    private static final ApplicationProtocolConfig ALPN = new ApplicationProtocolConfig(
+            ApplicationProtocolConfig.Protocol.ALPN,
+            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+            LINK_PROTOCOL);
 
     private final NodeIdentity identity;
     private final X509Certificate[] chain;
@@ -104,6 +113,7 @@ public final class NodeCredentials {
     public SslContext createServerContext(NodeRole clientRole) throws SSLException {
         return SslContextBuilder.forServer(privateKey, chain)
                 .protocols(PROTOCOL)
+                .applicationProtocolConfig(ALPN)
                 .clientAuth(ClientAuth.REQUIRE)
                 .trustManager(createTrustManager(clientRole))
                 .build();
@@ -112,6 +122,7 @@ public final class NodeCredentials {
     public SslContext createClientContext(NodeRole serverRole) throws SSLException {
         return SslContextBuilder.forClient()
                 .protocols(PROTOCOL)
+                .applicationProtocolConfig(ALPN)
                 .keyManager(privateKey, chain)
                 .trustManager(createTrustManager(serverRole))
                 .endpointIdentificationAlgorithm(null)

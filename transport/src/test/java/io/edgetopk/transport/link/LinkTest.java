@@ -8,6 +8,12 @@ import static org.awaitility.Awaitility.await;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
+import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.AccessTokens;
+import io.edgetopk.transport.http.HttpLimits;
+import io.edgetopk.transport.http.HttpServer;
+import io.edgetopk.transport.http.HttpSettings;
+import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
@@ -24,6 +30,8 @@ import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
@@ -156,6 +164,43 @@ class LinkTest {
         assertThat(serverEvents.frames).isEmpty();
     }
 
+    /** An HTTPS port presents the node's certificate too, and would wait silently for the end of a request line. */
+    @Test
+    void failureNamesTheKindOfAWrongPort() throws Exception {
+        issueCredentials("ca", NodeRole.COORDINATOR, "c1");
+        var files = new HttpSettings.HttpsFiles(directory.resolve("c1/node.crt"), directory.resolve("c1/node.key"));
+        assertThat(getFailureAtHttpServer(Optional.of(files))).contains("coordinator c1", "Raft or HTTPS port");
+        assertThat(getFailureAtHttpServer(Optional.empty())).contains("does not speak TLS");
+        assertThat(clientEvents.links).isEmpty();
+    }
+
+    @Test
+    void linkThatThePeerEndsHasNotTimedOut() throws Exception {
+        Listener leader = startLeader(ANY_PORT);
+        Link link =
+                createSiteClient().connect(leader.getAddress(), clientEvents).get();
+        serverEvents.links.take().setReading(false);
+        link.send(createFrame(100_000)); // Closing a socket with unread data sends a reset.
+        leader.close();
+        clientEvents.closeReasons.take();
+        assertThat(link.hasTimedOut()).isFalse();
+    }
+
+    /** The kernel's user timeout also covers a receive window that stays closed. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void linkWhoseBytesStayUnacknowledgedTimesOut() throws Exception {
+        Link link = createSiteClient()
+                .connect(startLeader(ANY_PORT).getAddress(), clientEvents)
+                .get();
+        serverEvents.links.take().setReading(false);
+        for (int index = 0; index < 3; index++) {
+            link.send(createFrame(Link.MAX_FRAME_BYTES));
+        }
+        assertThat(clientEvents.closeReasons.take()).contains("timed out");
+        assertThat(link.hasTimedOut()).isTrue();
+    }
+
     @Test
     void persistentLinkReconnectsAfterServerRestart() throws Exception {
         Listener first = startLeader(ANY_PORT);
@@ -180,6 +225,15 @@ class LinkTest {
         });
         assertThat(requireNonNull(clientEvents.closeReasons.poll(30, TimeUnit.SECONDS)))
                 .containsAnyOf("send queue exceeds", "timed out");
+    }
+
+    private String getFailureAtHttpServer(Optional<HttpSettings.HttpsFiles> https) throws Exception {
+        var settings = new HttpSettings(ANY_PORT, https, AccessTokens.NONE, false, HttpLimits.DEFAULT);
+        Listener server = HttpServer.start(loops, settings, new Router(), new Metrics());
+        return createSiteClient()
+                .connect(server.getAddress(), clientEvents)
+                .handle((link, failure) -> failure == null ? "connected" : LinkHandler.describeFailure(failure))
+                .get();
     }
 
     private Listener startLeader(InetSocketAddress address) throws IOException {
