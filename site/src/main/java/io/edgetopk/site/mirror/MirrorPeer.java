@@ -41,6 +41,9 @@ final class MirrorPeer {
     private long syncedPosition = Ack.NO_POSITION;
     private long neededPosition = Ack.NO_POSITION;
 
+    /** The end of the site's log when this connection began to send it. The mirror may have lost any part of it. */
+    private long catchUpPosition;
+
     MirrorPeer(String address) {
         this.address = address;
     }
@@ -127,6 +130,7 @@ final class MirrorPeer {
         if (state == State.CONSULTED) {
             if (reportedEnd.isEmpty() || log.containsPoint(reportedEnd.get())) {
                 sender = new LogSender(log, requireNonNull(connection), reportedEnd);
+                catchUpPosition = log.getEnd().position();
                 state = State.CATCHING_UP;
             } else {
                 markConflict();
@@ -138,12 +142,12 @@ final class MirrorPeer {
         }
     }
 
-    /** Calls the mirror in sync if it has {@code recentPosition}, and logs a change. */
+    /** Calls the mirror in sync if it has caught up once and has {@code recentPosition}, and logs a change. */
     void updateProgress(long recentPosition) {
         if (sender == null) {
             return;
         }
-        State current = hasSynced(recentPosition) ? State.IN_SYNC : State.CATCHING_UP;
+        State current = hasSynced(Math.max(recentPosition, catchUpPosition)) ? State.IN_SYNC : State.CATCHING_UP;
         current = sender.isCopying() ? State.COPYING : current;
         if (current != state) {
             state = current;
@@ -152,7 +156,7 @@ final class MirrorPeer {
     }
 
     void markSuperseded() {
-        markUnusable(State.SUPERSEDED, "it follows a process of this site that started later");
+        markUnusable(State.SUPERSEDED, "another process of this site has started later");
     }
 
     void closeConnection(TransferException failure) throws IOException {

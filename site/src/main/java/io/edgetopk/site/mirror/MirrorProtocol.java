@@ -111,7 +111,7 @@ public final class MirrorProtocol implements Closeable {
         connection.send(MessageCodec.encode(new State(epochFile.getEpoch(), replica.getEnd())));
     }
 
-    /** The hello that a dead process left in flight could otherwise supersede its successor, if the clock went back. */
+    /** The hello that a dead process left in flight could otherwise supersede a successor that lost its epoch. */
     private void closeOtherConnections() throws IOException {
         String reason = "another connection of the site replaces it";
         awaitingHello.forEach(other -> other.close(reason));

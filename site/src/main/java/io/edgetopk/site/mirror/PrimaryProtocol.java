@@ -179,7 +179,8 @@ public final class PrimaryProtocol implements Closeable {
     }
 
     private void handleState(MirrorPeer peer, Message.State state) throws IOException {
-        if (state.epoch() <= epochFile.getEpoch()) {
+        // A mirror whose disk was emptied has lost the later epoch, and must not get this process's log.
+        if (state.epoch() <= epochFile.getEpoch() && !isSuperseded) {
             peer.handleConsulted(state.end());
         } else if (replication != null) {
             peer.markSuperseded();

@@ -91,7 +91,7 @@ public final class Replica implements Closeable {
     }
 
     /** Starts a new incarnation on the log, or creates a log. The result takes over the files. */
-    SiteStore promote(RandomGenerator random) throws IOException {
+    public SiteStore promote(RandomGenerator random) throws IOException {
         ReplicaStore recovered = store;
         store = null;
         return recovered == null

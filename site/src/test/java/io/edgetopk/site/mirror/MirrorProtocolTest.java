@@ -145,6 +145,31 @@ final class MirrorProtocolTest {
         saveKeys(List.of("b"));
     }
 
+    /** An emptied mirror has lost the epoch, so it accepts whichever process connects first. */
+    @Test
+    void supersededSiteSendsNoLogToAnEmptiedMirror() {
+        Machine<PrimaryProtocol> replaced = system.site;
+        system.site = system.createSiteMachine();
+        restartStopped();
+        system.site = replaced;
+        system.commitBatch(createBatch(List.of("never acknowledged")));
+        system.runUntilIdle();
+        first.replaceDisk(new MemoryDisk());
+        restartStopped();
+        assertThat(first.protocol.getStatus().end()).isEmpty();
+    }
+
+    /** An operator takes {@code in_sync} to mean that the site's disk may be lost again. */
+    @Test
+    void rolledBackMirrorIsNotInSyncUntilItHasWhatItLost() {
+        MemoryDisk backup = first.disk.copy();
+        saveKeys(List.of("b"));
+        first.replaceDisk(backup);
+        system.mirrorInputFilter = message -> message instanceof Message.Data ? new Message.Heartbeat() : message;
+        restartStopped();
+        assertThat(system.getStates()).containsExactly(State.CATCHING_UP, State.IN_SYNC);
+    }
+
     @Test
     void damagedCopyDoesNotReplaceTheLog() throws IOException {
         MemoryDisk backup = first.disk.copy();
