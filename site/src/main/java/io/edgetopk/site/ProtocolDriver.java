@@ -22,6 +22,7 @@ final class ProtocolDriver implements LinkListener {
     private final SiteLog log;
     private final LinkInbox inbox;
     private final RelayConnector relay;
+    private final int replicaCount;
     private final Map<Long, Link> links = new LinkedHashMap<>();
     private volatile Status status = new Status(Optional.empty(), null, false, null);
 
@@ -38,21 +39,24 @@ final class ProtocolDriver implements LinkListener {
             boolean isRelayed,
             @Nullable String refusal) {}
 
-    ProtocolDriver(SiteProtocol protocol, SiteLog log, LinkInbox inbox, RelayConnector relay) {
+    ProtocolDriver(SiteProtocol protocol, SiteLog log, LinkInbox inbox, RelayConnector relay, int replicaCount) {
         this.protocol = protocol;
         this.log = log;
         this.inbox = inbox;
         this.relay = relay;
+        this.replicaCount = replicaCount;
     }
 
-    void handlePendingEvents(long nowMs) {
+    void handlePendingEvents() {
         inbox.deliverEvents(this);
-        if (nowMs >= protocol.getNextDeadlineMs()) {
+        if (SiteWriter.getNowMs() >= protocol.getNextDeadlineMs()) {
             handleOutput(protocol.handleTimer(SiteWriter.getNowMs()));
         }
         OptionalLong leaderLinkId = protocol.getLeaderLinkId();
-        relay.closeUnusedLink(leaderLinkId, nowMs);
-        if (protocol.needsRelay(nowMs)) {
+        long nowMs = SiteWriter.getNowMs();
+        boolean needsRelay = protocol.needsRelay(replicaCount, nowMs);
+        relay.closeUnusedLink(leaderLinkId, needsRelay, nowMs);
+        if (needsRelay) {
             relay.openLink(
                     links.values().stream()
                             .filter(link -> !link.isRelayed() && link.getId() != leaderLinkId.orElse(0))
@@ -64,7 +68,7 @@ final class ProtocolDriver implements LinkListener {
     }
 
     long getNextDeadlineMs(long nowMs) {
-        boolean isSearching = protocol.needsRelay(nowMs + SiteWriter.MAINTENANCE_INTERVAL_MS);
+        boolean isSearching = protocol.needsRelay(replicaCount, nowMs + SiteWriter.MAINTENANCE_INTERVAL_MS);
         return Math.min(protocol.getNextDeadlineMs(), isSearching ? nowMs + RELAY_POLL_INTERVAL_MS : Long.MAX_VALUE);
     }
 
@@ -91,7 +95,11 @@ final class ProtocolDriver implements LinkListener {
     @Override
     public void handleDisconnected(Link link, String reason) {
         links.remove(link.getId());
-        handleOutput(protocol.handleDisconnected(link.getId(), SiteWriter.getNowMs()));
+        long nowMs = SiteWriter.getNowMs();
+        handleOutput(
+                link.hasTimedOut()
+                        ? protocol.handleTimedOut(link.getId(), nowMs)
+                        : protocol.handleDisconnected(link.getId(), nowMs));
     }
 
     private void handleOutput(Output output) {

@@ -17,7 +17,6 @@ import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.link.LinkClient;
 import io.edgetopk.transport.link.LinkCounters;
-import io.edgetopk.transport.link.PersistentLink;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
@@ -54,7 +53,6 @@ public final class SiteServer {
     private final LinkCounters wan = new LinkCounters();
     private final WakeupSignal wakeup = new WakeupSignal();
     private final IngestQueue queue = new IngestQueue(wakeup);
-    private final LinkInbox inbox = new LinkInbox(wakeup);
     private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
     private volatile @Nullable SiteMonitor monitor;
 
@@ -145,9 +143,11 @@ public final class SiteServer {
 
     private void runWithoutMirrors(Disk disk, Executor storeThreads, LinkClient client)
             throws IOException, InterruptedException {
-        connectToCoordinators(client);
-        try (SiteStore store = SiteStore.open(disk, settings.store(), storeThreads, new SecureRandom())) {
-            runWriter(store, Committer.forLocalDisk(store), client);
+        var links = new CoordinatorLinks(client, settings.coordinators(), wakeup);
+        // An earlier run with mirrors can leave a half-installed copy, which must replace the log before it grows.
+        try (SiteStore store =
+                Replica.open(disk, settings.store(), storeThreads, System::gc).promote(new SecureRandom())) {
+            runWriter(store, Committer.forLocalDisk(store), links);
         }
     }
 
@@ -165,9 +165,9 @@ public final class SiteServer {
             var driver = new PrimaryDriver(primary, inboxes, mirrorApi);
             Optional<SiteStore> store = driver.recoverStore(queue, wakeup, stopRequested::isDone);
             if (store.isPresent()) {
-                List<PersistentLink> links = connectToCoordinators(client);
-                var unused = driver.getSuperseded().thenRun(() -> links.forEach(PersistentLink::close));
-                runWriter(store.get(), driver, client);
+                var links = new CoordinatorLinks(client, settings.coordinators(), wakeup);
+                var unused = driver.getSuperseded().thenRun(links::close);
+                runWriter(store.get(), driver, links);
             }
         }
     }
@@ -176,17 +176,10 @@ public final class SiteServer {
         return settings.mirrors().stream().map(Addresses::format).toList();
     }
 
-    private List<PersistentLink> connectToCoordinators(LinkClient client) {
-        return settings.coordinators().stream()
-                .map(address -> client.connectPersistently(address, inbox))
-                .toList();
-    }
-
-    private void runWriter(SiteStore store, Committer committer, LinkClient client) throws InterruptedException {
-        var relay = new RelayConnector(address -> client.connectThroughRelay(address, inbox));
+    private void runWriter(SiteStore store, Committer committer, CoordinatorLinks links) throws InterruptedException {
         LOG.info("Opened {} at watermark={}", settings.dataDirectory(), store.getWatermark());
         var protocol = new SiteProtocol(settings.protocol(), store, SiteWriter.getNowMs());
-        var driver = new ProtocolDriver(protocol, store, inbox, relay);
+        ProtocolDriver driver = links.createDriver(protocol, store);
         var writer = new SiteWriter(store, committer, queue, driver, wakeup);
         var started = new SiteMonitor(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);

@@ -78,7 +78,7 @@ final class SiteWriter {
     private void runProtocol() {
         long startMs = getNowMs();
         if (startMs >= scanThrottle.getResumeMs()) {
-            driver.handlePendingEvents(startMs);
+            driver.handlePendingEvents();
             scanThrottle.recordStep(startMs, getNowMs(), store.getColdScanCount());
         }
     }

@@ -77,13 +77,13 @@ abstract class SiteFixture {
         return coordinator;
     }
 
-    SiteServerSettings createSettings(String dataDirectoryName, InetSocketAddress coordinator) {
+    SiteServerSettings createSettings(String dataDirectoryName, InetSocketAddress... coordinatorAddresses) {
         return new SiteServerSettings(
                 new SiteSettings("s1", 32_000),
                 directory.resolve(dataDirectoryName),
                 StoreSettings.forMemoryLimit(64 << 20),
                 directory.resolve("s1"),
-                List.of(coordinator),
+                List.of(coordinatorAddresses),
                 List.of(),
                 HttpSettings.createPlain(Addresses.parse("127.0.0.1:0")),
                 2);

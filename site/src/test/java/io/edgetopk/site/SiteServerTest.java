@@ -9,11 +9,19 @@ import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.SiteStatus;
+import io.edgetopk.site.mirror.Replica;
+import io.edgetopk.site.storage.Disk;
+import io.edgetopk.site.storage.FileDisk;
+import io.edgetopk.site.storage.ReplicaStore;
+import io.edgetopk.site.storage.SiteStore;
 import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -167,10 +175,37 @@ class SiteServerTest extends SiteFixture {
         assertThat(postEvents("", "b").status()).isEqualTo(503);
     }
 
+    /** The site was killed after it had committed to a mirror's copy, and next runs without its mirrors. */
+    @Test
+    void interruptedRestoreDoesNotReplaceLaterEvents() throws Exception {
+        startReadySite();
+        postEvents("", "a");
+        stopSite();
+        SiteServerSettings settings = createSettings("data", leader.getAddress());
+        Path data = settings.dataDirectory();
+        for (String name : data.toFile().list((parent, candidate) -> ReplicaStore.isStoreFile(candidate))) {
+            Files.copy(data.resolve(name), data.resolve("staged-" + name));
+        }
+        Files.createFile(data.resolve("install-delete"));
+
+        startReadySite();
+        assertThat(toAck(postEvents("", "b")).watermark()).isEqualTo(2);
+        stopSite();
+
+        // A start with mirrors opens the directory in this way.
+        try (Disk disk = FileDisk.open(data);
+                SiteStore store = Replica.open(disk, settings.store(), Runnable::run, () -> {})
+                        .promote(new SplittableRandom(1))) {
+            assertThat(store.getWatermark()).isEqualTo(2);
+        }
+    }
+
     @Test
     void reportsThroughFollowerWhenLeaderIsUnreachable() throws Exception {
         TestCoordinator follower = startCoordinator("c2", Optional.of(leader.getAddress()));
-        startSite(createSettings("data", follower.getAddress()));
+        TestCoordinator stopped = startCoordinator("c3", Optional.empty());
+        stopped.close();
+        startSite(createSettings("data", follower.getAddress(), stopped.getAddress()));
         waitUntilReady();
         postEvents("", "a");
         waitForRanking("a=1");

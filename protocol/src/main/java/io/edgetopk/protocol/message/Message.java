@@ -91,8 +91,8 @@ public sealed interface Message {
     record FollowerNotice(long term) implements Message {}
 
     /**
-     * Site to replica: makes TCP detect a link that was dropped silently. A site probes while it cannot report, and
-     * when the leader sends it this message.
+     * Site to replica: makes TCP detect a link that was dropped silently. A site probes its idle links in turn, and
+     * all links while it cannot report, when one ends, and when the leader sends it this message.
      */
     record Probe() implements Message {}
 }

@@ -15,6 +15,7 @@ import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.site.SiteLog.Registration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -32,7 +33,18 @@ public final class SiteProtocol {
     private static final long LOG_CHECK_TIMEOUT_MS = 2500;
 
     private static final long RELAY_DELAY_MS = 1500;
+
+    /** How long the site waits for a leader to which it probably has a direct link, and which may only be busy. */
+    private static final long LINKED_LEADER_RELAY_DELAY_MS = 10_000;
+
     private static final long PROBE_INTERVAL_MS = 2000;
+
+    /**
+     * How often each idle link is probed. That costs as much as the TCP keepalives of both ends, which it replaces, and
+     * takes the links in turn (journal/dead-links.md).
+     */
+    private static final long IDLE_PROBE_INTERVAL_MS = 75_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /**
@@ -62,7 +74,12 @@ public final class SiteProtocol {
     private Refusal.@Nullable Reason refusal;
     private long logCheckDeadlineMs;
     private long leaderMissingSinceMs;
+    private boolean hasLostDirectLeaderLink;
+    private boolean hasNoticedElection;
+    private long resumedTerm;
     private long nextProbeMs;
+    private long nextIdleProbeMs;
+    private long idleProbeCount;
 
     public SiteProtocol(SiteSettings settings, SiteLog log, long nowMs) {
         this.settings = settings;
@@ -72,6 +89,7 @@ public final class SiteProtocol {
         logCheckDeadlineMs = nowMs + LOG_CHECK_TIMEOUT_MS;
         leaderMissingSinceMs = nowMs;
         nextProbeMs = nowMs + PROBE_INTERVAL_MS;
+        nextIdleProbeMs = nowMs + IDLE_PROBE_INTERVAL_MS / 2;
     }
 
     /** {@code relayed} is true if the link leads to the leader through a follower. */
@@ -87,6 +105,19 @@ public final class SiteProtocol {
 
     public Output handleDisconnected(long linkId, long nowMs) {
         removeLink(linkId, nowMs);
+        return Output.create();
+    }
+
+    /**
+     * Handles a disconnection by TCP's timeout. An election would have ended within that time, so the loss of the
+     * leader's link needs no further wait before a relay.
+     */
+    public Output handleTimedOut(long linkId, long nowMs) {
+        boolean wasLeaderLink = leader != null && leader.linkId() == linkId;
+        removeLink(linkId, nowMs);
+        if (wasLeaderLink) {
+            leaderMissingSinceMs = Math.min(leaderMissingSinceMs, nowMs - RELAY_DELAY_MS);
+        }
         return Output.create();
     }
 
@@ -111,8 +142,11 @@ public final class SiteProtocol {
             logCheckDeadlineMs = NEVER;
         }
         if (nowMs >= nextProbeMs) {
-            nextProbeMs = nowMs + PROBE_INTERVAL_MS;
+            scheduleProbes(nowMs);
             sendProbes(output);
+        }
+        if (nowMs >= nextIdleProbeMs) {
+            probeIdleLink(nowMs, output);
         }
         if (leader != null && leader.reporter() != null) {
             long linkId = leader.linkId();
@@ -125,7 +159,8 @@ public final class SiteProtocol {
     public long getNextDeadlineMs() {
         Reporter reporter = leader == null ? null : leader.reporter();
         return Math.min(
-                Math.min(logCheckDeadlineMs, nextProbeMs), reporter == null ? NEVER : reporter.getNextDeadlineMs());
+                Math.min(logCheckDeadlineMs, Math.min(nextProbeMs, nextIdleProbeMs)),
+                reporter == null ? NEVER : reporter.getNextDeadlineMs());
     }
 
     /** Returns why the site must not acknowledge events now, if there is a reason. */
@@ -151,9 +186,18 @@ public final class SiteProtocol {
         });
     }
 
-    /** Returns true if the driver should try to reach the leader through a follower. */
-    public boolean needsRelay(long nowMs) {
-        return leaderMissingSinceMs != NEVER && nowMs - leaderMissingSinceMs >= RELAY_DELAY_MS;
+    /**
+     * Returns true if the driver should try to reach the leader through a follower. A relay cannot help while a direct
+     * link leads to the leader, and the relays of all sites would add to the load of a leader that answers late. If
+     * such a link is dead, the probes end it.
+     */
+    public boolean needsRelay(int replicaCount, long nowMs) {
+        boolean isLostLeaderReplaced = hasLostDirectLeaderLink && hasNoticedElection;
+        int candidateCount = replicaCount - (isLostLeaderReplaced ? 1 : 0);
+        boolean isLinkedToAllCandidates = linkIds.size() - relayedLinkIds.size() >= candidateCount;
+        return leaderMissingSinceMs != NEVER
+                && nowMs - leaderMissingSinceMs
+                        >= (isLinkedToAllCandidates ? LINKED_LEADER_RELAY_DELAY_MS : RELAY_DELAY_MS);
     }
 
     public OptionalLong getLeaderLinkId() {
@@ -199,6 +243,7 @@ public final class SiteProtocol {
             registration = received;
         }
         refusal = null;
+        resumedTerm = resume.term();
         Reporter reporter = null;
         if (diverged || stream.rewindTo(resume.baseSequence(), resume.baseDigest())) {
             send(linkId, new Resumed(resume.term(), resume.sessionNumber(), diverged), output);
@@ -225,6 +270,7 @@ public final class SiteProtocol {
 
     /** Another replica's term only raises a doubt: the site keeps reporting until a new leader confirms it. */
     private void handleFollowerNotice(long linkId, long term, long nowMs) {
+        hasNoticedElection |= term > resumedTerm;
         if (leader != null && leader.linkId() == linkId && term >= leader.term()) {
             leader = null;
             searchForLeader(nowMs);
@@ -235,29 +281,55 @@ public final class SiteProtocol {
 
     private void followLeader(Leader newLeader, long nowMs) {
         leader = newLeader;
+        hasLostDirectLeaderLink = false;
+        hasNoticedElection = false;
         logCheckDeadlineMs = NEVER;
         leaderMissingSinceMs = NEVER;
-        nextProbeMs = newLeader.reporter() == null ? nowMs + PROBE_INTERVAL_MS : NEVER;
+        scheduleProbes(nowMs);
+    }
+
+    private void scheduleProbes(long nowMs) {
+        boolean isSettled = leaderMissingSinceMs == NEVER && leader != null && leader.reporter() != null;
+        nextProbeMs = isSettled ? NEVER : nowMs + PROBE_INTERVAL_MS;
     }
 
     private void searchForLeader(long nowMs) {
         if (leaderMissingSinceMs == NEVER) {
             leaderMissingSinceMs = nowMs;
-            nextProbeMs = nowMs + RELAY_DELAY_MS;
+            nextProbeMs = nowMs;
         }
     }
 
     private void removeLink(long linkId, long nowMs) {
         linkIds.remove(linkId);
-        relayedLinkIds.remove(linkId);
+        boolean isDirect = !relayedLinkIds.remove(linkId);
+        if (isDirect) {
+            nextProbeMs = nowMs; // What has ended this link may have dropped the others silently.
+        }
         if (leader != null && leader.linkId() == linkId) {
             leader = null;
+            hasLostDirectLeaderLink = isDirect;
             searchForLeader(nowMs);
         }
     }
 
     private void sendProbes(Output output) {
         linkIds.forEach(linkId -> send(linkId, new Probe(), output));
+    }
+
+    private void probeIdleLink(long nowMs, Output output) {
+        List<Long> idleLinkIds = listIdleLinkIds();
+        nextIdleProbeMs = nowMs + IDLE_PROBE_INTERVAL_MS / Math.max(1, idleLinkIds.size());
+        if (!idleLinkIds.isEmpty()) {
+            send(idleLinkIds.get(Math.floorMod(idleProbeCount++, idleLinkIds.size())), new Probe(), output);
+        }
+    }
+
+    /** Returns the direct links other than the leader's. */
+    private List<Long> listIdleLinkIds() {
+        return linkIds.stream()
+                .filter(id -> !relayedLinkIds.contains(id) && (leader == null || leader.linkId() != id))
+                .toList();
     }
 
     private Hello createHello() {

@@ -32,6 +32,10 @@ abstract class ProtocolDriver {
 
     abstract Output handleDisconnected(long linkId, long nowMs);
 
+    Output handleTimedOut(long linkId, long nowMs) {
+        return handleDisconnected(linkId, nowMs);
+    }
+
     abstract Output handleTimer(long nowMs);
 
     abstract long getNextDeadlineMs();
@@ -97,7 +101,8 @@ abstract class ProtocolDriver {
             public void handleClosed() {
                 process.execute(() -> {
                     sockets.remove(linkId);
-                    call(nowMs -> handleDisconnected(linkId, nowMs));
+                    call(nowMs ->
+                            socket.hasTimedOut() ? handleTimedOut(linkId, nowMs) : handleDisconnected(linkId, nowMs));
                     closeHandler.run();
                 });
             }

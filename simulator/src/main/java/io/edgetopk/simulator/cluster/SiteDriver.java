@@ -66,7 +66,9 @@ final class SiteDriver extends ProtocolDriver {
     }
 
     private void checkRelay() {
-        if (!relayInUse && protocol.needsRelay(process.getClock().getMonotonicMs())) {
+        if (!relayInUse
+                && protocol.needsRelay(
+                        cluster.getCoordinators().size(), process.getClock().getMonotonicMs())) {
             List<CoordinatorNode> replicas = cluster.getCoordinators();
             CoordinatorNode follower = replicas.get(nextRelayIndex++ % replicas.size());
             CoordinatorNode leader = follower.getBelievedLeader();
@@ -97,6 +99,11 @@ final class SiteDriver extends ProtocolDriver {
     @Override
     Output handleDisconnected(long linkId, long nowMs) {
         return protocol.handleDisconnected(linkId, nowMs);
+    }
+
+    @Override
+    Output handleTimedOut(long linkId, long nowMs) {
+        return protocol.handleTimedOut(linkId, nowMs);
     }
 
     @Override

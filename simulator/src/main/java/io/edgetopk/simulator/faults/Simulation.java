@@ -31,6 +31,9 @@ public final class Simulation {
     /** The extra time if a site cannot hear the new leader: it must time out on the old link, and on the broken one. */
     private static final long BROKEN_LINK_TIMEOUT_US = 2 * Socket.USER_TIMEOUT_US;
 
+    /** The longest time between two probes of a site's idle links, with three replicas or more. */
+    private static final long IDLE_PROBE_TIMEOUT_US = 37_500 * MILLISECOND_US;
+
     /** The reconnection delays and handshakes of mirrors and coordinators, and then two ticks. */
     private static final long SITE_RETURN_TIMEOUT_US = 4_500 * MILLISECOND_US;
 
@@ -183,7 +186,7 @@ public final class Simulation {
         if (world.random.nextBoolean()) {
             leader.getProcess().pause();
             // A paused leader's kernel keeps acknowledging reports, so only a probe can reveal the broken link.
-            deadlineUs += hasBrokenLink ? Socket.KEEPALIVE_IDLE_US : 0;
+            deadlineUs += hasBrokenLink ? IDLE_PROBE_TIMEOUT_US : 0;
         } else {
             leader.kill(world.random.nextBoolean());
         }

@@ -42,6 +42,7 @@ public final class Socket {
     private @Nullable Listener listener;
     private boolean closed;
     private boolean blackHoled;
+    private boolean timedOut;
     private long lastReceivedUs;
     private long unacknowledgedSinceUs = NOT_WAITING;
 
@@ -113,6 +114,11 @@ public final class Socket {
     /** Returns true if the connection can no longer carry frames, whether or not this end knows that. */
     public boolean isBroken() {
         return blackHoled || peer.closed;
+    }
+
+    /** Returns true if the user timeout has ended the connection. */
+    public boolean hasTimedOut() {
+        return timedOut;
     }
 
     public boolean isRelayed() {
@@ -193,6 +199,7 @@ public final class Socket {
             if (unacknowledgedSinceUs == sinceUs) {
                 unacknowledgedSinceUs = NOT_WAITING;
                 if (!sendQueue.isEmpty() || !isRouteOpen() || !peer.isRouteOpen() || peer.closed) {
+                    timedOut = true;
                     abort();
                 }
             }

@@ -1,0 +1,98 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.message.Message.FollowerNotice;
+import io.edgetopk.protocol.message.Message.Probe;
+import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.site.SiteProtocol;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a site probes its links and asks for a relay. It starts with a link to each of three replicas. */
+final class LeaderSearchTest {
+    private static final int REPLICA_COUNT = 3;
+    private static final long FIRST_FOLLOWER = 101;
+    private static final long SECOND_FOLLOWER = 102;
+    private static final long START_MS = 2000;
+
+    private final SiteProtocol site =
+            new TestCluster(1, new CoordinatorSettings(2, false, 100_000)).sites.get(0).protocol;
+    private final long leaderLinkId = site.getLeaderLinkId().orElseThrow();
+
+    @BeforeEach
+    void connectToFollowers() {
+        site.handleConnected(FIRST_FOLLOWER, false);
+        site.handleConnected(SECOND_FOLLOWER, false);
+    }
+
+    @Test
+    void idleLinksAreProbedInTurn() {
+        assertThat(listProbedLinksUntil(37_499)).isEmpty();
+        assertThat(listProbedLinksUntil(151_000))
+                .containsExactly(FIRST_FOLLOWER, SECOND_FOLLOWER, FIRST_FOLLOWER, SECOND_FOLLOWER);
+    }
+
+    @Test
+    void lossOfAnIdleLinkProbesTheOthersOnce() {
+        site.handleDisconnected(FIRST_FOLLOWER, START_MS);
+        assertThat(listProbedLinksUntil(START_MS)).containsExactly(leaderLinkId, SECOND_FOLLOWER);
+        assertThat(listProbedLinksUntil(30_000)).isEmpty();
+    }
+
+    @Test
+    void lossOfTheLeaderProbesAtOnceAndRelaysLater() {
+        site.handleDisconnected(leaderLinkId, START_MS);
+        assertThat(listProbedLinksUntil(START_MS)).containsExactly(FIRST_FOLLOWER, SECOND_FOLLOWER);
+        assertRelayDelay(1500);
+    }
+
+    @Test
+    void timeoutOfTheLeaderRelaysAtOnce() {
+        site.handleTimedOut(leaderLinkId, START_MS);
+        assertThat(site.needsRelay(REPLICA_COUNT, START_MS)).isTrue();
+    }
+
+    @Test
+    void siteWaitsForTheSuccessorOfALostLeader() {
+        site.handleDisconnected(leaderLinkId, START_MS);
+        announceElection();
+        assertRelayDelay(10_000);
+    }
+
+    /** The site's list may lack the replica that leads, so the wait ends. */
+    @Test
+    void siteWithAllItsLinksWaitsForTheNewLeader() {
+        announceElection();
+        assertRelayDelay(10_000);
+    }
+
+    @Test
+    void siteRelaysSoonIfTheNewLeaderMayBeUnreachable() {
+        site.handleDisconnected(SECOND_FOLLOWER, START_MS);
+        announceElection();
+        assertRelayDelay(1500);
+    }
+
+    private void announceElection() {
+        site.handleMessage(FIRST_FOLLOWER, MessageCodec.encode(new FollowerNotice(99)), START_MS);
+    }
+
+    private void assertRelayDelay(long expectedMs) {
+        assertThat(site.needsRelay(REPLICA_COUNT, START_MS + expectedMs - 1)).isFalse();
+        assertThat(site.needsRelay(REPLICA_COUNT, START_MS + expectedMs)).isTrue();
+    }
+
+    private List<Long> listProbedLinksUntil(long endMs) {
+        List<Long> linkIds = new ArrayList<>();
+        while (site.getNextDeadlineMs() <= endMs) {
+            site.handleTimer(site.getNextDeadlineMs()).sends().stream()
+                    .filter(send -> MessageCodec.decode(send.frame()) instanceof Probe)
+                    .forEach(send -> linkIds.add(send.linkId()));
+        }
+        return linkIds;
+    }
+}

@@ -1,0 +1,35 @@
+package io.edgetopk.site;
+
+import io.edgetopk.protocol.site.SiteLog;
+import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.transport.link.LinkClient;
+import io.edgetopk.transport.link.PersistentLink;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+
+/** A site's links to every coordinator replica, and its relay. Their events wait until a driver takes them. */
+final class CoordinatorLinks {
+    private final LinkInbox inbox;
+    private final List<PersistentLink> directLinks;
+    private final RelayConnector relay;
+
+    /** Starts to connect. */
+    CoordinatorLinks(LinkClient client, List<InetSocketAddress> addresses, WakeupSignal wakeup) {
+        inbox = new LinkInbox(wakeup);
+        directLinks = addresses.stream()
+                .map(address -> client.connectPersistently(address, inbox))
+                .toList();
+        relay = new RelayConnector(address -> client.connectThroughRelay(address, inbox), new SecureRandom());
+    }
+
+    ProtocolDriver createDriver(SiteProtocol protocol, SiteLog log) {
+        return new ProtocolDriver(protocol, log, inbox, relay, directLinks.size());
+    }
+
+    /** Ends all links for good. Writer thread only. */
+    void close() {
+        directLinks.forEach(PersistentLink::close);
+        relay.close();
+    }
+}
