@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetric;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -74,6 +77,17 @@ class EventStreamTest {
 
         assertThat(readFields(reader, Long.MAX_VALUE).stream().map(line -> line.replace(LARGE_DATA, "large")))
                 .containsExactly("id: 1", "data: large", "id: 3", "data: latest");
+    }
+
+    @Test
+    void stalledReaderHoldsNoCopyOfALargeEvent() throws Exception {
+        ByteBufAllocatorMetric memory = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
+        try (InputStream body = openStream(response, Duration.ofMinutes(1))) {
+            long initialBytes = memory.usedDirectMemory();
+            streams.take().sendEvent(createEvent(1, LARGE_DATA));
+            body.skipNBytes(1000);
+            assertThat(memory.usedDirectMemory() - initialBytes).isLessThan(LARGE_DATA.length() / 4);
+        }
     }
 
     @Test
