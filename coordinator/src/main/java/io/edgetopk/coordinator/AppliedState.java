@@ -42,18 +42,18 @@ record AppliedState(
         PublishedAnswer nextAnswer = reuseOrPublish(answer, protocol.getAnswer());
         PublishedAnswer nextReachableAnswer = reuseOrPublish(reachableAnswer, protocol.getReachableAnswer());
         OptionalLong id = protocol.getClusterId();
-        ProtocolStatistics figures = protocol.getStatistics();
+        ProtocolStatistics statistics = protocol.getStatistics();
         return new AppliedState(
                 nextAnswer,
                 nextReachableAnswer,
                 nextAnswer == null || nextReachableAnswer == null ? protocol.getUnavailableReason() : "",
                 id.isPresent() ? HexFormat.of().toHexDigits(id.getAsLong()) : null,
                 new Statistics(
-                        figures.tickMs(),
-                        figures.trackedEntries(),
-                        figures.watchedKeys(),
-                        figures.rounds(),
-                        figures.plans()),
+                        statistics.tickMs(),
+                        statistics.trackedEntries(),
+                        statistics.watchedKeys(),
+                        statistics.rounds(),
+                        statistics.plans()),
                 new LeaderTime(term, protocol.getAnswerExpiryMs()));
     }
 

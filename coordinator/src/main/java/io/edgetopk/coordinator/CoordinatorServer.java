@@ -53,7 +53,7 @@ public final class CoordinatorServer implements Closeable {
     private final ConsistentReader reader;
     private final StreamHub streams;
 
-    /** Separate groups, so that a crowd of readers cannot delay the sites' reports. */
+    /** Separate groups, so that many readers cannot delay the sites' reports. */
     private final EventLoops linkLoops;
 
     private final EventLoops httpLoops;

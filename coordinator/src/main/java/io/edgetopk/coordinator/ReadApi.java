@@ -25,17 +25,17 @@ final class ReadApi {
     }
 
     void addRoutes(Router router) {
-        router.addAsyncRoute("GET", "/v1/topk", Scope.READ, request -> respond(request, AppliedState::answer))
+        router.addAsyncRoute("GET", "/v1/topk", Scope.READ, request -> serveAnswer(request, AppliedState::answer))
                 .addAsyncRoute(
                         "GET",
                         "/v1/topk/reachable",
                         Scope.READ,
-                        request -> respond(request, AppliedState::reachableAnswer))
+                        request -> serveAnswer(request, AppliedState::reachableAnswer))
                 .addAsyncRoute("GET", "/v1/topk/stream", Scope.READ, this::openStream);
     }
 
     /** The read may complete on the thread that applies log entries, which must not spend time on encoding. */
-    private CompletableFuture<Response> respond(
+    private CompletableFuture<Response> serveAnswer(
             Request request, Function<AppliedState, @Nullable PublishedAnswer> selector) {
         Function<PublishedAnswer, Response> encoder =
                 acceptsGzip(request) ? PublishedAnswer::getGzipResponse : PublishedAnswer::getPlainResponse;

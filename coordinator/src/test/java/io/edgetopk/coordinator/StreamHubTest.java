@@ -25,7 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Real streams over a replica whose reads the test completes by hand. */
+/** Real streams over a replica whose reads the test completes. */
 @Timeout(60)
 class StreamHubTest {
     private final BlockingQueue<CompletableFuture<AppliedState>> reads = new LinkedBlockingQueue<>();

@@ -21,17 +21,19 @@ final class PeerMethods {
     private static final String SERVICE_NAME = "edgetopk.v1.Replica";
 
     /** Takes the caller's id. */
-    static final MethodDescriptor<String, ReplicaReport> PROBE = describe("Probe", String.class, ReplicaReport.class);
+    static final MethodDescriptor<String, ReplicaReport> PROBE =
+            describeMethod("Probe", String.class, ReplicaReport.class);
 
     /** Commits a command on the leader. */
-    static final MethodDescriptor<byte[], CommitResult> SUBMIT = describe("Submit", byte[].class, CommitResult.class);
+    static final MethodDescriptor<byte[], CommitResult> SUBMIT =
+            describeMethod("Submit", byte[].class, CommitResult.class);
 
     /** Changes the membership on the leader. */
     static final MethodDescriptor<Membership, CommitResult> SET_MEMBERS =
-            describe("SetMembers", Membership.class, CommitResult.class);
+            describeMethod("SetMembers", Membership.class, CommitResult.class);
 
     /** Takes the id of the replica that the caller expects. */
-    static final MethodDescriptor<String, ReadState> READ = describe("Read", String.class, ReadState.class);
+    static final MethodDescriptor<String, ReadState> READ = describeMethod("Read", String.class, ReadState.class);
 
     record Membership(Map<String, String> addresses) {}
 
@@ -69,7 +71,8 @@ final class PeerMethods {
                         Status.UNAVAILABLE.withDescription(error.getMessage()).asException())));
     }
 
-    private static <Q, R> MethodDescriptor<Q, R> describe(String name, Class<Q> requestType, Class<R> responseType) {
+    private static <Q, R> MethodDescriptor<Q, R> describeMethod(
+            String name, Class<Q> requestType, Class<R> responseType) {
         return MethodDescriptor.newBuilder(new JsonMarshaller<>(requestType), new JsonMarshaller<>(responseType))
                 .setType(MethodDescriptor.MethodType.UNARY)
                 .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))

@@ -1,7 +1,7 @@
 package io.edgetopk.coordinator.replication;
 
 /**
- * Where the leader stood at some moment during a read.
+ * The state of the leader at some moment during a read.
  *
  * @param logIndex the last command that the leader had applied. This replica has applied it too.
  */

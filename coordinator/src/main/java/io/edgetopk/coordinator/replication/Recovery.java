@@ -66,7 +66,7 @@ final class Recovery {
             installFence(fence.get());
             return;
         }
-        String reason = conflict.orElseGet(() -> describeSilence(self, peers));
+        String reason = conflict.orElseGet(() -> describeMissingReports(self, peers));
         if (!reason.equals(waitReason) && gate.getFence() == null) {
             LOG.info("This replica {}", reason);
         }
@@ -74,7 +74,7 @@ final class Recovery {
     }
 
     /**
-     * Accepts the reports at hand as sufficient. Committed entries that only silent replicas hold can be lost.
+     * Accepts the reports at hand as sufficient. Committed entries that only unreachable replicas hold can be lost.
      *
      * @return the reason for a refusal, or empty
      */
@@ -100,12 +100,12 @@ final class Recovery {
                 : Optional.empty();
     }
 
-    private static String describeSilence(ReplicaReport self, Map<String, ReplicaReport> peers) {
-        var silent = new TreeSet<>(
+    private static String describeMissingReports(ReplicaReport self, Map<String, ReplicaReport> peers) {
+        var missingIds = new TreeSet<>(
                 Fence.findNewest(self, peers.values()).collectMembers().keySet());
-        silent.removeAll(peers.keySet());
-        silent.remove(self.id());
-        return "has started and waits for the term and log position of replicas " + silent;
+        missingIds.removeAll(peers.keySet());
+        missingIds.remove(self.id());
+        return "has started and waits for the term and log position of replicas " + missingIds;
     }
 
     private void installFence(Fence fence) {

@@ -128,7 +128,7 @@ public final class Replica implements Closeable {
 
     /** Returns why this replica cannot serve a read, as far as it knows without asking a peer. */
     public Optional<String> getUnavailableReason() {
-        return findObstacle(leadership)
+        return findNoLeaderReason(leadership)
                 .or(() -> recovery.isRecovered()
                         ? Optional.empty()
                         : Optional.of("replica " + settings.id() + " is catching up"));
@@ -193,7 +193,7 @@ public final class Replica implements Closeable {
     }
 
     /**
-     * Lets a restarted replica vote without the word of the peers that are down. That is safe only if its disk is
+     * Lets a restarted replica vote without reports from the peers that are down. That is safe only if its disk is
      * neither old nor empty.
      *
      * @return the reason for a refusal, or empty
@@ -245,9 +245,9 @@ public final class Replica implements Closeable {
             Function<Q, CompletableFuture<CommitResult>> localMethod,
             long timeoutMs) {
         Leadership current = leadership;
-        Optional<String> obstacle = findObstacle(current);
-        if (obstacle.isPresent()) {
-            return Futures.failAsUnavailable(obstacle.get());
+        Optional<String> noLeaderReason = findNoLeaderReason(current);
+        if (noLeaderReason.isPresent()) {
+            return Futures.failAsUnavailable(noLeaderReason.get());
         }
         if (current.isSelf()) {
             return localMethod.apply(request);
@@ -259,7 +259,7 @@ public final class Replica implements Closeable {
     }
 
     /** Returns why no request can be sent to a leader. */
-    private Optional<String> findObstacle(Leadership current) {
+    private Optional<String> findNoLeaderReason(Leadership current) {
         return recovery.getWaitReason()
                 .or(() -> current.leaderId() == null
                         ? Optional.of("knows no leader in term " + current.term())

@@ -51,7 +51,7 @@ public final class SharedBarrier<T> {
             next = null;
         }
         Futures.onCompletion(
-                // An exception from runBarrier fails this barrier only, instead of leaving it in flight for good.
+                // An exception from runBarrier fails this barrier only, instead of leaving it in flight permanently.
                 CompletableFuture.completedFuture(runBarrier).thenCompose(Supplier::get),
                 result -> {
                     if (continueIfReadersWait()) {
