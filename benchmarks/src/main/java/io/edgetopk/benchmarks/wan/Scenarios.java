@@ -40,6 +40,11 @@ final class Scenarios {
             define("links", "drifting-few-600ms", DRIFTING, s -> s.distantSiteCount = 4),
             define("links", "drifting-loss", DRIFTING, s -> s.lossRate = 0.01),
             define("links", "drifting-300ms-loss", DRIFTING, SLOW_LINKS, s -> s.lossRate = 0.01),
+            define("full-scale", "minutes-1-5", YOUNG, MIXED_LINKS, measure(60, 240)),
+            define("full-scale", "minutes-5-10", YOUNG, DRIFTING, MIXED_LINKS, measure(300, 300)),
+            define("full-scale", "minutes-12-15", DRIFTING, FLASH_CROWD, MIXED_LINKS, measure(240, 180), s -> {
+                s.traffic.meanEventsPerSecond = 320_000;
+            }),
             define("lost", "lost-8", DRIFTING, s -> s.lostSiteCount = 8),
             define("lost", "lost-40", DRIFTING, s -> s.lostSiteCount = 40),
             define("lost", "lost-8-young", DRIFTING, YOUNG, s -> s.lostSiteCount = 8),

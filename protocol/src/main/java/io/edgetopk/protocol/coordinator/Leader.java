@@ -13,28 +13,19 @@ import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.Situation;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One term of leadership: opens sessions, collects reports into batches, and sends the planner's targets.
  *
- * <p>Nothing here is replicated and nothing here can make an answer wrong. A batch is proposed as soon as every
- * reachable site has reported, or at a deadline, so that a slow site delays no other.
+ * <p>Nothing here is replicated and nothing here can make an answer wrong.
  */
 final class Leader {
     private static final long SCAN_INTERVAL_MS = 100;
-
-    /** Reports that arrive after the deadline are collected for at least this long. */
-    private static final long LATE_REPORT_DELAY_MS = 30;
-
-    /** With a large state they are collected for longer, so that verifying it takes a bounded share of a core. */
-    private static final long ENTRIES_PER_DELAY_MS = 2500;
 
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
     private static final long SESSION_TIMEOUT_MS = 10_000;
@@ -47,20 +38,15 @@ final class Leader {
     private final ProposalQueue queue;
     private final ReachabilityMonitor reachability;
     private final TickSchedule schedule;
+    private final BatchTimer batchTimer;
     private final Planner planner = new Planner();
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
     private final OpeningLinks openingLinks = new OpeningLinks();
 
-    /** The sites whose report for this tick, or whose reply in this round, has not arrived. */
-    private final Set<String> awaitedSites = new HashSet<>();
-
     /** Null until this term's first batch is applied, which shows that the state is current. */
     private @Nullable PlanBuilder planBuilder;
 
-    private long awaitDeadlineMs;
-    private long roundDeadlineMs;
-    private long proposeAtMs;
     private long nextScanMs;
     private long proposedAtMs;
 
@@ -80,9 +66,7 @@ final class Leader {
         this.queue = queue;
         reachability = new ReachabilityMonitor(queue);
         schedule = new TickSchedule(nowMs);
-        awaitDeadlineMs = nowMs;
-        roundDeadlineMs = nowMs;
-        proposeAtMs = nowMs;
+        batchTimer = new BatchTimer(nowMs);
         nextScanMs = nowMs;
         openAllLinks();
     }
@@ -123,8 +107,8 @@ final class Leader {
         long dueMs =
                 currentTick && !earlyTick ? schedule.getNextTickMs() : session.getReportedAtMs() + schedule.getTickMs();
         reachability.handleReport(session, dueMs, nowMs);
-        if (currentTick && !session.owesReply() && awaitedSites.remove(link.siteId()) && awaitedSites.isEmpty()) {
-            proposeAtMs = nowMs;
+        if (currentTick && !session.owesReply()) {
+            batchTimer.handleAwaitedReport(link.siteId(), nowMs);
         }
     }
 
@@ -183,8 +167,7 @@ final class Leader {
             }
         }
         // Within a round, the planner runs when the replies are committed or overdue.
-        boolean repliesDue = nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || queue.size() > 0);
-        plannerDue = !repliesDue && !queue.hasBacklog();
+        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs) && !queue.hasBacklog();
     }
 
     /** The caller runs this after each event. */
@@ -197,15 +180,14 @@ final class Leader {
             }
             nextScanMs = nowMs + SCAN_INTERVAL_MS;
         }
-        if (queue.size() > 0 && proposeAtMs == Long.MAX_VALUE) {
-            long delayMs = Math.max(LATE_REPORT_DELAY_MS, state.getEntryCount() / ENTRIES_PER_DELAY_MS);
-            proposeAtMs = Math.max(awaitedSites.isEmpty() ? nowMs : awaitDeadlineMs, nowMs + delayMs);
+        if (queue.size() > 0) {
+            batchTimer.scheduleUpdates(state::getEntryCount, nowMs);
         }
         queue.retryIfDue(nowMs, output);
         if (!plannerDue && !queue.hasBatchInFlight() && nowMs >= getProposalTimeMs()) {
             queue.proposeNextBatch(output);
             proposedAtMs = nowMs;
-            proposeAtMs = queue.size() > 0 ? nowMs : Long.MAX_VALUE;
+            batchTimer.handleProposed(queue.size() > 0, nowMs);
         }
     }
 
@@ -227,13 +209,14 @@ final class Leader {
         }
         if (sent && urgent) {
             roundCount++;
-            roundDeadlineMs = awaitDeadlineMs;
+            batchTimer.startRound();
         } else if (sent) {
             planCount++;
         }
     }
 
     private long getProposalTimeMs() {
+        long proposeAtMs = batchTimer.getProposeAtMs();
         return planBuilder == null ? proposeAtMs : Math.min(proposeAtMs, state.getNextExpiryMs());
     }
 
@@ -267,8 +250,7 @@ final class Leader {
 
     private void awaitSite(Session session, long startMs) {
         if (reachability.isReachable(session.getLink().siteId())) {
-            awaitedSites.add(session.getLink().siteId());
-            awaitDeadlineMs = startMs + schedule.getReportTimeoutMs();
+            batchTimer.awaitSite(session.getLink().siteId(), startMs + schedule.getReportTimeoutMs());
         }
     }
 
@@ -276,7 +258,7 @@ final class Leader {
         Verdict verdict = state.getReachableScope().verdict();
         // While the borders fall, the links are busy and every report is late.
         reachability.expireSites(!verdict.isProved() && verdict.borderProved(), nowMs);
-        awaitedSites.removeIf(siteId -> !reachability.isReachable(siteId));
+        batchTimer.retainAwaited(reachability::isReachable);
         for (Session session : new ArrayList<>(sessions.values())) {
             if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
                 closeSession(session, "no report for " + SESSION_TIMEOUT_MS + " ms", output);
@@ -344,6 +326,6 @@ final class Leader {
 
     private void endSession(String siteId) {
         sessions.remove(siteId);
-        awaitedSites.remove(siteId);
+        batchTimer.stopAwaiting(siteId);
     }
 }
