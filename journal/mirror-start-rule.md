@@ -35,3 +35,18 @@ through a different mirror; the model finds two batches at one position.
    value: its disk had been emptied, and later restored from a backup with a higher epoch than the site had used since.
 3. **The site keeps its epoch on disk too.** No clock is used. An empty site pays one reconnection. Seeds 1,000 to 21,999
    pass.
+
+## What the model did not cover
+
+Three faults were found by reading the code, each shown by a test before its fix.
+
+| Fault | Why the model missed it |
+|---|---|
+| A site died while it installed a mirror's copy, and then ran without `--mirror`. The next start with mirrors completed the installation, which deleted the events acknowledged in between. Every start now completes it first | It never runs a site without mirrors |
+| A superseded process sent its log to an emptied mirror, which put that mirror in conflict with the new process | It has one data loss a round, and ends the old process with the round |
+| A rolled-back mirror was `in_sync` before it had caught up, if it had lost less than 2 s of log | It reads the states only when all is idle |
+
+One loss remains, and was reproduced with the model's classes: a replaced process that does not know it yet reaches an emptied
+mirror before its successor does, and acknowledges through it. A mirror restored from the old process's time looks to that
+process like one that never failed, so no check of the mirror can tell. Closing this takes both mirrors or the coordinator in
+the path of an acknowledgement, and then one failed mirror or the WAN would stop ingest.

@@ -1,0 +1,50 @@
+# Finding dead links, and when to relay
+
+## Problem
+
+A site hears nothing from a healthy leader, and a paused leader's kernel keeps acknowledging reports. Only a follower can
+tell the site of a new term. If the idle links to the followers have been dropped silently, the site learns that from their
+TCP keepalive, up to 120 s later. The steady state may not cost more bytes.
+
+## Probes
+
+| Option | IP bytes/s, 3 replicas | Longest wait for a probe |
+|---|---|---|
+| Before: TCP keepalive after 120 s. Both ends send one, because a received keepalive does not reset the timer | 3.42 measured | 120 s |
+| A heartbeat from the leader every 10 s. Not built | 7.6 more, calculated | 10 s |
+| TCP keepalive after 67 s at the site and 600 s at the replica. Not built: dead sockets would stay ten minutes | The same, calculated | 67 s |
+| **A `Probe` frame on each idle link every 75 s, in turn.** It is data, so neither end sends a keepalive | 3.37 measured | 37.5 s |
+
+Taking turns helps because one live follower is enough to announce a term, and the end of any direct link now makes the site
+probe all others at once. The cost is 0.027 messages a second. The bytes are from `ss` over 608 s, at 52 bytes a segment.
+
+## Relays
+
+The site used to ask for a relay 1.5 s after it lost the leader, and again every 1 to 3 s.
+
+- **Too late after a timeout.** Any election has ended within TCP's 4 s, so the relay now starts at once. A reset still waits,
+  since it means that the process has ended.
+- **Too early after an election.** If a new leader takes over 1.5 s to answer, every site would open a relay to it. Each
+  costs a handshake and a log entry, and displaces the direct link, which costs both again. A site that is linked to every
+  replica that can be the leader now waits 10 s, and repeated attempts back off. This storm was derived from the code and was
+  not reproduced at scale.
+- *Wrong guess:* that the new leader is the one replica that sends no `FollowerNotice`. It can send one as a candidate.
+- *Wrong guess:* that a site with all its links never needs a relay. Its list may omit a replica that was added later.
+- Starting the relay after two retransmissions was not built. On a link with 2% loss that would happen about every ten
+  minutes, and the handshakes would cost more than a tenth of the site's traffic.
+
+## Results
+
+Three coordinators and one site in a network namespace, without added latency, on a busy 32-core VM. `ip rule ... blackhole`
+drops the packets. The time is from the fault until a follower's answer has an event that was sent right after it. Old and new
+ran side by side.
+
+| Fault | Before, s | After, s |
+|---|---|---|
+| The site is cut off from the leader only | 6.6, 6.6, 6.7, 6.6 | 4.9, 5.3, 5.5, 4.6 |
+| Idle links dropped, leader killed | 1.8, 2.9, 1.8 | 2.1, 1.8, 1.8 |
+| Idle links dropped, leader killed without a reset | 6.2, 6.0, 7.0 | 5.9, 4.6, 6.0 |
+| Idle links dropped, leader paused | 116.2, 116.8, 115.8 | 31.9, 27.9, 27.7 |
+
+The pause came about 15 s after the links were opened, so neither column is the worst case. Most of what remains in the
+other rows is the user timeout, which was not lowered: at a round trip of 300 ms it allows only three retransmissions.
