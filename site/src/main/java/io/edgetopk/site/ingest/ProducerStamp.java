@@ -1,18 +1,15 @@
 package io.edgetopk.site.ingest;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /** What identifies a retry of an idempotent producer's batch. */
 record ProducerStamp(String id, long sequence, long bodyFingerprint) {
     private static final int MAX_ID_LENGTH = 256;
-    /** Fingerprints are stored in the log, so this function must never change. */
-    private static final Hasher64 BODY_HASHER = Hashing.komihash5_0();
-
     /** Returns nothing if the request has no producer headers, and throws 400 if they are invalid. */
     static Optional<ProducerStamp> fromRequest(Request request) {
         Optional<String> id = request.getHeader("Producer-Id");
@@ -26,10 +23,20 @@ record ProducerStamp(String id, long sequence, long bodyFingerprint) {
         if (id.get().isEmpty() || id.get().length() > MAX_ID_LENGTH) {
             throw createError("Producer-Id length=" + id.get().length() + " must be in 1.." + MAX_ID_LENGTH);
         }
-        ByteBuffer body = request.getBody();
-        long fingerprint =
-                BODY_HASHER.hashBytesToLong(body.array(), body.arrayOffset() + body.position(), body.remaining());
-        return Optional.of(new ProducerStamp(id.get(), parseSequence(sequence.get()), fingerprint));
+        return Optional.of(
+                new ProducerStamp(id.get(), parseSequence(sequence.get()), computeFingerprint(request.getBody())));
+    }
+
+    /**
+     * Two CRCs with different polynomials, which the JVM computes in hardware. Fingerprints are stored in the log, so
+     * this function is part of its format.
+     */
+    private static long computeFingerprint(ByteBuffer body) {
+        var high = new CRC32C();
+        high.update(body.duplicate());
+        var low = new CRC32();
+        low.update(body.duplicate());
+        return high.getValue() << Integer.SIZE | low.getValue();
     }
 
     private static long parseSequence(String text) {
