@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The resources that a running process has used so far. Linux only. */
 public record ProcessUsage(long pid) {
@@ -16,6 +17,20 @@ public record ProcessUsage(long pid) {
                         .orElseThrow()
                         .toNanos()
                 * 1e-9;
+    }
+
+    /** Returns the CPU time of the live threads whose names start with {@code namePrefix}. */
+    public long getThreadCpuNanos(String namePrefix) throws IOException {
+        long totalNanos = 0;
+        try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+            for (Path thread : threads.toList()) {
+                if (Files.readString(thread.resolve("comm")).startsWith(namePrefix)) {
+                    totalNanos += Long.parseLong(
+                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+                }
+            }
+        }
+        return totalNanos;
     }
 
     public long getPeakResidentBytes() throws IOException {

@@ -1,5 +1,6 @@
 package io.edgetopk.benchmarks.ingest;
 
+import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.workload.stream.Workload;
 import java.io.File;
 import java.io.IOException;
@@ -80,7 +81,7 @@ public final class IngestBenchmark implements Callable<Integer> {
         try (var site = launchOptions.startSite(workload.getK(), 0)) {
             var load = new IngestLoad(site.getSiteUrl(), workload, singleUsePercent);
             load.sendEveryKey();
-            System.out.println("site pid " + site.getPid() + "\n");
+            System.out.println("site pid " + site.getUsage().pid() + "\n");
             System.out.println(
                     "| scenario | events/s | events/CPU-s | cores | HTTP ns/event | GC ns/event | p50 ms | p99 ms | p99.9 ms | max ms"
                             + " | disk B/event | peak RSS MB | 429s |\n" + "|---".repeat(13) + "|");
@@ -134,12 +135,13 @@ public final class IngestBenchmark implements Callable<Integer> {
 
     private void measureScenario(SiteProcess site, IngestLoad load, Scenario scenario)
             throws IOException, InterruptedException, ExecutionException {
-        double startCpuSeconds = site.getCpuSeconds();
-        long startHttpNanos = site.getThreadCpuNanos(HTTP_THREAD);
-        long startGcNanos = site.getThreadCpuNanos(GC_THREAD);
-        long startDiskBytes = site.getDiskWrittenBytes();
+        ProcessUsage usage = site.getUsage();
+        double startCpuSeconds = usage.getCpuSeconds();
+        long startHttpNanos = usage.getThreadCpuNanos(HTTP_THREAD);
+        long startGcNanos = usage.getThreadCpuNanos(GC_THREAD);
+        long startDiskBytes = usage.getDiskWrittenBytes();
         IngestLoad.Totals totals = load.runPhase(scenario, seconds);
-        double cpuSeconds = site.getCpuSeconds() - startCpuSeconds;
+        double cpuSeconds = usage.getCpuSeconds() - startCpuSeconds;
         Histogram latency = totals.latencyMicros();
         System.out.printf(
                 Locale.ROOT,
@@ -148,14 +150,14 @@ public final class IngestBenchmark implements Callable<Integer> {
                 totals.eventCount() / totals.seconds(),
                 totals.eventCount() / cpuSeconds,
                 cpuSeconds / totals.seconds(),
-                (site.getThreadCpuNanos(HTTP_THREAD) - startHttpNanos) / totals.eventCount(),
-                (site.getThreadCpuNanos(GC_THREAD) - startGcNanos) / totals.eventCount(),
+                (usage.getThreadCpuNanos(HTTP_THREAD) - startHttpNanos) / totals.eventCount(),
+                (usage.getThreadCpuNanos(GC_THREAD) - startGcNanos) / totals.eventCount(),
                 latency.getValueAtPercentile(50) / 1e3,
                 latency.getValueAtPercentile(99) / 1e3,
                 latency.getValueAtPercentile(99.9) / 1e3,
                 latency.getMaxValue() / 1e3,
-                (double) (site.getDiskWrittenBytes() - startDiskBytes) / totals.eventCount(),
-                site.getPeakResidentBytes() / 1_000_000,
+                (double) (usage.getDiskWrittenBytes() - startDiskBytes) / totals.eventCount(),
+                usage.getPeakResidentBytes() / 1_000_000,
                 totals.retryCount());
     }
 }

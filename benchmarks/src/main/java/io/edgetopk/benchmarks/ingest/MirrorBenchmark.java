@@ -1,5 +1,6 @@
 package io.edgetopk.benchmarks.ingest;
 
+import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.api.MirrorList;
@@ -78,7 +79,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
 
     private void measureScenario(String label, SiteProcess site, IngestLoad load, Scenario scenario)
             throws InterruptedException, ExecutionException {
-        double startSiteSeconds = site.getCpuSeconds();
+        double startSiteSeconds = site.getUsage().getCpuSeconds();
         double startMirrorSeconds = getMirrorCpuSeconds(site);
         IngestLoad.Totals totals = load.runPhase(scenario, seconds);
         Histogram latency = totals.latencyMicros();
@@ -88,7 +89,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
                 label,
                 scenario,
                 totals.eventCount() / totals.seconds(),
-                (site.getCpuSeconds() - startSiteSeconds) / totals.seconds(),
+                (site.getUsage().getCpuSeconds() - startSiteSeconds) / totals.seconds(),
                 (getMirrorCpuSeconds(site) - startMirrorSeconds) / totals.seconds(),
                 latency.getValueAtPercentile(50) / 1e3,
                 latency.getValueAtPercentile(99) / 1e3,
@@ -139,12 +140,12 @@ public final class MirrorBenchmark implements Callable<Integer> {
                 "SIGKILL and disk loss to first ack: %.1f s, with %,d MB of files and a peak RSS of %,d MB.%n%n",
                 getSecondsSince(killNanos),
                 site.listDataFiles().stream().mapToLong(File::length).sum() / 1_000_000,
-                site.getPeakResidentBytes() / 1_000_000);
+                site.getUsage().getPeakResidentBytes() / 1_000_000);
     }
 
     private static double getMirrorCpuSeconds(SiteProcess site) {
         return site.listMirrors().stream()
-                .mapToDouble(SiteProcess::getCpuSeconds)
+                .mapToDouble(mirror -> new ProcessUsage(mirror.pid()).getCpuSeconds())
                 .sum();
     }
 

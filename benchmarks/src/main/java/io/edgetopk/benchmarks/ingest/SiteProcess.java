@@ -3,6 +3,7 @@ package io.edgetopk.benchmarks.ingest;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.Json;
@@ -19,7 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** One site and one coordinator in a temporary directory, and the site's use of resources. Linux only. */
+/** One site and one coordinator in a temporary directory. */
 final class SiteProcess implements AutoCloseable {
     private static final int ANSWER_TIMEOUT_SECONDS = 60;
     private static final int POLL_INTERVAL_MS = 20;
@@ -92,8 +93,9 @@ final class SiteProcess implements AutoCloseable {
         mirrors.set(0, restartNode(mirrors.get(0), manifest.at("/mirrors/0"), /* deletesData= */ true));
     }
 
-    long getPid() {
-        return site.pid();
+    /** Returns the usage of the site's current process. */
+    ProcessUsage getUsage() {
+        return new ProcessUsage(site.pid());
     }
 
     /** Kills the site and starts it again. Returns when it is ready, with the {@link System#nanoTime()} of the kill. */
@@ -112,37 +114,6 @@ final class SiteProcess implements AutoCloseable {
     /** Returns the files in the site's data directory. */
     List<File> listDataFiles() {
         return List.of(requireNonNull(new File(manifest.at("/sites/0/data_dir").asText()).listFiles()));
-    }
-
-    /** Returns the user and system time of all of the site's threads. */
-    double getCpuSeconds() {
-        return getCpuSeconds(site);
-    }
-
-    static double getCpuSeconds(ProcessHandle process) {
-        return process.info().totalCpuDuration().orElseThrow().toNanos() * 1e-9;
-    }
-
-    /** Returns the CPU time of the site's live threads whose names start with {@code namePrefix}. */
-    long getThreadCpuNanos(String namePrefix) throws IOException {
-        long totalNanos = 0;
-        try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(getPid()), "task"))) {
-            for (Path thread : threads.toList()) {
-                if (Files.readString(thread.resolve("comm")).startsWith(namePrefix)) {
-                    totalNanos += Long.parseLong(
-                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
-                }
-            }
-        }
-        return totalNanos;
-    }
-
-    long getPeakResidentBytes() throws IOException {
-        return 1024 * readProcField("status", "VmHWM:");
-    }
-
-    long getDiskWrittenBytes() throws IOException {
-        return readProcField("io", "write_bytes:");
     }
 
     @Override
@@ -193,14 +164,5 @@ final class SiteProcess implements AutoCloseable {
     private void killNodes() {
         site.destroyForcibly();
         mirrors.forEach(ProcessHandle::destroyForcibly);
-    }
-
-    private long readProcField(String fileName, String field) throws IOException {
-        List<String> lines = Files.readAllLines(Path.of("/proc", Long.toString(getPid()), fileName));
-        String line = lines.stream()
-                .filter(text -> text.startsWith(field))
-                .findFirst()
-                .orElseThrow();
-        return Long.parseLong(line.replaceAll("\\D", ""));
     }
 }

@@ -2,6 +2,7 @@ package io.edgetopk.benchmarks.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.workload.stream.SiteStream;
 import io.edgetopk.workload.stream.Workload;
 import java.io.BufferedOutputStream;
@@ -62,14 +63,14 @@ final class ValkeyPeer {
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         try (Socket socket = connect(port)) {
-            return new ValkeyPeer(workload, socket).runLoad(server.toHandle(), seconds);
+            return new ValkeyPeer(workload, socket).runLoad(new ProcessUsage(server.pid()), seconds);
         } finally {
             server.destroyForcibly().waitFor();
             SiteProcess.deleteRecursively(directory);
         }
     }
 
-    private double runLoad(ProcessHandle server, double seconds) throws IOException {
+    private double runLoad(ProcessUsage server, double seconds) throws IOException {
         int[] keyIds = new int[BATCH_SIZE];
         for (long start = 0; start < workload.getKeyIdLimit(); start += BATCH_SIZE) {
             long firstIndex = start;
@@ -77,7 +78,7 @@ final class ValkeyPeer {
             incrementKeys(keyIds);
         }
         SiteStream stream = workload.openStream(0);
-        double startCpuSeconds = SiteProcess.getCpuSeconds(server);
+        double startCpuSeconds = server.getCpuSeconds();
         long position = 0;
         for (long endNanos = System.nanoTime() + (long) (seconds * 1e9);
                 System.nanoTime() < endNanos;
@@ -85,7 +86,7 @@ final class ValkeyPeer {
             stream.readKeyIds(position, keyIds, BATCH_SIZE);
             incrementKeys(keyIds);
         }
-        return position / (SiteProcess.getCpuSeconds(server) - startCpuSeconds);
+        return position / (server.getCpuSeconds() - startCpuSeconds);
     }
 
     private void incrementKeys(int[] keyIds) throws IOException {
