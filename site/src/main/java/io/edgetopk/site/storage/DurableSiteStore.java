@@ -9,12 +9,9 @@ import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The origin of a log's frames: turns batches into frames, and decides when the table spills. */
 final class DurableSiteStore implements SiteStore {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DurableSiteStore.class);
     private static final AppendResult.Refused DISK_FULL = new AppendResult.Refused(
             AppendResult.Reason.DISK_FULL, "the site cannot write to its data directory, whose disk may be full");
     private static final AppendResult.Refused OVERLOADED = new AppendResult.Refused(
@@ -289,9 +286,6 @@ final class DurableSiteStore implements SiteStore {
         if (written) {
             markKeysLogged();
         }
-        if (written == writeFailed) {
-            LOGGER.warn(written ? "the log accepts writes again" : DISK_FULL.message());
-        }
         writeFailed = !written;
         return written;
     }
@@ -303,13 +297,13 @@ final class DurableSiteStore implements SiteStore {
 
     /** Writes, syncs and applies one record in a frame of its own. */
     private boolean trySaveRecord(Consumer<ByteWriter> recordWriter) {
-        if (!tryAppendFrame(recordWriter)) {
+        var record = new ByteWriter();
+        recordWriter.accept(record);
+        if (!tryAppendFrame(output -> output.writeBytes(record.getBytes(), 0, record.getSize()))) {
             writeFailed = true;
             return false;
         }
         log.sync();
-        var record = new ByteWriter();
-        recordWriter.accept(record);
         applyRecords(record);
         return true;
     }

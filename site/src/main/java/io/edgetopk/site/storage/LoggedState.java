@@ -250,7 +250,7 @@ final class LoggedState implements ReplicaStore {
     }
 
     static boolean isDataFile(String name) {
-        return name.matches("(" + String.join("|", FILE_PREFIXES) + ")[0-9a-f]{16}(-[0-9a-f]{16})?(\\.tmp)?");
+        return name.matches("(" + String.join("|", FILE_PREFIXES) + ")" + StoreDirectory.NUMBERS_PATTERN + "(\\.tmp)?");
     }
 
     private static Stream<String> listStoreFiles(StoreDirectory directory) throws IOException {

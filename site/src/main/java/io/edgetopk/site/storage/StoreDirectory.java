@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A store's disk, and the background tasks that work on it. Only the writer thread starts tasks. */
 final class StoreDirectory implements Closeable {
+    /** What follows the prefix in a file name: a position, or a range of spills. */
+    static final String NUMBERS_PATTERN = "[0-9a-f]{16}(-[0-9a-f]{16})?";
+
     private final Disk disk;
     private final Executor executor;
     private final List<BackgroundTask<?>> tasks = new ArrayList<>();
@@ -29,7 +32,7 @@ final class StoreDirectory implements Closeable {
     /** Returns the complete files whose name starts with {@code prefix}, in ascending order. */
     List<String> listFiles(String prefix) throws IOException {
         return disk.listFiles().stream()
-                .filter(name -> name.matches(prefix + "[0-9a-f]{16}(-[0-9a-f]{16})?"))
+                .filter(name -> name.matches(prefix + NUMBERS_PATTERN))
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,7 @@ final class WriteAheadLog implements Closeable {
     private long preallocatedPosition;
 
     private long retainedPosition = Long.MAX_VALUE;
+    private boolean isFailing;
 
     /** Opens the segments that hold {@code startPosition} and what follows. {@link #replay} must be called next. */
     WriteAheadLog(StoreDirectory directory, long logId, long startPosition, long segmentBytes) throws IOException {
@@ -81,7 +83,7 @@ final class WriteAheadLog implements Closeable {
                     throw createCorruption("the log has a gap there");
                 }
                 ByteReader payload;
-                while ((payload = Blocks.readBlock(segment, endPosition - start, size, endPosition ^ logId, buffer))
+                while ((payload = Blocks.readBlock(segment, endPosition - start, size, getTag(endPosition), buffer))
                         != null) {
                     endPosition += buffer.getSize();
                     handler.handleFrame(payload);
@@ -113,9 +115,10 @@ final class WriteAheadLog implements Closeable {
             if (endPosition > preallocatedPosition && length <= MAX_PREALLOCATED_FRAME_BYTES) {
                 preallocateZeros();
             }
+            reportWriteResult(null);
             return true;
         } catch (IOException writeFailure) {
-            LOGGER.debug("cannot write the log at position={}", endPosition, writeFailure);
+            reportWriteResult(writeFailure);
             try {
                 truncateAndSync();
             } catch (IOException e) {
@@ -137,7 +140,7 @@ final class WriteAheadLog implements Closeable {
             directory.writeFile(segment, 0, frames, frames.length);
             segment.sync();
         } catch (IOException e) {
-            LOGGER.debug("cannot write the log at position={}", endPosition, e);
+            reportWriteResult(e);
             disk.deleteFile(temporaryName);
             return false;
         }
@@ -146,6 +149,7 @@ final class WriteAheadLog implements Closeable {
         endPosition += frames.length;
         syncedPosition = endPosition;
         commitMark.update(syncedPosition);
+        reportWriteResult(null);
         return true;
     }
 
@@ -214,6 +218,16 @@ final class WriteAheadLog implements Closeable {
         try (commitMark) {
             lastSegment.close();
         }
+    }
+
+    /** Logs the first of consecutive failures, and the success that ends them. */
+    private void reportWriteResult(@Nullable IOException failure) {
+        if (failure != null && !isFailing) {
+            LOGGER.warn("Cannot write the log at position={}: {}", endPosition, failure.getMessage());
+        } else if (failure == null && isFailing) {
+            LOGGER.info("The log accepts writes again");
+        }
+        isFailing = failure != null;
     }
 
     /** Lets the next syncs overwrite allocated blocks, which changes no file metadata (journal/site-log.md). */
