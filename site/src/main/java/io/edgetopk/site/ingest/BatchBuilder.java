@@ -59,12 +59,12 @@ final class BatchBuilder {
     /**
      * Adds the event in {@code bytes[start..end)}, a key or an access-log line. Returns false if it is invalid.
      *
-     * @param isUtf8Line true if the caller knows that the bytes are UTF-8 without a line feed, which saves a scan
+     * @param isAsciiLine true if the caller has seen neither a line feed nor a non-ASCII byte, which saves a scan
      */
-    boolean addRecord(int line, byte[] bytes, int start, int end, boolean isUtf8Line) {
+    boolean addRecord(int line, byte[] bytes, int start, int end, boolean isAsciiLine) {
         Rejection rejection;
         if (accessLogParser == null) {
-            rejection = addKey(bytes, start, end, isUtf8Line);
+            rejection = addKey(bytes, start, end, isAsciiLine);
         } else {
             rejection = accessLogParser.parse(bytes, start, end);
             if (rejection == null) {
@@ -73,7 +73,7 @@ final class BatchBuilder {
                         accessLogParser.getKeyBuffer(),
                         keyStart,
                         keyStart + accessLogParser.getKeyLength(),
-                        isUtf8Line);
+                        isAsciiLine);
             }
         }
         if (rejection != null) {
@@ -101,9 +101,9 @@ final class BatchBuilder {
         return errors;
     }
 
-    private @Nullable Rejection addKey(byte[] bytes, int start, int end, boolean isUtf8Line) {
+    private @Nullable Rejection addKey(byte[] bytes, int start, int end, boolean isAsciiLine) {
         Rejection rejection =
-                isUtf8Line ? KeyValidator.validateLength(end - start) : validator.validateKey(bytes, start, end);
+                isAsciiLine ? KeyValidator.validateLength(end - start) : validator.validateKey(bytes, start, end);
         if (rejection == null) {
             if (batch.getEventCount() == maxEventCount) {
                 throw new HttpException(

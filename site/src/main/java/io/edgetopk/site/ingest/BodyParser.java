@@ -17,7 +17,7 @@ final class BodyParser {
 
     @FunctionalInterface
     private interface LineConsumer {
-        void acceptLine(int line, byte[] bytes, int start, int end);
+        void acceptLine(int line, byte[] bytes, int start, int end, boolean isAscii);
     }
 
     private BodyParser() {}
@@ -36,18 +36,17 @@ final class BodyParser {
         }
         var builder = new BatchBuilder(options, bytes, start, end, memoryReserver);
         if (options.syntax() == IngestOptions.Syntax.LINES) {
-            boolean isUtf8 = Utf8Check.isValid(bytes, start, end);
-            splitLines(
-                    bytes,
-                    start,
-                    end,
-                    builder,
-                    (line, text, from, to) -> builder.addRecord(line, text, from, to, isUtf8));
+            splitLines(bytes, start, end, builder, builder::addRecord);
             return builder;
         }
         try (var json = new JsonRecordReader(options, builder)) {
             if (options.syntax() == IngestOptions.Syntax.JSON_LINES) {
-                splitLines(bytes, start, end, builder, json::readLine);
+                splitLines(
+                        bytes,
+                        start,
+                        end,
+                        builder,
+                        (line, text, from, to, isAscii) -> json.readLine(line, text, from, to));
             } else {
                 json.readDocument(bytes, start, end);
             }
@@ -76,16 +75,19 @@ final class BodyParser {
     }
 
     private static void splitLines(byte[] bytes, int start, int end, BatchBuilder builder, LineConsumer consumer) {
-        var lineFeeds = new LineFeedScanner(bytes, start, end);
         int lineStart = start;
         for (int line = 1; lineStart < end; line++) {
-            int lineFeed = lineFeeds.findNext();
+            int lineFeed = ByteArrays.findLineFeedOrNonAscii(bytes, lineStart, end);
+            boolean isAscii = lineFeed == end || bytes[lineFeed] == '\n';
+            if (!isAscii) {
+                lineFeed = ByteArrays.find(bytes, lineFeed, end, '\n');
+            }
             boolean endsWithCrLf = lineFeed < end && lineFeed > lineStart && bytes[lineFeed - 1] == '\r';
             int lineEnd = endsWithCrLf ? lineFeed - 1 : lineFeed;
             if (lineEnd - lineStart > MAX_LINE_BYTES) {
                 builder.rejectRecord(line, Rejection.LINE_TOO_LONG.getDescription());
             } else if (lineEnd > lineStart) {
-                consumer.acceptLine(line, bytes, lineStart, lineEnd);
+                consumer.acceptLine(line, bytes, lineStart, lineEnd, isAscii);
             }
             lineStart = lineFeed + 1;
         }
