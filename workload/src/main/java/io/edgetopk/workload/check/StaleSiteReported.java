@@ -4,7 +4,8 @@ import io.edgetopk.client.api.TopK;
 
 /**
  * P4, the part that holds under any fault: an answer that omits an event acknowledged more than 2 s before the read
- * started lists the event's site as stale, and an answer with a stale site is not {@code live}.
+ * started lists the event's site as stale, and an answer with a stale site is not {@code live}. Only
+ * the ranking over reachable sites may exclude a site.
  */
 final class StaleSiteReported {
     private final BatchHistory batches;
@@ -30,6 +31,9 @@ final class StaleSiteReported {
     }
 
     void checkStatus(TopK answer) {
+        if (!answer.excludedSites().isEmpty()) {
+            violations.add(Promise.P4, "version=" + answer.version() + " excludes sites " + answer.excludedSites());
+        }
         for (TopK.Site site : answer.sites()) {
             if (answer.status() == TopK.Status.LIVE && site.stale() && site.state() != TopK.SiteState.RETIRED) {
                 violations.add(

@@ -297,6 +297,14 @@ class HistoryCheckerTest {
         assertOnlyViolated(Promise.COUNT_BOUNDS);
     }
 
+    @Test
+    void reportsReachableRankingThatIsServedAsTheMainAnswer() {
+        List<TopK.Site> sites = List.of(createSite(S1, 6), createSite(S2, 5));
+        recordRead("r1", 900, 1000, createAnswer(2, TopK.Status.LIVE, "a:2 b:2 z:1", sites, List.of("s2")));
+
+        assertOnlyViolated(Promise.P4);
+    }
+
     private void assertOnlyViolated(Promise promise) {
         assertThat(checker.finish()).extracting(Violation::promise).containsOnly(promise);
     }
