@@ -5,8 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.OptionalLong;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -15,9 +14,7 @@ import org.HdrHistogram.Histogram;
  */
 final class AnswerDelay {
     private final BatchHistory batches;
-
-    /** For each log, the time at which each watermark that exceeded all earlier ones was received. */
-    private final Map<LogId, NavigableMap<Long, Long>> arrivalTimesMs = new HashMap<>();
+    private final Map<LogId, WatermarkArrivals> arrivalsByLog = new HashMap<>();
 
     /** The times of the first answer, and of those that advanced a watermark. */
     private final List<Long> freshAnswerTimesMs = new ArrayList<>();
@@ -32,11 +29,7 @@ final class AnswerDelay {
         lastReadMs = Math.max(lastReadMs, read.completedAtMs());
         boolean isFresh = freshAnswerTimesMs.isEmpty();
         for (TopK.Site site : read.answer().sites()) {
-            NavigableMap<Long, Long> arrivals = arrivalTimesMs.computeIfAbsent(LogId.of(site), id -> new TreeMap<>());
-            if (arrivals.ceilingKey(site.watermark()) == null) {
-                arrivals.put(site.watermark(), read.completedAtMs());
-                isFresh = true;
-            }
+            isFresh |= getArrivals(LogId.of(site)).add(site.watermark(), read.completedAtMs());
         }
         if (isFresh) {
             freshAnswerTimesMs.add(read.completedAtMs());
@@ -62,7 +55,7 @@ final class AnswerDelay {
     }
 
     private DelayStatistics getLogStatistics(BatchLog log, long fromMs, long toMs, long longestGapMs) {
-        NavigableMap<Long, Long> arrivals = arrivalTimesMs.getOrDefault(log.getId(), new TreeMap<>());
+        WatermarkArrivals arrivals = getArrivals(log.getId());
         Histogram delaysMs = new Histogram(3);
         long maxDelayMs = 0;
         long lateEventCount = 0;
@@ -72,14 +65,14 @@ final class AnswerDelay {
             if (batch.acknowledgedAtMs() < fromMs || batch.acknowledgedAtMs() >= toMs) {
                 continue;
             }
-            Map.Entry<Long, Long> arrival = arrivals.ceilingEntry(batch.watermark());
-            long countedAtMs = Math.max(arrival == null ? lastReadMs : arrival.getValue(), batch.acknowledgedAtMs());
+            OptionalLong arrivalMs = arrivals.findArrivalMs(batch.watermark());
+            long countedAtMs = Math.max(arrivalMs.orElse(lastReadMs), batch.acknowledgedAtMs());
             long delayMs = countedAtMs - batch.acknowledgedAtMs();
             long eventCount = batch.watermark() - batch.first() + 1;
             delaysMs.recordValueWithCount(delayMs, eventCount);
             maxDelayMs = Math.max(maxDelayMs, delayMs);
             lateEventCount += delayMs > HistoryChecker.FRESHNESS_BOUND_MS ? eventCount : 0;
-            uncountedEventCount += arrival == null ? eventCount : 0;
+            uncountedEventCount += arrivalMs.isEmpty() ? eventCount : 0;
         }
         return new DelayStatistics(
                 maxDelayMs,
@@ -89,6 +82,10 @@ final class AnswerDelay {
                 lateEventCount,
                 uncountedEventCount,
                 uncountedEventCount > 0 ? Math.max(longestGapMs, getOpenGapMs()) : longestGapMs);
+    }
+
+    private WatermarkArrivals getArrivals(LogId log) {
+        return arrivalsByLog.computeIfAbsent(log, id -> new WatermarkArrivals());
     }
 
     private long getOpenGapMs() {

@@ -13,7 +13,7 @@ final class CountShard {
     private static final int CHUNK_SIZE = 4096;
 
     private final int[] chunk = new int[CHUNK_SIZE];
-    private final IntSet candidates = new IntOpenHashSet();
+    private final IntOpenHashSet candidates = new IntOpenHashSet();
     private long[] counts = new long[0];
     private long threshold = 1;
 
@@ -60,6 +60,7 @@ final class CountShard {
             }
         } else {
             candidates.removeIf(keyId -> counts[keyId] < newThreshold);
+            candidates.trim(); // Iteration visits every slot, and the set once held every key that had occurred.
         }
         threshold = newThreshold;
     }

@@ -64,7 +64,7 @@ public final class Oracle {
 
     private void setThreshold(long newThreshold) {
         threshold = newThreshold;
-        shards.forEach(shard -> shard.setThreshold(newThreshold));
+        shards.parallelStream().forEach(shard -> shard.setThreshold(newThreshold));
     }
 
     private void moveWatermarks(Map<LogId, Long> newWatermarks) {
