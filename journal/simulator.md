@@ -60,8 +60,19 @@ The first run of `plant-bugs` missed 4 of 18 in 1,000 seeds, which showed gaps i
 | No sync after recovery | It needs a kill between a write and its sync, and then a power loss inside the next recovery | A crashing disk now keeps crashing, in recoveries too |
 | Order rules ignored | The planner uses them only between steady keys that are close | A stream of that shape did not help: order rules appeared in 5 of its 35 runs, and the planner removes them before keys meet. A check that every committed certificate is true did |
 
-The script's least reliable bug is the missing sync after a recovery: caught after 441 seeds on one commit, and missed in
-3,000 on a later one.
+The missing sync after a recovery was then caught after 441 seeds on one commit, and missed in 3,000 on a later one. The
+log had begun to preallocate zeros, and a recovery that cuts them off syncs anyway. The bug now matters only if the
+unsynced frame is the last of its segment, and the next process also finds that segment full.
+
+| change, each on top of those before | result |
+|---|---|
+| Half of the repeated crashes come at a sync | Missed in 600 seeds; replaced by the fault below |
+| After each recovery of an unmirrored site, a copy of the disk loses power and is recovered too | Missed in 400 |
+| A fault that crashes in the next sync; segments from 100 bytes instead of 500 | Fails 3 of 1,000 |
+| A restart keeps the store's settings 7 times in 10 | Fails 7 of 1,000, all in the check on the copy |
+
+No simulated replica submitted the barrier that a real one submits after a start. Now each does, and a phase cuts a
+follower's power and requires the sites to drop their dead links. A leader that ignores that barrier fails within 20 seeds.
 
 One bug is still missed, and is not in the script: a verifier that ignores the slack of an order rule. It was caught once,
 after 676 seeds, and then not in 1,500. It matters only if two keys meet while an order rule holds. `VerifierPropertiesTest`

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After each call the driver handles the output and arms a timer for {@link #getNextDeadlineMs()}. An answer is
  * current only after a {@link Commands#barrier()} that was submitted after the read arrived.
  */
-public final class CoordinatorProtocol {
+public final class CoordinatorProtocol implements LinkProtocol {
     private final CoordinatorSettings settings;
 
     /** The authenticated site of each open link. */
@@ -52,10 +53,12 @@ public final class CoordinatorProtocol {
         return Output.create();
     }
 
+    @Override
     public Output handleDisconnected(long linkId, long nowMs) {
         return runStep(nowMs, output -> removeLink(linkId));
     }
 
+    @Override
     public Output handleMessage(long linkId, byte[] frame, long nowMs) {
         return runStep(nowMs, output -> {
             String siteId = siteIds.get(linkId);
@@ -70,11 +73,12 @@ public final class CoordinatorProtocol {
         });
     }
 
+    @Override
     public Output handleTimer(long nowMs) {
         return runStep(nowMs, output -> {});
     }
 
-    /** Returns when {@link #handleTimer} is due, or {@link Long#MAX_VALUE} if it is not needed. */
+    @Override
     public long getNextDeadlineMs() {
         return leader == null ? Long.MAX_VALUE : leader.getNextDeadlineMs();
     }

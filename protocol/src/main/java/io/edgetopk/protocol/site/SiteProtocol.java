@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * ignores plans on the others. After each call the driver handles the output and arms a timer for {@link
  * #getNextDeadlineMs()}.
  */
-public final class SiteProtocol {
+public final class SiteProtocol implements LinkProtocol {
     /** How long a restarted site lets the coordinator check its log before it acknowledges without that check. */
     private static final long LOG_CHECK_TIMEOUT_MS = 2500;
 
@@ -103,6 +104,7 @@ public final class SiteProtocol {
         return output;
     }
 
+    @Override
     public Output handleDisconnected(long linkId, long nowMs) {
         removeLink(linkId, nowMs);
         return Output.create();
@@ -112,6 +114,7 @@ public final class SiteProtocol {
      * Handles a disconnection by TCP's timeout. An election would have ended within that time, so the loss of the
      * leader's link needs no further wait before a relay.
      */
+    @Override
     public Output handleTimedOut(long linkId, long nowMs) {
         boolean wasLeaderLink = leader != null && leader.linkId() == linkId;
         removeLink(linkId, nowMs);
@@ -121,6 +124,7 @@ public final class SiteProtocol {
         return Output.create();
     }
 
+    @Override
     public Output handleMessage(long linkId, byte[] frame, long nowMs) {
         Output output = Output.create();
         if (!linkIds.contains(linkId)) {
@@ -136,6 +140,7 @@ public final class SiteProtocol {
         return output;
     }
 
+    @Override
     public Output handleTimer(long nowMs) {
         Output output = Output.create();
         if (nowMs >= logCheckDeadlineMs) {
@@ -155,7 +160,7 @@ public final class SiteProtocol {
         return output;
     }
 
-    /** Returns when {@link #handleTimer} is due, or {@link Long#MAX_VALUE} if it is not needed. */
+    @Override
     public long getNextDeadlineMs() {
         Reporter reporter = leader == null ? null : leader.reporter();
         return Math.min(

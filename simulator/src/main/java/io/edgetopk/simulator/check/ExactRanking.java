@@ -17,7 +17,7 @@ final class ExactRanking {
 
     ExactRanking(Map<String, Ledger> ledgers, List<Key> keys) {
         this.ledgers = ledgers;
-        // The oracle's logs are the branches of the ledgers: a branch id takes the place of the generation.
+        // The oracle's logs are the branches of the ledgers: a branch id is passed as the generation.
         this.oracle = new Oracle(
                 new EventSource() {
                     @Override

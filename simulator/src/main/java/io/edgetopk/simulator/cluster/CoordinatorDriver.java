@@ -12,14 +12,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a coordinator replica: its state machine, its position in the log and its belief about the leader. */
-final class CoordinatorDriver extends ProtocolDriver {
+final class CoordinatorDriver extends ProtocolDriver<CoordinatorProtocol> {
     private static final long SUBMISSION_TIMEOUT_US = 2 * SECOND_US;
     private static final long MIN_LEADER_TIMEOUT_US = 300 * MILLISECOND_US;
     private static final long MAX_LEADER_TIMEOUT_US = 3 * SECOND_US;
 
     private final Cluster cluster;
     private final CoordinatorNode node;
-    private final CoordinatorProtocol protocol;
     private final IdentityHashMap<byte[], Consumer<CoordinatorProtocol>> applyHandlers = new IdentityHashMap<>();
     private long appliedCount;
     private long believedTerm;
@@ -27,14 +26,9 @@ final class CoordinatorDriver extends ProtocolDriver {
     private long leaderDeadlineUs;
 
     CoordinatorDriver(Cluster cluster, CoordinatorNode node, SimulatedProcess process, CoordinatorProtocol protocol) {
-        super(node.getHost(), process, cluster.getObserver());
+        super(protocol, node.getHost(), process, cluster.getObserver());
         this.cluster = cluster;
         this.node = node;
-        this.protocol = protocol;
-    }
-
-    CoordinatorProtocol getProtocol() {
-        return protocol;
     }
 
     @Nullable
@@ -44,8 +38,8 @@ final class CoordinatorDriver extends ProtocolDriver {
 
     Socket.Listener accept(Socket socket, String siteId) {
         long linkId = allocateLinkId();
-        Socket.Listener listener = attach(linkId, socket, () -> {});
-        process.execute(() -> call(nowMs -> protocol.handleConnected(linkId, siteId, nowMs)));
+        Socket.Listener listener = attachSocket(linkId, socket, () -> {});
+        process.execute(() -> callProtocol(nowMs -> protocol.handleConnected(linkId, siteId, nowMs)));
         return listener;
     }
 
@@ -67,7 +61,7 @@ final class CoordinatorDriver extends ProtocolDriver {
     private void changeLeader(long term, @Nullable CoordinatorNode leader) {
         believedTerm = term;
         believedLeader = leader;
-        call(nowMs -> protocol.handleLeaderChanged(term, leader == node, nowMs));
+        callProtocol(nowMs -> protocol.handleLeaderChanged(term, leader == node, nowMs));
     }
 
     ReplicatedLog.Snapshot createSnapshot() {
@@ -92,7 +86,7 @@ final class CoordinatorDriver extends ProtocolDriver {
         while (appliedCount < entryCount) {
             long index = appliedCount++;
             ReplicatedLog.Entry entry = cluster.getLog().getEntry(index);
-            call(nowMs -> protocol.handleCommitted(entry.stamp(), entry.command(), nowMs));
+            callProtocol(nowMs -> protocol.handleCommitted(entry.stamp(), entry.command(), nowMs));
             observer.handleApplied(node, protocol, index, entry);
             Consumer<CoordinatorProtocol> applyHandler = applyHandlers.remove(entry.command());
             if (applyHandler != null) {
@@ -136,27 +130,7 @@ final class CoordinatorDriver extends ProtocolDriver {
     @Override
     void handleOutput(Output output) {
         for (Output.Proposal proposal : output.proposals()) {
-            submit(node, proposal.command(), applied -> {}, () -> call(protocol::handleProposalFailed));
+            submit(node, proposal.command(), applied -> {}, () -> callProtocol(protocol::handleProposalFailed));
         }
-    }
-
-    @Override
-    Output handleMessage(long linkId, byte[] frame, long nowMs) {
-        return protocol.handleMessage(linkId, frame, nowMs);
-    }
-
-    @Override
-    Output handleDisconnected(long linkId, long nowMs) {
-        return protocol.handleDisconnected(linkId, nowMs);
-    }
-
-    @Override
-    Output handleTimer(long nowMs) {
-        return protocol.handleTimer(nowMs);
-    }
-
-    @Override
-    long getNextDeadlineMs() {
-        return protocol.getNextDeadlineMs();
     }
 }

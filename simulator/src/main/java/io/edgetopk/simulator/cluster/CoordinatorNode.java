@@ -84,7 +84,7 @@ public final class CoordinatorNode extends Node {
 
     /** Returns the state machine of the latest process, for inspection. */
     public CoordinatorProtocol getProtocol() {
-        return getDriver().getProtocol();
+        return getDriver().protocol;
     }
 
     /** Returns the real time that the latest process has spent in the protocol class. */

@@ -1,5 +1,6 @@
 package io.edgetopk.simulator.cluster;
 
+import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.simulator.core.DeadlineTimer;
 import io.edgetopk.simulator.core.SimulatedProcess;
@@ -10,9 +11,10 @@ import java.util.Map;
 import java.util.function.LongFunction;
 
 /** Connects one instance of a protocol class to sockets and a timer, for the lifetime of one process. */
-abstract class ProtocolDriver {
+abstract class ProtocolDriver<P extends LinkProtocol> {
     static final int MAX_FRAME_BYTES = 4 << 20;
 
+    final P protocol;
     final Host host;
     final SimulatedProcess process;
     final ClusterObserver observer;
@@ -21,24 +23,13 @@ abstract class ProtocolDriver {
     private long lastLinkId;
     private long busyNanos;
 
-    ProtocolDriver(Host host, SimulatedProcess process, ClusterObserver observer) {
+    ProtocolDriver(P protocol, Host host, SimulatedProcess process, ClusterObserver observer) {
+        this.protocol = protocol;
         this.host = host;
         this.process = process;
         this.observer = observer;
-        this.timer = new DeadlineTimer(process, () -> call(this::handleTimer));
+        this.timer = new DeadlineTimer(process, () -> callProtocol(protocol::handleTimer));
     }
-
-    abstract Output handleMessage(long linkId, byte[] frame, long nowMs);
-
-    abstract Output handleDisconnected(long linkId, long nowMs);
-
-    Output handleTimedOut(long linkId, long nowMs) {
-        return handleDisconnected(linkId, nowMs);
-    }
-
-    abstract Output handleTimer(long nowMs);
-
-    abstract long getNextDeadlineMs();
 
     /** Does whatever else the node does after a call into the protocol. */
     abstract void handleOutput(Output output);
@@ -49,10 +40,10 @@ abstract class ProtocolDriver {
     }
 
     /** Calls {@code handler} with the monotonic clock, carries out its output and re-arms the timer. */
-    final void call(LongFunction<Output> handler) {
+    final void callProtocol(LongFunction<Output> handler) {
         long startNanos = System.nanoTime();
         Output output = handler.apply(process.getClock().getMonotonicMs());
-        long deadlineMs = getNextDeadlineMs();
+        long deadlineMs = protocol.getNextDeadlineMs();
         busyNanos += System.nanoTime() - startNanos;
         for (Output.Send send : output.sends()) {
             if (send.frame().length > MAX_FRAME_BYTES) {
@@ -85,14 +76,14 @@ abstract class ProtocolDriver {
     }
 
     /** Routes the events of {@code socket} to the protocol. {@code closeHandler} runs after its disconnection. */
-    final Socket.Listener attach(long linkId, Socket socket, Runnable closeHandler) {
+    final Socket.Listener attachSocket(long linkId, Socket socket, Runnable closeHandler) {
         sockets.put(linkId, socket);
         return new Socket.Listener() {
             @Override
             public void handleFrame(byte[] frame) {
                 process.execute(() -> {
                     if (sockets.containsKey(linkId)) {
-                        call(nowMs -> handleMessage(linkId, frame, nowMs));
+                        callProtocol(nowMs -> protocol.handleMessage(linkId, frame, nowMs));
                     }
                 });
             }
@@ -101,8 +92,9 @@ abstract class ProtocolDriver {
             public void handleClosed() {
                 process.execute(() -> {
                     sockets.remove(linkId);
-                    call(nowMs ->
-                            socket.hasTimedOut() ? handleTimedOut(linkId, nowMs) : handleDisconnected(linkId, nowMs));
+                    callProtocol(nowMs -> socket.hasTimedOut()
+                            ? protocol.handleTimedOut(linkId, nowMs)
+                            : protocol.handleDisconnected(linkId, nowMs));
                     closeHandler.run();
                 });
             }

@@ -15,31 +15,25 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a site: it keeps a link to every replica, and one through a relay while the protocol needs that. */
-final class SiteDriver extends ProtocolDriver {
+final class SiteDriver extends ProtocolDriver<SiteProtocol> {
     private static final long MIN_RECONNECT_DELAY_US = 100 * MILLISECOND_US;
     private static final long MAX_RECONNECT_DELAY_US = 500 * MILLISECOND_US;
     private static final long RELAY_CHECK_INTERVAL_US = 250 * MILLISECOND_US;
     private static final long RELAY_TIMEOUT_US = 3 * SECOND_US;
 
     private final Cluster cluster;
-    private final SiteProtocol protocol;
     private boolean relayInUse;
     private int nextRelayIndex;
 
     SiteDriver(Cluster cluster, Host host, SimulatedProcess process, SiteProtocol protocol) {
-        super(host, process, cluster.getObserver());
+        super(protocol, host, process, cluster.getObserver());
         this.cluster = cluster;
-        this.protocol = protocol;
-    }
-
-    SiteProtocol getProtocol() {
-        return protocol;
     }
 
     void start() {
         cluster.getCoordinators().forEach(this::scheduleConnect);
         process.repeat(RELAY_CHECK_INTERVAL_US, this::checkRelay);
-        call(protocol::handleTimer);
+        callProtocol(protocol::handleTimer);
     }
 
     private void scheduleConnect(CoordinatorNode replica) {
@@ -52,8 +46,8 @@ final class SiteDriver extends ProtocolDriver {
             CoordinatorNode replica, Route.@Nullable Relay relay, LongConsumer linkHandler, Runnable endHandler) {
         var client = new Network.Endpoint(process, socket -> {
             long linkId = allocateLinkId();
-            var listener = attach(linkId, socket, endHandler);
-            call(nowMs -> protocol.handleConnected(linkId, relay != null));
+            var listener = attachSocket(linkId, socket, endHandler);
+            callProtocol(nowMs -> protocol.handleConnected(linkId, relay != null));
             linkHandler.accept(linkId);
             return listener;
         });
@@ -89,31 +83,6 @@ final class SiteDriver extends ProtocolDriver {
         } else {
             closeLink(linkId);
         }
-    }
-
-    @Override
-    Output handleMessage(long linkId, byte[] frame, long nowMs) {
-        return protocol.handleMessage(linkId, frame, nowMs);
-    }
-
-    @Override
-    Output handleDisconnected(long linkId, long nowMs) {
-        return protocol.handleDisconnected(linkId, nowMs);
-    }
-
-    @Override
-    Output handleTimedOut(long linkId, long nowMs) {
-        return protocol.handleTimedOut(linkId, nowMs);
-    }
-
-    @Override
-    Output handleTimer(long nowMs) {
-        return protocol.handleTimer(nowMs);
-    }
-
-    @Override
-    long getNextDeadlineMs() {
-        return protocol.getNextDeadlineMs();
     }
 
     @Override

@@ -31,6 +31,6 @@ public final class SiteNode extends Node {
 
     /** Returns why the latest process refuses events, if it does. */
     public Optional<String> getIngestRefusal() {
-        return Objects.requireNonNull(driver).getProtocol().getIngestRefusal();
+        return Objects.requireNonNull(driver).protocol.getIngestRefusal();
     }
 }

@@ -64,7 +64,7 @@ final class FaultInjector {
     void start() {
         world.scheduler.schedule(random.nextLong(maxIntervalUs), () -> {
             if (!stopped && !kinds.isEmpty()) {
-                inject(drawElement(random, kinds));
+                injectFault(drawElement(random, kinds));
                 faultCount++;
                 start();
             }
@@ -74,12 +74,12 @@ final class FaultInjector {
     /** Ends every fault and starts every process. Connections that were silently dropped stay so. */
     void stop() {
         stopped = true;
-        List.copyOf(repairs).forEach(this::repair);
+        List.copyOf(repairs).forEach(this::runRepair);
         world.cluster.getCoordinators().forEach(world::startCoordinator);
         world.getServers().forEach(StorageServer::start);
     }
 
-    private void inject(FaultKind kind) {
+    private void injectFault(FaultKind kind) {
         SimulatedSite site = drawElement(random, world.sites);
         CoordinatorNode leader = world.cluster.getLog().getLeader();
         CoordinatorNode replica =
@@ -87,51 +87,55 @@ final class FaultInjector {
         StorageServer server = drawElement(random, site.getServers());
         String name = kind + " (" + server.getNode().getId() + ", " + replica.getId() + ")";
         world.trace(() -> "FAULT " + name);
-        Runnable ending = begin(kind, site, server, replica);
+        Runnable ending = beginFault(kind, site, server, replica);
         Runnable repair = () -> {
             world.trace(() -> "END OF " + name);
             ending.run();
         };
         repairs.add(repair);
         world.scheduler.schedule(
-                drawLogUniform(random, 10, MAX_FAULT_DURATION_MS) * MILLISECOND_US, () -> repair(repair));
+                drawLogUniform(random, 10, MAX_FAULT_DURATION_MS) * MILLISECOND_US, () -> runRepair(repair));
     }
 
-    private void repair(Runnable repair) {
+    private void runRepair(Runnable repair) {
         if (repairs.remove(repair)) {
             repair.run();
         }
     }
 
     /** Begins a fault, and returns the action that ends it. */
-    private Runnable begin(FaultKind kind, SimulatedSite site, StorageServer server, CoordinatorNode replica) {
+    private Runnable beginFault(FaultKind kind, SimulatedSite site, StorageServer server, CoordinatorNode replica) {
         Host siteHost = drawElement(random, site.getHosts());
         return switch (kind) {
             case SITE_CRASH -> crashServer(server, random.nextBoolean());
-            case SITE_CRASH_IN_DISK_OPERATION -> toggle(server::setCrashing);
-            case SITE_PAUSE -> pause(server.getNode());
+            case SITE_CRASH_IN_DISK_OPERATION -> enableUntilRepair(server::setCrashing);
+            case SITE_CRASH_IN_SYNC -> server.crashInNextSync();
+            case SITE_PAUSE -> pauseNode(server.getNode());
             case SITE_DISK_FULL -> fillDisk(server);
             case SITE_DISK_EMPTIED -> replaceDisk(site, server, new MemoryDisk());
             case SITE_DISK_ROLLED_BACK -> rollBackDisk(site, server);
-            case SITE_IDLE -> toggle(idle -> site.setProducing(!idle));
-            case PARTITION -> partition(siteHost, drawPeers(site, siteHost, server, replica), random);
+            case SITE_IDLE -> enableUntilRepair(idle -> site.setProducing(!idle));
+            case PARTITION -> partitionHosts(siteHost, drawPeers(site, siteHost, server, replica), random);
             case CONNECTION_RESET -> runOnce(() -> breakConnections(siteHost, Socket::reset));
             case CONNECTION_BLACK_HOLE -> runOnce(() -> breakConnections(siteHost, Socket::dropSilently));
             case SLOW_LINK -> slowDown(siteHost);
             case COORDINATOR_CRASH -> crashCoordinator(replica, random.nextBoolean());
-            case COORDINATOR_PAUSE -> pause(replica);
-            case COORDINATOR_ISOLATION -> toggle(replica::setIsolated);
-            case COORDINATOR_LAG -> toggle(lag -> replica.setMaxApplyDelayUs(lag ? 3_000 * MILLISECOND_US : 0));
+            case COORDINATOR_PAUSE -> pauseNode(replica);
+            case COORDINATOR_ISOLATION -> enableUntilRepair(replica::setIsolated);
+            case COORDINATOR_LAG ->
+                enableUntilRepair(lag -> replica.setMaxApplyDelayUs(lag ? 3_000 * MILLISECOND_US : 0));
             case COORDINATOR_SNAPSHOT -> runOnce(() -> saveSnapshot(replica));
-            case COMMIT_STALL -> toggle(stalled -> world.addCommitStalls(stalled ? 1 : -1));
-            case SUBMISSION_DELAY -> toggle(late -> replica.setMaxSubmissionDelayUs(late ? 6_000 * MILLISECOND_US : 0));
+            case COMMIT_STALL -> enableUntilRepair(stalled -> world.addCommitStalls(stalled ? 1 : -1));
+            case SUBMISSION_DELAY ->
+                enableUntilRepair(late -> replica.setMaxSubmissionDelayUs(late ? 6_000 * MILLISECOND_US : 0));
             case LEADER_CHANGE -> runOnce(world.cluster.getLog()::deposeLeader);
             case WALL_CLOCK_STEP -> runOnce(() -> stepClock(random.nextBoolean() ? replica : site.getNode()));
             case SETTINGS_CHANGE -> changeSettings(replica);
             case POWER_LOSS_EVERYWHERE -> cutAllPower();
             case RETIRE_COMMAND ->
-                submit(replica, Commands.retire(site.getNode().getId()));
-            case RESET_COMMAND -> submit(replica, Commands.reset(site.getNode().getId()));
+                submitCommand(replica, Commands.retire(site.getNode().getId()));
+            case RESET_COMMAND ->
+                submitCommand(replica, Commands.reset(site.getNode().getId()));
         };
     }
 
@@ -163,16 +167,16 @@ final class FaultInjector {
         return server::start;
     }
 
-    private static Runnable pause(Node node) {
+    private static Runnable pauseNode(Node node) {
         SimulatedProcess process = node.getProcess();
         process.pause();
         return process::resume;
     }
 
     /** Blocks one or both directions between {@code site} and {@code replicas}, and returns the action that heals. */
-    static Runnable partition(Host site, List<Host> replicas, RandomGenerator random) {
+    static Runnable partitionHosts(Host site, List<Host> replicas, RandomGenerator random) {
         int directions = random.nextInt(1, 4);
-        return toggle(blocked -> {
+        return enableUntilRepair(blocked -> {
             for (Host replica : replicas) {
                 if ((directions & 1) != 0) {
                     site.setBlocked(replica, blocked);
@@ -240,11 +244,11 @@ final class FaultInjector {
         return () -> starts.forEach(Runnable::run);
     }
 
-    private static Runnable submit(CoordinatorNode replica, byte[] command) {
+    private static Runnable submitCommand(CoordinatorNode replica, byte[] command) {
         return runOnce(() -> replica.submit(command, applied -> {}, () -> {}));
     }
 
-    private static Runnable toggle(Consumer<Boolean> setter) {
+    private static Runnable enableUntilRepair(Consumer<Boolean> setter) {
         setter.accept(true);
         return () -> setter.accept(false);
     }

@@ -5,6 +5,8 @@ enum FaultKind {
     SITE_CRASH,
     /** Repeated crashes between two disk operations: in a commit, a snapshot, a spill, a copy or a recovery. */
     SITE_CRASH_IN_DISK_OPERATION,
+    /** A crash between a write and its sync. */
+    SITE_CRASH_IN_SYNC,
     SITE_PAUSE,
     SITE_DISK_FULL,
     SITE_DISK_EMPTIED,

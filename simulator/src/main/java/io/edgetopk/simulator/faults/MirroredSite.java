@@ -107,29 +107,29 @@ final class MirroredSite extends SimulatedSite {
         Driver(SimulatedProcess process, PrimaryProtocol protocol) {
             this.process = process;
             this.protocol = protocol;
-            this.timer = new DeadlineTimer(process, () -> call(() -> {}));
+            this.timer = new DeadlineTimer(process, () -> callProtocol(() -> {}));
         }
 
         void start() {
             for (int index = 0; index < mirrors.size(); index++) {
                 scheduleConnect(index);
             }
-            call(() -> {});
+            callProtocol(() -> {});
         }
 
         @Override
         public boolean canAppend() {
-            call(() -> {}); // The site protocol may have saved a registration.
+            callProtocol(() -> {}); // The site protocol may have saved a registration.
             return protocol.canAppend();
         }
 
         @Override
         public void commitGroup() {
-            call(() -> protocol.commitGroup(process.getClock().getMonotonicMs()));
+            callProtocol(() -> protocol.commitGroup(process.getClock().getMonotonicMs()));
         }
 
-        private void call(StorageTask task) {
-            wrap(() -> {
+        private void callProtocol(StorageTask task) {
+            toRunnable(() -> {
                         task.run();
                         protocol.advance(process.getClock().getMonotonicMs());
                     })
@@ -156,17 +156,17 @@ final class MirroredSite extends SimulatedSite {
             var connection = new SocketConnection(process, socket) {
                 @Override
                 void handleMessage(byte[] message) {
-                    call(() -> protocol.handleMessage(index, message));
+                    callProtocol(() -> protocol.handleMessage(index, message));
                 }
 
                 @Override
                 void handleDisconnected() {
-                    call(() -> protocol.handleDisconnected(index, "the connection has ended"));
+                    callProtocol(() -> protocol.handleDisconnected(index, "the connection has ended"));
                     scheduleConnect(index);
                 }
             };
             String mirrorId = mirrors.get(index).getNode().getId();
-            process.schedule(0, () -> call(() -> protocol.handleConnected(index, connection, mirrorId)));
+            process.schedule(0, () -> callProtocol(() -> protocol.handleConnected(index, connection, mirrorId)));
             return connection;
         }
     }

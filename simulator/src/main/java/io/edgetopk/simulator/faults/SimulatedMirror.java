@@ -29,7 +29,7 @@ final class SimulatedMirror extends StorageServer {
     void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
         Replica replica = Replica.open(disk, drawSettings(), createBackgroundExecutor(process), () -> {});
         protocol = new MirrorProtocol(siteId, disk, replica);
-        process.repeat(Scheduler.SECOND_US, wrap(protocol::maintain));
+        process.repeat(Scheduler.SECOND_US, toRunnable(protocol::maintain));
     }
 
     /** Returns the end of the log, if the mirror is up and has one. */
@@ -54,7 +54,7 @@ final class SimulatedMirror extends StorageServer {
                 getProtocol().handleDisconnected(this);
             }
         };
-        process.execute(wrap(() -> getProtocol().handleConnected(connection, siteId)));
+        process.execute(toRunnable(() -> getProtocol().handleConnected(connection, siteId)));
         return connection;
     }
 

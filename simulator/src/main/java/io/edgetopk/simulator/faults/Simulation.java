@@ -40,6 +40,9 @@ public final class Simulation {
     /** The user timeout of the direct link, the wait before a relay is tried, and one attempt at each replica. */
     private static final long RELAY_TIMEOUT_US = 15 * SECOND_US;
 
+    /** The barrier, the leader's request to a site, the site's probe and the reset in reply. */
+    private static final long LINK_PROBE_TIMEOUT_US = 2 * SECOND_US;
+
     private static final double SINGLE_FAULT_PROBABILITY = 0.2;
 
     /** Faults after which a rebuilt cluster cannot continue the old versions, generations or watermarks. */
@@ -83,12 +86,14 @@ public final class Simulation {
         injector.start();
         world.scheduler.runFor(world.random.nextLong(5, 40) * SECOND_US);
         injector.stop();
-        recover();
+        recoverFromFaults();
         liveness.checkFreshness(world.sites);
         boolean replicated = world.cluster.getCoordinators().size() > 1;
-        runSometimes("rebuild", Collections.disjoint(injector.getKinds(), FAULTS_WITHOUT_REBUILD), this::rebuild);
+        runSometimes(
+                "rebuild", Collections.disjoint(injector.getKinds(), FAULTS_WITHOUT_REBUILD), this::rebuildCluster);
         runSometimes("loss of a site", world.sites.size() > 1, this::loseSite);
         runSometimes("partition from the leader", replicated, this::partitionFromLeader);
+        runSometimes("power loss of a follower", replicated, this::restartFollower);
         runSometimes("failover", replicated, this::failOver);
         world.trace(() -> "PHASE no more events");
         world.sites.forEach(site -> site.setProducing(false));
@@ -113,7 +118,7 @@ public final class Simulation {
     }
 
     /** Waits for a live answer. The operator resets the sites that it reports as having lost their logs. */
-    private void recover() {
+    private void recoverFromFaults() {
         world.trace(() -> "PHASE recovery");
         world.scheduler.runFor(OPERATOR_INTERVAL_US); // Until then the latest answer can be older than the faults.
         liveness.waitUntil("a live answer after the faults", Liveness.RECOVERY_TIMEOUT_US, () -> {
@@ -145,7 +150,7 @@ public final class Simulation {
     }
 
     /** Destroys the disks of all coordinators, and forms the cluster again from its id and its roster. */
-    private void rebuild() {
+    private void rebuildCluster() {
         world.cluster.eraseCoordinators();
         world.checker.handleLogErased();
         world.cluster.getCoordinators().forEach(world::startCoordinator);
@@ -168,19 +173,42 @@ public final class Simulation {
     private void partitionFromLeader() {
         Host site = drawElement(world.random, world.sites).getNode().getHost();
         Host leader = world.getLeader().getHost();
-        Runnable healing = FaultInjector.partition(site, List.of(leader), world.random);
+        Runnable healing = FaultInjector.partitionHosts(site, List.of(leader), world.random);
         world.scheduler.runFor(RELAY_TIMEOUT_US);
         liveness.checkFreshness(world.sites);
         healing.run();
         world.scheduler.runFor(SETTLING_US);
     }
 
+    /** The sites' idle links to the follower die unnoticed. Its restart barrier must make the sites find that out. */
+    private void restartFollower() {
+        CoordinatorNode leader = world.getLeader();
+        List<CoordinatorNode> followers = world.cluster.getCoordinators().stream()
+                .filter(replica -> replica != leader)
+                .toList();
+        CoordinatorNode follower = drawElement(world.random, followers);
+        List<Socket> brokenBefore = findBrokenLinks();
+        follower.kill(/* powerLoss= */ true);
+        world.scheduler.runFor(world.random.nextLong(SETTLING_US));
+        world.startCoordinator(follower);
+        liveness.waitUntil(
+                "the end of the links to a restarted replica",
+                LINK_PROBE_TIMEOUT_US,
+                () -> brokenBefore.containsAll(findBrokenLinks()));
+        world.scheduler.runFor(SETTLING_US);
+    }
+
+    private List<Socket> findBrokenLinks() {
+        return world.sites.stream()
+                .flatMap(site -> site.getNode().getHost().getSockets().stream())
+                .filter(Socket::isBroken)
+                .toList();
+    }
+
     private void failOver() {
         CoordinatorNode leader = world.getLeader();
         long term = world.cluster.getLog().getTerm();
-        boolean hasBrokenLink = world.sites.stream()
-                .flatMap(site -> site.getNode().getHost().getSockets().stream())
-                .anyMatch(Socket::isBroken);
+        boolean hasBrokenLink = !findBrokenLinks().isEmpty();
         long deadlineUs =
                 world.scheduler.getNowUs() + FAILOVER_TIMEOUT_US + (hasBrokenLink ? BROKEN_LINK_TIMEOUT_US : 0);
         if (world.random.nextBoolean()) {

@@ -1,6 +1,6 @@
 package io.edgetopk.simulator.faults;
 
-import static io.edgetopk.simulator.faults.StorageServer.wrap;
+import static io.edgetopk.simulator.faults.StorageServer.toRunnable;
 
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Socket;
@@ -33,11 +33,11 @@ abstract class SocketConnection implements Connection, Socket.Listener {
 
     @Override
     public final void handleFrame(byte[] frame) {
-        process.execute(wrap(() -> handleMessage(frame)));
+        process.execute(toRunnable(() -> handleMessage(frame)));
     }
 
     @Override
     public final void handleClosed() {
-        process.execute(wrap(this::handleDisconnected));
+        process.execute(toRunnable(this::handleDisconnected));
     }
 }

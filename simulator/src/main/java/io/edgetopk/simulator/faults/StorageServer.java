@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A machine that keeps a log on a simulated disk, and the faults of that disk: a site or one of its mirrors. */
 abstract class StorageServer {
@@ -20,6 +21,7 @@ abstract class StorageServer {
     private static final int MAX_BACKGROUND_DELAY_US = 2_000_000;
     private static final int MAX_OPERATIONS_UNTIL_CRASH = 150;
     private static final int MAX_RESTART_DELAY_US = 1_000_000;
+    private static final double SETTINGS_CHANGE_PROBABILITY = 0.3;
 
     /** Work on a store. */
     interface StorageTask {
@@ -29,6 +31,7 @@ abstract class StorageServer {
     final RandomGenerator random;
     private final Node node;
     private MemoryDisk disk = new MemoryDisk();
+    private @Nullable StoreSettings settings;
     private boolean diskFull;
     private boolean crashing;
 
@@ -50,7 +53,7 @@ abstract class StorageServer {
             SimulatedProcess process = node.startProcess();
             process.setFailureHandler(this::handleFailure);
             scheduleCrash();
-            process.execute(wrap(() -> run(process, disk)));
+            process.execute(toRunnable(() -> run(process, disk)));
         }
     }
 
@@ -88,17 +91,30 @@ abstract class StorageServer {
         start();
     }
 
-    /** Limits that are low enough for snapshots and spills to happen. They change from start to start. */
+    /** Crashes the process in its next sync, when the most data is at risk. Returns the action that ends the fault. */
+    final Runnable crashInNextSync() {
+        disk.crashInNextSync();
+        return () -> {
+            crash(false); // As in setCrashing.
+            start();
+        };
+    }
+
+    /** Limits that are low enough for snapshots, spills and new log segments. Some starts change them. */
     final StoreSettings drawSettings() {
-        int maxKeysInMemory = drawChance(random, 0.3) ? drawLogUniform(random, 8, 500) : 1 << 20;
-        return new StoreSettings(TABLE_BYTES, maxKeysInMemory, drawLogUniform(random, 500, 1 << 20), SENDER_BYTES);
+        if (settings == null || drawChance(random, SETTINGS_CHANGE_PROBABILITY)) {
+            int maxKeysInMemory = drawChance(random, 0.3) ? drawLogUniform(random, 8, 500) : 1 << 20;
+            settings =
+                    new StoreSettings(TABLE_BYTES, maxKeysInMemory, drawLogUniform(random, 100, 1 << 20), SENDER_BYTES);
+        }
+        return settings;
     }
 
     final Executor createBackgroundExecutor(SimulatedProcess process) {
         return task -> process.schedule(drawLogUniform(random, 1, MAX_BACKGROUND_DELAY_US), task);
     }
 
-    static Runnable wrap(StorageTask task) {
+    static Runnable toRunnable(StorageTask task) {
         return () -> {
             try {
                 task.run();

@@ -1,11 +1,13 @@
 package io.edgetopk.simulator.faults;
 
+import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.site.storage.MemoryDisk;
 import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.site.storage.StoreSettings;
 import java.io.IOException;
 import java.util.List;
 
@@ -23,7 +25,9 @@ final class UnmirroredSite extends SimulatedSite {
 
     @Override
     void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
-        SiteStore store = storeFactory.open(disk, drawSettings(), createBackgroundExecutor(process), random);
+        StoreSettings settings = drawSettings();
+        SiteStore store = storeFactory.open(disk, settings, createBackgroundExecutor(process), random);
+        checkRecoveryIsDurable(disk, settings, store.getWatermark());
         if (diskReplaced) {
             diskReplaced = false;
             ledger.startBranch(store.getWatermark(), process.getScheduler().getNowUs());
@@ -44,6 +48,24 @@ final class UnmirroredSite extends SimulatedSite {
                 });
             }
         });
+    }
+
+    /**
+     * P1: the site may acknowledge or report every event that it has recovered, so all of them must survive a power
+     * loss from now on. The check recovers a copy, because a real power loss would rarely come at this time.
+     */
+    private void checkRecoveryIsDurable(MemoryDisk disk, StoreSettings settings, long watermark) {
+        String failure;
+        try (SiteStore copy = storeFactory.open(disk.copyAfterPowerLoss(random), settings, task -> {}, random)) {
+            if (copy.getWatermark() == watermark) {
+                return;
+            }
+            failure = "leaves watermark=" + copy.getWatermark();
+        } catch (IOException e) {
+            failure = "leaves a log that cannot be opened: " + e.getMessage();
+        }
+        throw new PromiseViolation("P1: site=" + getNode().getId() + " recovered watermark=" + watermark
+                + ", but a power loss now " + failure);
     }
 
     @Override

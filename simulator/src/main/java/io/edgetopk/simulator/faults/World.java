@@ -8,6 +8,7 @@ import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.Message;
@@ -39,6 +40,7 @@ final class World implements ClusterObserver {
     private static final int MAX_SITE_COUNT = 12;
     private static final long MAX_COMMIT_LATENCY_US = 25 * MILLISECOND_US;
     private static final int MAX_STALLED_COMMIT_LATENCY_US = 4_000_000;
+    private static final long BARRIER_RETRY_DELAY_US = 100 * MILLISECOND_US;
 
     final Scheduler scheduler = new Scheduler();
     final RandomGenerator random;
@@ -107,7 +109,16 @@ final class World implements ClusterObserver {
     void startCoordinator(CoordinatorNode node) {
         if (!node.getProcess().isAlive()) {
             node.start(settings);
+            submitRestartBarrier(node);
         }
+    }
+
+    /** Repeats the barrier until it is applied, as a real replica does before it serves. */
+    private static void submitRestartBarrier(CoordinatorNode node) {
+        node.submit(
+                Commands.barrierAfterRestart(),
+                applied -> {},
+                () -> node.getProcess().schedule(BARRIER_RETRY_DELAY_US, () -> submitRestartBarrier(node)));
     }
 
     void trace(Supplier<String> line) {
@@ -129,10 +140,10 @@ final class World implements ClusterObserver {
 
     @Override
     public void handleFrameSent(Host sender, long linkId, byte[] frame) {
-        trace(() -> sender.getName() + " sends " + frame.length + " B on link " + linkId + ": " + describe(frame));
+        trace(() -> sender.getName() + " sends " + frame.length + " B on link " + linkId + ": " + describeFrame(frame));
     }
 
-    private static String describe(byte[] frame) {
+    private static String describeFrame(byte[] frame) {
         Message message = MessageCodec.decode(frame);
         return message instanceof Message.PlanUpdate update
                 ? PlanCodec.decode(update.plan()).toString()

@@ -32,6 +32,7 @@ public final class MemoryDisk implements Disk {
     private final List<Consumer<Map<String, MemoryFile>>> unsyncedChanges = new ArrayList<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long operationsUntilCrash = Long.MAX_VALUE;
+    private boolean crashesInSync;
     private boolean syncFailing;
     private int openFileCount;
 
@@ -46,7 +47,15 @@ public final class MemoryDisk implements Disk {
 
     /** Ends the process, and keeps an arbitrary subset of the unsynced directory changes and sectors. */
     public synchronized MemoryDisk losePower(RandomGenerator random) {
-        MemoryDisk next = createSuccessor();
+        return fillAfterPowerLoss(createSuccessor(), random);
+    }
+
+    /** Returns what a power loss could leave now. This disk stays usable. */
+    public synchronized MemoryDisk copyAfterPowerLoss(RandomGenerator random) {
+        return fillAfterPowerLoss(new MemoryDisk(), random);
+    }
+
+    private MemoryDisk fillAfterPowerLoss(MemoryDisk next, RandomGenerator random) {
         next.files.putAll(syncedFiles);
         unsyncedChanges.stream().filter(change -> random.nextBoolean()).forEach(change -> change.accept(next.files));
         IdentityHashMap<MemoryFile, MemoryFile> recoveredFiles = new IdentityHashMap<>();
@@ -66,6 +75,11 @@ public final class MemoryDisk implements Disk {
     /** Lets {@code operationCount} more operations succeed, and crashes in the next. */
     public synchronized void crashAfterOperations(long operationCount) {
         operationsUntilCrash = Math.min(operationsUntilCrash, operationCount);
+    }
+
+    /** Crashes in the next sync, before it has saved anything. */
+    public synchronized void crashInNextSync() {
+        crashesInSync = true;
     }
 
     /** Limits the sum of the file sizes. A write past it stores what fits, and throws. */
@@ -171,6 +185,9 @@ public final class MemoryDisk implements Disk {
     }
 
     private void checkSync() throws IOException {
+        if (crashesInSync) {
+            operationsUntilCrash = 0;
+        }
         countOperation();
         if (syncFailing) {
             throw new IOException("Input/output error");
