@@ -1,0 +1,45 @@
+# Many readers of large answers
+
+## Problem
+
+At 4,000 sites an answer has 465 kB, and there are up to two a second. For 1,000 streams that is 7 Gbit/s. Reading the code
+showed two more faults:
+
+- TLS and the socket copy each body to direct memory at once. A stream could queue 2 MiB, so 4,096 stalled readers could take
+  8 GiB from a limit that the site links and Raft share.
+- The first reader of a version encoded it on the thread that completed the read, which can be the one that applies entries.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Netty's compressor on each connection | Not built: zlib takes 5.6 ms for one answer, so 11 cores for 2,000 events/s |
+| One gzip member for each event | Not built: it needs every client to read past the first member |
+| Deflate each event once, without history, and frame the blocks for each stream | Chosen. A stream pays only for its CRC. Chromium and `GZIPInputStream` read it |
+| Level 1 instead of 6 | 2.7 ms instead of 5.6, but 58 kB instead of 50. Bandwidth is the limit, so level 6 stays |
+
+A large body now goes to TLS 64 kB at a time. In `EventStreamTest`, a stalled reader of a 48 MiB event held 50 MB of direct
+memory without that. A stream keeps only its latest unsent event, since a version supersedes the earlier ones.
+
+`GZIPInputStream.available` returns 1 until the end, so an `InputStreamReader` on it waits for a full buffer. The first test
+hung on that.
+
+## Measurements
+
+`benchmarks/coordinator --https-token TOKEN [--gzip]`, one run a row, on a shared 32-core VM with a load average of 17 to 49.
+All readers are on the leader. Stream latency runs from the leader's stamp, so it includes the commit and the verification.
+
+| Sites | Load | gzip | Cores | MB/s | p50, ms | p99, ms | Longest gap between fresh answers, s |
+|---|---|---|---|---|---|---|---|
+| 4,000 | 20 reads/s | | 0.82 to 1.16 | | | | 0.92 to 1.08 |
+| 4,000 | 1,000 streams | no | 2.59 | 907 | 235 | 374 | 1.07 |
+| 4,000 | 1,000 streams | yes | 1.40 | 104 | 191 | 306 | 1.19 |
+| 4,000 | 10,000 reads/s | yes | 2.68 | 519 | 5.4 | 29 | 1.05 |
+| 400 | 10,000 reads/s | no | 1.82 | 578 | 9.4 | 39 | 1.38 |
+| 400 | the same, repeated | no | 1.64 | 579 | 7.4 | 34 | 1.42 |
+
+The last two rows miss the target of 30 ms. A third of the HTTP threads' time is `writev`, and a third is TLS.
+
+At a load average of 69, the same load reached only 7,000 to 8,000 reads/s, and the modelled sites, which share a process
+with the readers, went stale for 20 s. In one run at 4,000 sites and a load average of 65 the checker stopped: a stale site's
+watermark was not among the six cuts that the model keeps.
