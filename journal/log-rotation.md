@@ -55,11 +55,36 @@ That needs rotations less than a second apart, and was left as it is.
 1,500 seeds of the random histories then lost lines in two. A reused live inode made an empty rotated file look like a copy
 for good, so its late writes were missed; such a file is now watched until it changes. And a late write to an older file
 moved the horizon past a newer one that was found but not yet read, and then compressed during a restart; its saved
-modification time now identifies it. Both seeds are in the test. After that, 2,738 seeds passed.
-Run more with `mvn test -pl client -Dtest=FileFollowerTest -Dseeds=3000`.
+modification time now identifies it. After that, 2,738 seeds passed.
 
 A second run with real logrotate then counted 588 of 167,930 lines twice with `copytruncate`. The simulated rotation had
 given an archive the modification time of its copy, but logrotate gives it the earlier time of the live file. A cursor that
 began in the copy therefore refused the archive as too old, and the archive counted as new. A cursor now also claims an
 older archive after a full comparison, if that archive would otherwise be new.
 Five further runs with `copytruncate` (1.16 million lines, 1,134 rotations, 69 kills) and one with rename were exact.
+
+## Deletions, pending batches and links
+
+Those histories never deleted a file, split a line, or crashed with a batch pending. `RotationModelTest` replaces them and
+does all three, and mixes in runs without `--follow`. Run more seeds with
+`mvn test -pl client -Dtest=RotationModelTest -DfirstSeed=1000 -Dseeds=300`. Of its first 200 seeds with `--follow`, 6
+failed, for the first two causes below. The third showed in 2 of 750 after the first fix had made it more likely. The
+fourth was found by reading, and the fifth by a scripted test for the first. Adding writes between a copy and its
+truncation then failed 6 of 450 seeds: one for the first cause with an empty live file, and five until the sixth fix.
+
+| Assumption | Effect | Fix |
+|---|---|---|
+| A new live inode means a rename, so no rotated file is a copy in progress | After the live file was deleted and recreated, a copy counted twice | A file can also be a copy if the old live file is missing, or if it was written after the live file |
+| Equal first KiB and equal size identify an open file's archive | Once that file was deleted, a generation with the same header and size was lost | Only for gzip of more than 1 MiB; all else is compared at its tail too |
+| An empty rotated file is watched until it changes | After a restart or compression, its name was older than a claimed one, and its late writes were lost | The checkpoint records that there is such a file, and names then exclude nothing |
+| An inode has one name in the directory | With a link as the path, as cronolog and `rotatelogs -L` make, each restart counted the live file again | The listing omits siblings that have the live inode |
+| Only an archive can be older than its cursor | If reading began between a copy and its truncation, the copy counted again | The second search for a copy, down to the horizon, is now the same code as the first |
+| A file is intact if it has the consumed part | With only a header consumed, a buffered partial line was joined with the next generation: `line 1` and `8 end` made a key that was never written | The check covers the buffer too |
+
+Treating every prefix of the live file as a copy would be simpler than the first fix, but would lose a renamed generation
+that the live file repeats.
+
+Afterwards seeds 0 to 899 passed in both modes. Real logrotate with `delaycompress`, every 0.7 s for 35 s, was exact in
+four runs: rename and `copytruncate`, each with `--follow` and with repeated `ship access.log*` (1.27 million lines, 205
+rotations, 40 kills). The writer paused during each rotation, so these runs do not cover lines between a copy and its
+truncation.

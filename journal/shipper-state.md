@@ -23,12 +23,36 @@ shorter than the position, which looks like a truncation and would count the who
 
 - **The site's log id, not its URL or name.** The first thing that a new user does is delete a local cluster, start another
   on the same port and ship the same file. Keyed by URL, that would send nothing.
-- **The path, not the content.** `cp a b; ship a b` might mean either once or twice. Equal lines are legitimate events
-  everywhere else in the product, and "one path, once" can be stated in a line. The price is that `access.log.1` counts
-  again if it was shipped as `access.log`; `--follow` is the answer to that.
-- **One file and one lock for each path**, so that several processes can ship different files to one site.
+- **The path with `--follow`, the content without.** See the next section.
+- **One file and one lock for each source**, so that several processes can ship different files to one site.
 - **Not the format.** Changing `--key` on a followed log must not count its lines again. The one real need, a first run with
   the wrong `--format`, is met by saving nothing when every line was rejected.
+
+## A rotated file that is shipped without following
+
+At first the path alone named the state, so `access.log.1` counted again after it was shipped as `access.log`, and a
+nightly `ship access.log*` counted every generation once a night. That was documented, and still a wrong result.
+
+| Option | Verdict |
+|---|---|
+| One state for each log name without its suffix, with a history of generations | Rejected on paper. `access_8080` and `access_8081` would share a lock. The history is rewritten with each batch, and a bound on it counts old archives again |
+| Content alone | Rejected on paper. Equal files are legitimate, as `part-1` and `part-2` of a key list are |
+| The first and last KiB as the proof | Rejected. Key lists repeat; a test has two generations that differ only in the middle |
+| **One state for each file, found by its first KiB, proved by a CRC32C of the shipped part and by the inode or the name** | Chosen. The pending batch moves with the file to its new name |
+
+The price is that a rerun reads the shipped part again, as it always did for gzip.
+
+The two modes meet in two places. A follower looks up each file that it has no cursor for, except a new live file after
+a rotation, which is new by construction. A run without `--follow` on a followed log continues the follower to its end:
+the follower forgets finished files, so only it can tell what is left. Files that its first run left out are told apart by
+modification time. The first rule, "not older than the first live file, and starts like it", lost a file with a late
+write and a common header in 1 of 200 random histories; the time must be equal.
+
+## CR line ends
+
+Such a file was one line, and the access-log parser ignores what follows the status, so it counted as one request with
+exit code 0. Splitting at CR would give the clean result, but would cut a key that contains a CR into two wrong keys.
+Detecting the convention from the first chunk misses mixed files. Each line with a CR inside is now rejected with that cause.
 
 ## A site that lost acknowledged batches
 

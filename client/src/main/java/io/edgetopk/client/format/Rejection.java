@@ -12,6 +12,7 @@ public enum Rejection {
     KEY_TOO_LONG("the key is longer than 8192 bytes"),
     KEY_NOT_UTF8("the key is not valid UTF-8"),
     KEY_HAS_LINE_FEED("the key contains a line feed"),
+    LINE_HAS_CARRIAGE_RETURN("the line contains a carriage return (CR); convert CR line ends to LF or CRLF"),
     LINE_TOO_LONG("the line is longer than 1 MiB");
 
     private final String description;

@@ -1,6 +1,7 @@
 package io.edgetopk.client.ship;
 
-import io.edgetopk.client.ship.Checkpoint.Cursor;
+import io.edgetopk.client.ship.FollowCheckpoint.Cursor;
+import io.edgetopk.client.ship.FollowCheckpoint.Origin;
 import io.edgetopk.client.ship.RotationResolver.Claim;
 import io.edgetopk.client.ship.RotationResolver.Kind;
 import io.edgetopk.client.ship.RotationResolver.Resolution;
@@ -29,12 +30,14 @@ final class FileFollower implements Closeable {
     private static final int MAX_ROTATED_FILE_COUNT = 8;
 
     private final Path path;
-    private final LinePipeline pipeline;
+    private final LinePipeline<FollowCheckpoint> pipeline;
+    private final PositionFinder positionFinder;
+    private final Origin origin;
     private final Duration rotationWait;
     private final Consumer<String> noticeListener;
 
     /** The checkpoint of an earlier run, until its files are open. */
-    private @Nullable Checkpoint recovered;
+    private @Nullable FollowCheckpoint recovered;
 
     private long horizonNs;
     private List<TrackedFile> rotated = new ArrayList<>();
@@ -43,28 +46,62 @@ final class FileFollower implements Closeable {
     private List<FileStatus> undecidedFiles = List.of();
     private boolean needsResolution = true;
 
-    /** {@code saved} is null on the first run, which leaves out the files that have been rotated already. */
+    /** Looks up what runs without following have shipped. */
+    interface PositionFinder {
+        ReadPosition findShippedPosition(FileStatus status) throws IOException;
+    }
+
+    /** {@code saved} is null on the first run, which excludes the files that have been rotated already. */
     FileFollower(
             Path path,
-            @Nullable Checkpoint saved,
-            LinePipeline pipeline,
+            @Nullable FollowCheckpoint saved,
+            LinePipeline<FollowCheckpoint> pipeline,
+            PositionFinder positionFinder,
             Duration rotationWait,
             Consumer<String> noticeListener)
             throws IOException {
         this.path = path;
         this.pipeline = pipeline;
+        this.positionFinder = positionFinder;
         this.rotationWait = rotationWait;
         this.noticeListener = noticeListener;
-        this.recovered = saved == null ? new Checkpoint(findHorizonNs(path), List.of(), null) : saved;
+        this.recovered = saved == null ? createFirstCheckpoint(path, positionFinder) : saved;
+        this.origin = recovered.origin();
         this.horizonNs = recovered.horizonNs();
     }
 
-    /** Returns the latest modification time of the files that have been rotated away from {@code path}. */
-    static long findHorizonNs(Path path) throws IOException {
-        return RotationListing.read(path).rotated().stream()
+    private static FollowCheckpoint createFirstCheckpoint(Path path, PositionFinder positionFinder) throws IOException {
+        RotationListing listing = RotationListing.read(path);
+        long horizonNs = listing.rotated().stream()
                 .mapToLong(FileStatus::modifiedNs)
                 .max()
                 .orElse(0);
+        FileStatus status = listing.live();
+        if (status == null) {
+            return new FollowCheckpoint(new Origin(horizonNs, 0, ""), horizonNs, false, List.of(), null);
+        }
+        try (LogFile file = LogFile.open(status)) {
+            return new FollowCheckpoint(
+                    new Origin(horizonNs, status.modifiedNs(), file.readHead()),
+                    horizonNs,
+                    false,
+                    List.of(),
+                    new Cursor(status.inode(), status.modifiedNs(), positionFinder.findShippedPosition(status)));
+        }
+    }
+
+    /** Reads what the files hold now, including unterminated last lines. It returns even if they keep growing. */
+    void readToEnd() throws IOException {
+        boolean hasBacklog = true;
+        while (hasBacklog) {
+            hasBacklog = hasBacklog();
+            hasBacklog &= poll();
+        }
+        for (TrackedFile file : getOpenFiles()) {
+            if (!needsResolution && file.getReader().hasPartialLine() && !pollFile(file)) {
+                shipLines(file, true);
+            }
+        }
     }
 
     /** Reads at most one chunk of each file. Returns false if there was nothing to do. */
@@ -111,8 +148,9 @@ final class FileFollower implements Closeable {
     }
 
     private boolean pollFile(TrackedFile file) throws IOException {
+        ReadPosition chunkStart = file.getReader().getBufferEnd();
         boolean hasChunk = file.readChunk();
-        if (!file.isIntact()) {
+        if (!file.isIntact(chunkStart)) {
             file.discardBuffer();
             needsResolution = true;
         } else if (hasChunk) {
@@ -180,11 +218,11 @@ final class FileFollower implements Closeable {
     /** Returns false, and changes nothing, if a file was renamed or truncated meanwhile. */
     private boolean resolveFiles() throws IOException {
         needsResolution = true;
-        Checkpoint checkpoint = Objects.requireNonNullElseGet(recovered, this::createCheckpoint);
+        FollowCheckpoint checkpoint = Objects.requireNonNullElseGet(recovered, this::createCheckpoint);
         var intactFiles = new HashMap<Cursor, TrackedFile>();
         var openFileSizes = new HashMap<Cursor, Long>();
         for (TrackedFile file : getOpenFiles()) {
-            if (file.isIntact()) {
+            if (file.isIntact(file.getReader().getPosition())) {
                 openFileSizes.put(file.getCursor(), file.getSize());
                 intactFiles.put(file.getCursor(), file);
             }
@@ -233,10 +271,10 @@ final class FileFollower implements Closeable {
             }
         }
         for (FileStatus status : resolution.newFiles()) {
-            nextFiles.add(TrackedFile.openAtStart(status));
+            nextFiles.add(TrackedFile.open(status, status.modifiedNs(), positionFinder.findShippedPosition(status)));
         }
         if (listing.live() != null && !isLiveClaimed) {
-            nextFiles.add(TrackedFile.openAtStart(listing.live()));
+            nextFiles.add(TrackedFile.open(listing.live(), listing.live().modifiedNs(), ReadPosition.START));
         }
     }
 
@@ -258,7 +296,7 @@ final class FileFollower implements Closeable {
     private void applyResolution(
             Resolution resolution,
             RotationListing listing,
-            Checkpoint checkpoint,
+            FollowCheckpoint checkpoint,
             Map<Cursor, TrackedFile> intactFiles,
             List<TrackedFile> nextFiles)
             throws IOException {
@@ -306,9 +344,11 @@ final class FileFollower implements Closeable {
         horizonNs = Math.max(horizonNs, finishedFile.modifiedNs());
     }
 
-    private Checkpoint createCheckpoint() {
-        return new Checkpoint(
+    private FollowCheckpoint createCheckpoint() {
+        return new FollowCheckpoint(
+                origin,
                 horizonNs,
+                !undecidedFiles.isEmpty(),
                 rotated.stream().map(TrackedFile::getCursor).toList(),
                 live == null ? null : live.getCursor());
     }

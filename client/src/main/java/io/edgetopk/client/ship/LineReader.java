@@ -3,6 +3,8 @@ package io.edgetopk.client.ship;
 import io.edgetopk.client.format.ByteArrays;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 
 /**
  * Splits a stream into lines, one chunk at a time. The stream may grow after it has reported its end. Empty lines,
@@ -17,9 +19,13 @@ final class LineReader {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final InputStream input;
+    private final Checksum checksum;
     private byte[] buffer = {};
     private int bufferLength;
     private ReadPosition position;
+
+    /** Whether the rest of the last consumed line is of no interest, as the line is rejected or reported already. */
+    private boolean isRestIgnorable;
 
     interface LineHandler {
         /** Takes a line without its terminator. One longer than {@link #MAX_LINE_LENGTH} may be cut short after that. */
@@ -28,13 +34,37 @@ final class LineReader {
 
     /** {@code input} starts at {@code position}. */
     LineReader(InputStream input, ReadPosition position) {
+        this(input, position, new CRC32C());
+    }
+
+    /** The reader adds each byte that it consumes to {@code checksum}. */
+    LineReader(InputStream input, ReadPosition position, Checksum checksum) {
         this.input = input;
+        this.checksum = checksum;
         this.position = position;
     }
 
     /** Returns the position after the consumed lines. */
     ReadPosition getPosition() {
         return position;
+    }
+
+    /** Returns the position after the buffer, which can end in a partial line. */
+    ReadPosition getBufferEnd() {
+        return position.advance(buffer, bufferLength, position.lineCount());
+    }
+
+    long getChecksum() {
+        return checksum.getValue();
+    }
+
+    /** Returns whether the buffer continues a line that was consumed as final, before it had a line feed. */
+    boolean continuesFinalLine() {
+        return position.endsInsideLine()
+                && !isRestIgnorable
+                && bufferLength > 0
+                && buffer[0] != '\r'
+                && buffer[0] != '\n';
     }
 
     boolean hasPartialLine() {
@@ -72,9 +102,11 @@ final class LineReader {
         int start = 0;
         while (start < bufferLength) {
             int end = ByteArrays.find(buffer, start, bufferLength, '\n');
-            boolean isTooLong = end - start == buffer.length;
-            if (end == bufferLength && !isFinal && !isDiscarding && !isTooLong) {
-                break;
+            if (end == bufferLength) {
+                isRestIgnorable = isDiscarding || isInvalidPartialLine(start, end);
+                if (!isFinal && !isRestIgnorable) {
+                    break;
+                }
             }
             if (!isDiscarding) {
                 handleLine(start, end, ++lineCount, handler);
@@ -84,6 +116,17 @@ final class LineReader {
         }
         position = position.advance(buffer, start, lineCount);
         removeBytes(start);
+    }
+
+    /** Consumes the whole buffer without counting its lines. */
+    void skipBuffer() {
+        position = getBufferEnd();
+        removeBytes(bufferLength);
+    }
+
+    /** Such a line is passed on at once, because a file with CR line ends never gets a line feed. */
+    private boolean isInvalidPartialLine(int start, int end) {
+        return end - start == buffer.length || ByteArrays.find(buffer, start, end, '\r') < end - 1;
     }
 
     private void handleLine(int start, int end, long lineNumber, LineHandler handler) {
@@ -106,6 +149,7 @@ final class LineReader {
     }
 
     private void removeBytes(int count) {
+        checksum.update(buffer, 0, count);
         bufferLength -= count;
         System.arraycopy(buffer, count, buffer, 0, bufferLength);
     }

@@ -10,7 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /** An open plain or gzip file. It stays readable after it is renamed or deleted. */
 final class LogFile implements Closeable {
@@ -22,6 +25,8 @@ final class LogFile implements Closeable {
         SHORTER,
         NONE
     }
+
+    private static final int VERIFICATION_BUFFER_SIZE = 1 << 16;
 
     private final FileChannel channel;
     private final boolean isGzip;
@@ -50,6 +55,13 @@ final class LogFile implements Closeable {
         }
     }
 
+    /** Opens the file that {@code status} describes, and compares it with {@code position}. */
+    static Match compare(FileStatus status, ReadPosition position) throws IOException {
+        try (LogFile file = open(status)) {
+            return file.compare(position);
+        }
+    }
+
     boolean isGzip() {
         return isGzip;
     }
@@ -59,12 +71,10 @@ final class LogFile implements Closeable {
     }
 
     /** A gzip file ends with the size of its content, modulo 2^32. */
-    boolean hasContentSize(long size) throws IOException {
-        if (!isGzip) {
-            return getSize() == size;
-        }
+    boolean isArchiveOfSize(long size) throws IOException {
         ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        return channel.read(trailer, Math.max(0, getSize() - Integer.BYTES)) == Integer.BYTES
+        return isGzip
+                && channel.read(trailer, Math.max(0, getSize() - Integer.BYTES)) == Integer.BYTES
                 && trailer.getInt(0) == (int) size;
     }
 
@@ -76,6 +86,37 @@ final class LogFile implements Closeable {
     LineReader createReader(ReadPosition position) throws IOException {
         InputStream input = position.hasContent() ? openContent(position.offset()) : decodeFromStart();
         return new LineReader(input, position.hasContent() ? position : ReadPosition.START);
+    }
+
+    /** Reads the content before {@code position}, and returns null unless its CRC32C is {@code expectedChecksum}. */
+    @Nullable
+    LineReader createVerifiedReader(ReadPosition position, long expectedChecksum) throws IOException {
+        InputStream content = decodeFromStart();
+        var checksum = new CRC32C();
+        var prefix = new CheckedInputStream(content, checksum);
+        byte[] buffer = new byte[VERIFICATION_BUFFER_SIZE];
+        for (long remaining = position.offset(); remaining > 0; ) {
+            int count = prefix.read(buffer, 0, (int) Math.min(remaining, buffer.length));
+            if (count < 0) {
+                return null;
+            }
+            remaining -= count;
+        }
+        return checksum.getValue() == expectedChecksum ? new LineReader(content, position, checksum) : null;
+    }
+
+    /** Returns the {@link ReadPosition#head} of the whole file. */
+    String readHead() throws IOException {
+        LineReader reader = createReader(ReadPosition.START);
+        while (reader.getPosition().head().length() < ReadPosition.FINGERPRINT_LENGTH && reader.readChunk()) {
+            reader.skipBuffer();
+        }
+        return reader.getPosition().head();
+    }
+
+    /** Returns whether the file still has the content before {@code position}. Nothing rewrites an archive. */
+    boolean isIntact(ReadPosition position) throws IOException {
+        return isGzip || compare(position) == Match.FULL;
     }
 
     /** Compares the first bytes only, which takes no time even in a gzip file. */
@@ -104,7 +145,7 @@ final class LogFile implements Closeable {
         try {
             LineReader reader = createReader(ReadPosition.START);
             while (reader.readChunk()) {
-                reader.consumeLines(true, (bytes, start, end, lineNumber) -> {});
+                reader.skipBuffer();
                 if (other.compare(reader.getPosition()) != Match.FULL) {
                     return false;
                 }

@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,32 +19,24 @@ import org.jspecify.annotations.Nullable;
  * @param others all other files, one of which can be the log after a rename by hand
  */
 record RotationListing(@Nullable FileStatus live, List<FileStatus> rotated, List<FileStatus> others) {
-    private static final String GZIP_EXTENSION = ".gz";
-    private static final Pattern SUFFIX = Pattern.compile("[._-]([0-9][0-9._-]*?)(\\.gz)?");
-
-    /** A longer suffix is a date, which grows with time. A shorter one is an index, which grows with age. */
-    private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
-
     static RotationListing read(Path path) throws IOException {
+        FileStatus live = FileStatus.read(path);
         var rotated = new ArrayList<FileStatus>();
         var others = new ArrayList<FileStatus>();
         try (DirectoryStream<Path> entries = Files.newDirectoryStream(path.resolveSibling("."))) {
             for (Path entry : entries) {
                 Path sibling = path.resolveSibling(entry.getFileName());
                 FileStatus status = sibling.equals(path) || isBeingCompressed(sibling) ? null : readIfAllowed(sibling);
-                if (status != null) {
-                    (isRotationOf(path, sibling) ? rotated : others).add(status);
+                // A link between the path and a sibling, such as that of rotatelogs -L, is not a rotation.
+                if (status != null && (live == null || status.inode() != live.inode())) {
+                    (RotationNames.isRotationOf(path, sibling) ? rotated : others).add(status);
                 }
             }
         } catch (DirectoryIteratorException e) {
             throw e.getCause();
         }
-        rotated.sort(Comparator.comparing(status -> getSortKey(getSuffix(path, status.path()))));
-        return new RotationListing(FileStatus.read(path), rotated, others);
-    }
-
-    static boolean isRotationOf(Path path, Path other) {
-        return !getSuffix(path, other).isEmpty();
+        rotated.sort(Comparator.comparing(FileStatus::path, RotationNames.createAgeComparator(path)));
+        return new RotationListing(live, rotated, others);
     }
 
     /** Returns whether both listings have the same inodes under the log's names, and the same empty ones. */
@@ -61,22 +51,9 @@ record RotationListing(@Nullable FileStatus live, List<FileStatus> rotated, List
         return names;
     }
 
-    private static String getSuffix(Path path, Path other) {
-        String prefix = path.toString();
-        String name = other.toString();
-        Matcher matcher = SUFFIX.matcher(name.startsWith(prefix) ? name.substring(prefix.length()) : "");
-        return matcher.matches() ? matcher.group(1) : "";
-    }
-
-    private static String getSortKey(String suffix) {
-        return INDEX.matcher(suffix).matches() ? "i" + (200_000 - Integer.parseInt(suffix)) : "d" + suffix;
-    }
-
     /** gzip and logrotate delete the original once its archive is complete. */
     private static boolean isBeingCompressed(Path file) {
-        String name = file.toString();
-        return name.endsWith(GZIP_EXTENSION)
-                && Files.exists(Path.of(name.substring(0, name.length() - GZIP_EXTENSION.length())));
+        return RotationNames.hasGzipExtension(file) && Files.exists(RotationNames.removeGzipExtension(file));
     }
 
     /** An unrelated symbolic link can point into a directory that this user cannot search. */

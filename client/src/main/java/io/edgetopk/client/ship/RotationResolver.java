@@ -1,6 +1,6 @@
 package io.edgetopk.client.ship;
 
-import io.edgetopk.client.ship.Checkpoint.Cursor;
+import io.edgetopk.client.ship.FollowCheckpoint.Cursor;
 import io.edgetopk.client.ship.LogFile.Match;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * names of the claimed files.
  */
 final class RotationResolver {
+    /** The archive of a larger open file is identified by its first bytes and its size alone. */
+    private static final long MAX_FULLY_COMPARED_SIZE = 1 << 20;
+
     /**
      * The decision for one cursor.
      *
@@ -54,14 +57,17 @@ final class RotationResolver {
      */
     record Resolution(List<Claim> claims, List<FileStatus> newFiles, List<FileStatus> undecidedFiles) {}
 
-    private final Checkpoint checkpoint;
+    private final FollowCheckpoint checkpoint;
     private final RotationListing listing;
     private final Map<Cursor, Long> openFileSizes;
     private final List<Cursor> cursors;
     private final IdentityHashMap<Cursor, Claim> claims = new IdentityHashMap<>();
     private final Set<FileStatus> claimedFiles = new HashSet<>();
 
-    private RotationResolver(Checkpoint checkpoint, RotationListing listing, Map<Cursor, Long> openFileSizes) {
+    /** Known once the cursors are resolved. Also true if there was no live file. */
+    private boolean isPreviousLiveFileMissing;
+
+    private RotationResolver(FollowCheckpoint checkpoint, RotationListing listing, Map<Cursor, Long> openFileSizes) {
         this.checkpoint = checkpoint;
         this.listing = listing;
         this.openFileSizes = openFileSizes;
@@ -77,7 +83,7 @@ final class RotationResolver {
      * @param openFileSizes has the cursors whose file is open and intact, so that its inode cannot have been reused
      * @throws java.nio.file.NoSuchFileException if a file was renamed or deleted meanwhile
      */
-    static Resolution resolve(Checkpoint checkpoint, RotationListing listing, Map<Cursor, Long> openFileSizes)
+    static Resolution resolve(FollowCheckpoint checkpoint, RotationListing listing, Map<Cursor, Long> openFileSizes)
             throws IOException {
         return new RotationResolver(checkpoint, listing, openFileSizes).resolve();
     }
@@ -90,21 +96,23 @@ final class RotationResolver {
             claimRenamedFile(cursor);
         }
         for (Cursor cursor : started) {
-            claimCopy(cursor);
+            claimCopy(cursor, cursor.startedNs());
         }
+        // A copy can be older than its cursor: reading began before the truncation, or logrotate backdated the archive.
         for (Cursor cursor : started) {
-            claimBackdatedArchive(cursor);
+            claimCopy(cursor, checkpoint.horizonNs() + 1);
         }
         for (Cursor cursor : cursors) {
             claimRenamedFile(cursor); // Now also the cursors that have no fingerprint, and match any content.
             claimLiveFile(cursor);
         }
+        isPreviousLiveFileMissing = !claims.containsKey(checkpoint.live());
         List<Claim> orderedClaims = cursors.stream()
                 .map(cursor -> claims.getOrDefault(cursor, new Claim(cursor, null, Kind.MISSING)))
                 .toList();
         List<FileStatus> newFiles = findNewFiles(orderedClaims);
         List<FileStatus> undecidedFiles = newFiles.stream()
-                .filter(file -> file.size() == 0 && isLiveInodeUnchanged())
+                .filter(file -> file.size() == 0 && canBeCopyOfLiveFile(file))
                 .toList();
         newFiles.removeAll(undecidedFiles);
         return new Resolution(orderedClaims, newFiles, undecidedFiles);
@@ -130,7 +138,7 @@ final class RotationResolver {
                 continue;
             }
             boolean isSameFile = cursor.position().hasContent()
-                    ? compare(file, cursor) == Match.FULL
+                    ? LogFile.compare(file, cursor.position()) == Match.FULL
                     : file.equals(listing.live()) || openFileSizes.containsKey(cursor) || !isCopyOfLiveFile(file);
             if (isSameFile) {
                 addClaim(cursor, file, Kind.SAME_FILE);
@@ -138,9 +146,9 @@ final class RotationResolver {
         }
     }
 
-    /** Returns whether the live file was not replaced, and still contains all of {@code file}. */
+    /** Returns whether {@code file} is a copy that {@code copytruncate} has made, and the live file still contains. */
     private boolean isCopyOfLiveFile(FileStatus file) throws IOException {
-        if (listing.live() == null || !isLiveInodeUnchanged()) {
+        if (listing.live() == null || !canBeCopyOfLiveFile(file)) {
             return false;
         }
         try (LogFile candidate = LogFile.open(file);
@@ -149,19 +157,31 @@ final class RotationResolver {
         }
     }
 
-    private void claimCopy(Cursor cursor) throws IOException {
+    /** A new live inode indicates a rename, unless the old file is missing or {@code file} was written last. */
+    private boolean canBeCopyOfLiveFile(FileStatus file) {
+        return listing.live() != null
+                && (isLiveInodeUnchanged()
+                        || (isPreviousLiveFileMissing && !RotationNames.hasGzipExtension(file.path()))
+                        || file.modifiedNs() > listing.live().modifiedNs());
+    }
+
+    private void claimCopy(Cursor cursor, long minModifiedNs) throws IOException {
         boolean isTruncatable = cursor.equals(checkpoint.live()) && isLiveInodeUnchanged();
         Long openSize = isTruncatable ? null : openFileSizes.get(cursor);
         FileStatus shorterCopy = null;
         for (FileStatus file : listing.rotated()) {
-            if (!canClaim(cursor, file) || file.modifiedNs() < cursor.startedNs() || isCopyOfLiveFile(file)) {
+            if (!canClaim(cursor, file)
+                    || file.modifiedNs() < minModifiedNs
+                    || checkpoint.origin().excludesFile(file)
+                    || isCopyOfLiveFile(file)) {
                 continue;
             }
             try (LogFile candidate = LogFile.open(file)) {
                 // Comparing the tail decompresses a whole archive, which would delay the live file at each rotation.
-                Match match = openSize != null && candidate.hasContentSize(openSize)
-                        ? candidate.compareHead(cursor.position())
-                        : candidate.compare(cursor.position());
+                Match match =
+                        openSize != null && openSize > MAX_FULLY_COMPARED_SIZE && candidate.isArchiveOfSize(openSize)
+                                ? candidate.compareHead(cursor.position())
+                                : candidate.compare(cursor.position());
                 if (match == Match.FULL) {
                     addClaim(cursor, file, openSize == null ? Kind.COPY : Kind.REDUNDANT_COPY);
                 } else if (match == Match.SHORTER && shorterCopy == null) {
@@ -173,29 +193,18 @@ final class RotationResolver {
         if (shorterCopy != null
                 && canClaim(cursor, shorterCopy)
                 && (isTruncatable
-                        ? compare(Objects.requireNonNull(listing.live()), cursor) != Match.FULL
+                        ? LogFile.compare(Objects.requireNonNull(listing.live()), cursor.position()) != Match.FULL
                         : openSize != null)) {
             addClaim(cursor, shorterCopy, Kind.REDUNDANT_COPY);
-        }
-    }
-
-    /** logrotate gives an archive the time that the live file had before the rotation, which can precede the cursor. */
-    private void claimBackdatedArchive(Cursor cursor) throws IOException {
-        for (FileStatus file : listing.rotated()) {
-            if (canClaim(cursor, file)
-                    && file.modifiedNs() > checkpoint.horizonNs()
-                    && compare(file, cursor) == Match.FULL
-                    && !isCopyOfLiveFile(file)) {
-                addClaim(cursor, file, Kind.COPY);
-            }
         }
     }
 
     private List<FileStatus> findNewFiles(List<Claim> orderedClaims) throws IOException {
         int firstNewIndex = 0;
         for (Claim claim : orderedClaims) {
-            if (!claim.cursor().position().hasContent() && !isRenamedOpenFile(claim)) {
-                break; // Its content can be in any newer file.
+            if (checkpoint.hasUndecidedFile()
+                    || (!claim.cursor().position().hasContent() && !isRenamedOpenFile(claim))) {
+                break; // The content of a file without a fingerprint can be in any newer file.
             }
             firstNewIndex = Math.max(firstNewIndex, listing.rotated().indexOf(claim.file()) + 1);
         }
@@ -234,11 +243,5 @@ final class RotationResolver {
     private void addClaim(Cursor cursor, FileStatus file, Kind kind) {
         claims.put(cursor, new Claim(cursor, file, kind));
         claimedFiles.add(file);
-    }
-
-    private static Match compare(FileStatus file, Cursor cursor) throws IOException {
-        try (LogFile opened = LogFile.open(file)) {
-            return opened.compare(cursor.position());
-        }
     }
 }

@@ -1,7 +1,7 @@
 package io.edgetopk.client.ship;
 
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.ship.Checkpoint.Cursor;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,34 +20,36 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the lines of logs to one site. Each line of a file counts once, across crashes of either end. The state is kept
- * for each pair of a path and a site log, so the same file can go to two sites, and goes again to a site that is new.
+ * Sends the lines of logs to one site. Each line of a file counts once, across crashes of either end and across
+ * rotations. The state is kept for each site log, so the same file can go to two sites, and goes again to a new site.
  */
 public final class Shipper {
     private static final long POLL_INTERVAL_MS = 50;
 
-    private final SiteClient site;
-    private final ShipSettings settings;
-    private final ShipStatistics statistics = new ShipStatistics();
+    private final PipelineFactory factory;
+    private final OneShotShipper oneShotShipper;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile Supplier<Optional<Progress>> progress = Optional::empty;
 
     /** The share of {@code path} that has been read, from 0 to 1. */
     public record Progress(Path path, double fraction) {}
 
+    private interface FollowerTask {
+        void run(FileFollower follower) throws IOException;
+    }
+
     public Shipper(SiteClient site, ShipSettings settings) {
-        this.site = site;
-        this.settings = settings;
+        this.factory = new PipelineFactory(site, settings, new ShipStatistics());
+        this.oneShotShipper = new OneShotShipper(factory, () -> stopSignal.getCount() == 0);
     }
 
     /** Returns the line counts of all sources so far. Thread-safe. */
     public ShipStatistics.Snapshot getStatistics() {
-        return statistics.getSnapshot();
+        return factory.statistics().getSnapshot();
     }
 
     /** Returns the progress of the latest call of {@link #shipFile}. Thread-safe. */
@@ -62,49 +64,44 @@ public final class Shipper {
 
     /** Ships {@code input}, which can be gzip, to its end. A stream has no saved state: shipping it again counts again. */
     public void shipStream(String name, InputStream input) throws IOException {
-        site.getStatus(); // Fails on a wrong URL or token before any input is consumed.
+        factory.site().getStatus(); // Fails on a wrong URL or token before any input is consumed.
         progress = Optional::empty;
-        try (LinePipeline pipeline = createPipeline(createSender(name, null))) {
-            var reader = new LineReader(InputDecoder.decode(input), ReadPosition.START);
-            shipToEnd(name, reader, pipeline, position -> Checkpoint.EMPTY);
-        }
+        oneShotShipper.shipStream(name, input);
     }
 
     /**
-     * Ships the lines of a finished file that no earlier run has shipped.
+     * Ships the lines of a file that no earlier run has shipped, under this name or before a rotation. If the file is
+     * part of a log that has been followed, that log is continued to its end instead.
      *
      * @param again whether to count the file again from its start
-     * @return the number of lines, empty ones included, that an earlier run had shipped
+     * @return the number of skipped lines, empty ones included, that an earlier call of this method had shipped
      */
     public long shipFile(Path givenPath, boolean again) throws IOException {
+        StateDirectory states = factory.openStateDirectory();
         Path path = resolvePath(givenPath);
         FileStatus status = FileStatus.read(path);
         if (status == null) {
             throw new NoSuchFileException(givenPath.toString());
         }
-        try (LogFile file = LogFile.open(status);
-                StateFile stateFile = lockState(path)) {
-            var sender = createSender(path.toString(), stateFile);
-            Checkpoint saved = Objects.requireNonNullElse(sender.recover(), Checkpoint.EMPTY);
-            ReadPosition start = again ? ReadPosition.START : findResumePosition(file, saved.live(), givenPath);
-            // For a later run that follows this path.
-            long horizonNs = start.hasContent() ? saved.horizonNs() : status.modifiedNs() - 1;
-            progress = () -> Optional.of(new Progress(
-                    givenPath, Math.min(1, (double) file.getLastReadOffset() / (double) Math.max(1, status.size()))));
-            try (LinePipeline pipeline = createPipeline(sender)) {
-                // A run with the wrong format rejects every line. It saves no position, so that it can be repeated.
-                shipToEnd(
-                        givenPath.toString(),
-                        file.createReader(start),
-                        pipeline,
-                        position -> pipeline.hasAcceptedLine()
-                                ? new Checkpoint(
-                                        horizonNs,
-                                        saved.rotated(),
-                                        new Cursor(status.inode(), status.modifiedNs(), position))
-                                : null);
+        try (LogFile file = LogFile.open(status)) {
+            String head = file.readHead();
+            Path followedPath;
+            try (Closeable unused = states.lockPath(path)) {
+                followedPath = again ? null : findFollowedPath(states, status, head);
+                if (followedPath == null) {
+                    progress = () -> Optional.of(new Progress(
+                            givenPath,
+                            Math.min(1, (double) file.getLastReadOffset() / (double) Math.max(1, status.size()))));
+                    return head.isEmpty() ? 0 : oneShotShipper.shipFile(states, status, file, head, again);
+                }
             }
-            return start.lineCount();
+            factory.reportNotice(givenPath + ": continuing " + followedPath + " and its rotations from where --follow"
+                    + " stopped (--again counts the file from its start)");
+            progress = Optional::empty;
+            runFollower(states, followedPath, FileFollower::readToEnd);
+            return 0;
+        } catch (EOFException e) {
+            throw new IOException(OneShotShipper.INCOMPLETE_GZIP, e);
         }
     }
 
@@ -118,7 +115,10 @@ public final class Shipper {
         try {
             CompletionService<Path> tasks = new ExecutorCompletionService<>(executor);
             for (Path path : paths) {
-                var unused = tasks.submit(() -> followFile(path));
+                var unused = tasks.submit(() -> {
+                    followFile(path);
+                    return path;
+                });
             }
             waitForFollowers(tasks, paths.size());
         } finally {
@@ -138,29 +138,47 @@ public final class Shipper {
             }
             throw new IllegalStateException(e.getCause());
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted");
+            throw convertInterrupt();
         }
     }
 
-    private Path followFile(Path path) throws IOException, InterruptedException {
-        try (StateFile stateFile = lockState(path)) {
-            var sender = createSender(path.toString(), stateFile);
-            Checkpoint saved = sender.recover();
-            try (LinePipeline pipeline = createPipeline(sender);
-                    var follower = new FileFollower(
-                            path, saved, pipeline, settings.rotationWait(), settings.noticeListener())) {
-                boolean isStopped = false;
-                while (!isStopped) {
-                    // Pausing even while lines arrive makes them share the syncs and the request of one batch.
-                    boolean isBehind = follower.poll() && follower.hasBacklog();
-                    isStopped = stopSignal.await(isBehind ? 0 : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
-                }
-                pipeline.finish();
-            }
-            return path;
+    private void followFile(Path path) throws IOException {
+        try {
+            runFollower(factory.openStateDirectory(), path, this::pollUntilStopped);
         } catch (IOException e) {
             throw new IOException("cannot follow " + path, e);
+        }
+    }
+
+    private void pollUntilStopped(FileFollower follower) throws IOException {
+        try {
+            boolean isStopped = false;
+            while (!isStopped) {
+                // Pausing even while lines arrive makes them share the syncs and the request of one batch.
+                boolean isBehind = follower.poll() && follower.hasBacklog();
+                isStopped = stopSignal.await(isBehind ? 0 : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            }
+        } catch (InterruptedException e) {
+            throw convertInterrupt();
+        }
+    }
+
+    /** Runs {@code task} on a follower that continues the saved state of {@code path}. */
+    private void runFollower(StateDirectory states, Path path, FollowerTask task) throws IOException {
+        try (Closeable unused = states.lockPath(path)) {
+            BatchSender<FollowCheckpoint> sender = factory.createSender(path.toString(), states.getFollowState(path));
+            FollowCheckpoint saved = sender.recover();
+            try (LinePipeline<FollowCheckpoint> pipeline = factory.createPipeline(sender);
+                    var follower = new FileFollower(
+                            path,
+                            saved,
+                            pipeline,
+                            status -> oneShotShipper.findShippedPosition(states, status),
+                            factory.settings().rotationWait(),
+                            factory::reportNotice)) {
+                task.run(follower);
+                pipeline.finish();
+            }
         }
     }
 
@@ -169,7 +187,7 @@ public final class Shipper {
         for (Path givenPath : givenPaths) {
             Path path = resolvePath(givenPath);
             if (!Files.exists(path)) {
-                settings.noticeListener().accept(path + " does not exist yet");
+                factory.reportNotice(path + " does not exist yet");
             } else if (!Files.isRegularFile(path)) {
                 throw new IOException("cannot follow " + givenPath + ": not a regular file");
             }
@@ -177,7 +195,7 @@ public final class Shipper {
         }
         for (Path path : paths) {
             for (Path other : paths) {
-                if (RotationListing.isRotationOf(path, other)) {
+                if (RotationNames.isRotationOf(path, other)) {
                     throw new IOException("cannot follow both " + path + " and " + other
                             + ": the second has the name of a rotation of the first, and would count twice");
                 }
@@ -186,52 +204,25 @@ public final class Shipper {
         return paths.stream().distinct().toList();
     }
 
-    private ReadPosition findResumePosition(LogFile file, @Nullable Cursor cursor, Path givenPath) throws IOException {
-        if (cursor == null) {
-            return ReadPosition.START;
-        } else if (file.compare(cursor.position()) == LogFile.Match.FULL) {
-            return cursor.position();
-        }
-        settings.noticeListener().accept(givenPath + " has other content than in the last run; shipping all of it");
-        return ReadPosition.START;
-    }
-
-    /** {@code toCheckpoint} returns null for a position that must not be saved. */
-    private void shipToEnd(
-            String name,
-            LineReader reader,
-            LinePipeline pipeline,
-            Function<ReadPosition, @Nullable Checkpoint> toCheckpoint)
+    /** Returns the followed path whose state covers the file, or null. */
+    private static @Nullable Path findFollowedPath(StateDirectory states, FileStatus status, String head)
             throws IOException {
-        boolean hasChunk = true;
-        while (hasChunk && stopSignal.getCount() > 0) {
-            try {
-                hasChunk = reader.readChunk();
-            } catch (IOException e) {
-                pipeline.finish();
-                String cause = e instanceof EOFException ? "the gzip data is incomplete" : e.getMessage();
-                throw new IOException(
-                        cause + " after line " + reader.getPosition().lineCount(), e);
-            }
-            pipeline.parseLines(name, reader, !hasChunk);
-            Checkpoint checkpoint = toCheckpoint.apply(reader.getPosition());
-            if (checkpoint != null) {
-                pipeline.commit(checkpoint);
+        if (states.getFollowState(status.path()).load() != null) {
+            return status.path();
+        }
+        for (Path livePath : RotationNames.listLivePaths(status.path())) {
+            StateFile.Content<FollowCheckpoint> content =
+                    states.getFollowState(livePath).load();
+            if (content != null && content.state().checkpoint().origin().includesFile(status, head)) {
+                return livePath;
             }
         }
-        pipeline.finish();
+        return null;
     }
 
-    private BatchSender createSender(String source, @Nullable StateFile stateFile) {
-        return new BatchSender(site, source, stateFile, statistics, settings.noticeListener());
-    }
-
-    private LinePipeline createPipeline(BatchSender sender) {
-        return new LinePipeline(settings.parserFactory().get(), sender, statistics, settings.noticeListener());
-    }
-
-    private StateFile lockState(Path path) throws IOException {
-        return StateFile.lock(settings.stateDirectory(), site.getStatus().logId(), path);
+    private static InterruptedIOException convertInterrupt() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("interrupted");
     }
 
     /** Resolves the directory only: the file can be absent, or a symbolic link that moves at each rotation. */

@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.databind.JavaType;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.format.ByteArrays;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,21 +18,22 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Set;
-import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable state of one path shipped to one site log, locked against other processes.
+ * The durable state of one source at one site log. {@link StateDirectory} has the lock that a writer needs.
  *
  * <p>Format: a line with the format version, a line of JSON, the body of the pending batch, and a CRC32C of all that.
+ *
+ * @param <C> the type of the checkpoint
  */
-final class StateFile implements Closeable {
-    private static final byte[] HEADER = "edgetopk ship state, version 1\n".getBytes(UTF_8);
+final class StateFile<C> {
+    private static final byte[] HEADER = "edgetopk ship state, version 2\n".getBytes(UTF_8);
 
     private final Path path;
     private final String logId;
-    private final FileChannel lockChannel;
+    private final JavaType stateType;
 
     /**
      * The JSON line.
@@ -40,32 +41,23 @@ final class StateFile implements Closeable {
      * @param sequence that of the last batch, pending or acknowledged
      * @param checkpoint the input position after that batch
      */
-    record State(String source, String producerId, long sequence, Checkpoint checkpoint) {}
+    record State<C>(String source, String producerId, long sequence, C checkpoint) {}
 
     /** {@code pendingBody} is empty if the batch is known to be acknowledged. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
-    record Content(State state, byte[] pendingBody) {}
+    record Content<C>(State<C> state, byte[] pendingBody) {}
 
-    private StateFile(Path path, String logId, FileChannel lockChannel) {
-        this.logId = logId;
+    StateFile(Path path, String logId, Class<C> checkpointType) {
         this.path = path;
-        this.lockChannel = lockChannel;
+        this.logId = logId;
+        this.stateType = Json.MAPPER.getTypeFactory().constructParametricType(State.class, checkpointType);
     }
 
-    /** Locks the state of {@code source}, which is an absolute path, at the site log {@code logId}. */
-    static StateFile lock(Path stateDirectory, String logId, Path source) throws IOException {
-        // The state holds parts of the logs, which other users may not be allowed to read.
+    /** Creates a directory for state files. They hold parts of the logs, which other users may not be allowed to read. */
+    static void createDirectory(Path directory) throws IOException {
         Files.createDirectories(
-                stateDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        syncDirectory(stateDirectory.resolve(".."));
-        String name =
-                UUID.nameUUIDFromBytes((logId + "\n" + source).getBytes(UTF_8)).toString();
-        FileChannel channel = FileChannel.open(stateDirectory.resolve(name + ".lock"), CREATE, WRITE);
-        if (channel.tryLock() == null) {
-            channel.close();
-            throw new IOException("another process is shipping " + source + " to this site");
-        }
-        return new StateFile(stateDirectory.resolve(name + ".state"), logId, channel);
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        syncDirectory(directory.resolve(".."));
     }
 
     String getLogId() {
@@ -78,7 +70,7 @@ final class StateFile implements Closeable {
 
     /** Returns null if nothing has been saved. */
     @Nullable
-    Content load() throws IOException {
+    Content<C> load() throws IOException {
         byte[] bytes;
         try {
             bytes = Files.readAllBytes(path);
@@ -87,7 +79,7 @@ final class StateFile implements Closeable {
         }
         int end = bytes.length - Integer.BYTES;
         if (!ByteArrays.startsWith(bytes, 0, end, HEADER)) {
-            throw new IOException(path + " is not a ship state file of version 1");
+            throw new IOException(path + " is not a ship state file of version 2");
         }
         var checksum = new CRC32C();
         checksum.update(bytes, 0, end);
@@ -95,12 +87,12 @@ final class StateFile implements Closeable {
             throw new IOException(path + " is corrupt; deleting it ships its file again from the start");
         }
         int jsonEnd = ByteArrays.find(bytes, HEADER.length, end, '\n');
-        State state = Json.MAPPER.readValue(bytes, HEADER.length, jsonEnd - HEADER.length, State.class);
-        return new Content(state, Arrays.copyOfRange(bytes, jsonEnd + 1, end));
+        State<C> state = Json.MAPPER.readValue(bytes, HEADER.length, jsonEnd - HEADER.length, stateType);
+        return new Content<>(state, Arrays.copyOfRange(bytes, jsonEnd + 1, end));
     }
 
     /** Replaces the file atomically. */
-    void saveAndSync(State state, byte[] pendingBody) throws IOException {
+    void saveAndSync(State<C> state, byte[] pendingBody) throws IOException {
         Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
         var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
         try (FileChannel channel = FileChannel.open(temporary, Set.of(CREATE, WRITE, TRUNCATE_EXISTING), ownerOnly)) {
@@ -116,11 +108,6 @@ final class StateFile implements Closeable {
         }
         Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
         syncDirectory(path.resolveSibling("."));
-    }
-
-    @Override
-    public void close() throws IOException {
-        lockChannel.close();
     }
 
     private static void writeFully(FileChannel channel, ByteBuffer bytes) throws IOException {

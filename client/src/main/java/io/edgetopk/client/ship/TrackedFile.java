@@ -1,6 +1,6 @@
 package io.edgetopk.client.ship;
 
-import io.edgetopk.client.ship.Checkpoint.Cursor;
+import io.edgetopk.client.ship.FollowCheckpoint.Cursor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,10 +29,6 @@ final class TrackedFile implements Closeable {
             file.close();
             throw e;
         }
-    }
-
-    static TrackedFile openAtStart(FileStatus status) throws IOException {
-        return open(status, status.modifiedNs(), ReadPosition.START);
     }
 
     /** Returns the metadata from when the file was last seen in the directory. */
@@ -83,9 +79,9 @@ final class TrackedFile implements Closeable {
         return hasChunk;
     }
 
-    /** Returns whether the file still has the part that was consumed. Nothing rewrites an archive. */
-    boolean isIntact() throws IOException {
-        return file.isGzip() || file.compare(reader.getPosition()) == LogFile.Match.FULL;
+    /** Returns whether the file still has the content before {@code position}. */
+    boolean isIntact(ReadPosition position) throws IOException {
+        return file.isIntact(position);
     }
 
     /** Returns whether reads have found the end of the file for {@code duration}. */

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test calls {@link FileFollower#poll} itself, so it decides what happens between two polls. */
@@ -40,26 +38,18 @@ class FileFollowerTest {
     private final FakeSite site = new FakeSite();
 
     private final List<String> notices = new ArrayList<>();
-    private Duration rotationWait = Duration.ofHours(1);
     private TestLog log;
-    private StateFile stateFile;
-    private LinePipeline pipeline;
-    private FileFollower follower;
+    private TestFollower follower;
 
     @BeforeEach
     void createLog() throws IOException {
         log = new TestLog(Files.createDirectory(directory.resolve("logs")).resolve("access.log"));
+        createFollower(Duration.ofHours(1));
     }
 
-    /** Stops without any further write, as a crash does. */
     @AfterEach
     void stopFollower() throws IOException {
-        if (follower != null) {
-            pipeline.close();
-            follower.close();
-            stateFile.close();
-            follower = null;
-        }
+        follower.close();
     }
 
     @Test
@@ -225,7 +215,7 @@ class FileFollowerTest {
 
     @Test
     void countsTheUnterminatedLastLineOfARotatedFileOnceItIsIdle() throws IOException {
-        rotationWait = Duration.ZERO;
+        createFollower(Duration.ZERO);
         log.append("a\nlast");
         assertCounted("a\n");
         log.rotateByRename();
@@ -244,52 +234,89 @@ class FileFollowerTest {
         assertCounted("a\n");
     }
 
-    static IntStream getSeeds() {
-        IntStream seedsThatFoundBugs = IntStream.of(564, 640);
-        return IntStream.concat(seedsThatFoundBugs, IntStream.range(0, Integer.getInteger("seeds", 40)));
+    @Test
+    void recognizesTheArchiveOfALargeOpenFile() throws IOException {
+        String lines = LONG_HEADER.repeat(1100);
+        log.append(lines);
+        assertCounted(lines);
+        log.append("a\n");
+        log.rotateByRename();
+        log.compress(".1");
+        assertCounted(lines + "a\n");
     }
 
-    @ParameterizedTest(name = "seed {0}")
-    @MethodSource("getSeeds")
-    void countsEachLineOnceInARandomHistory(int seed) throws IOException {
-        var random = new Random(seed * 0x9E3779B97F4A7C15L);
-        rotationWait = random.nextBoolean() ? Duration.ZERO : rotationWait;
-        boolean usesCopy = random.nextBoolean();
-        String compressedSuffix = List.of(".1", ".2", ".none").get(random.nextInt(3));
-        String header = List.of("", "header\n", LONG_HEADER).get(random.nextInt(3));
-        var expected = new StringBuilder();
-        log.append("");
+    @Test
+    void doesNotCountACopyTwiceAfterTheLiveFileWasDeleted() throws IOException {
+        log.append("a\n");
+        assertCounted("a\n");
+        Files.delete(log.getPath(""));
+        log.append("b\n");
+        log.copyToRotatedFile();
+        log.append("c\n");
+        assertCounted("a\nb\nc\n");
+        log.truncate();
+        assertCounted("a\nb\nc\n");
+    }
+
+    @Test
+    void doesNotTakeAGenerationOfEqualHeadAndSizeForADeletedFile() throws IOException {
+        log.append(LONG_HEADER + "a\n");
+        assertCounted(LONG_HEADER + "a\n");
+        Files.delete(log.getPath(""));
+        log.append(LONG_HEADER + "b\n");
+        log.rotateByRename();
+        log.compress(".1");
+        assertCounted(LONG_HEADER + "a\n" + LONG_HEADER + "b\n");
+    }
+
+    @Test
+    void readsLateWritesToAnEmptyRotatedFileAfterARestart() throws IOException {
         assertCounted("");
-        for (int step = 0; step < 80; step++) {
-            String line = "line " + step + "\n";
-            switch (random.nextInt(8)) {
-                case 0, 1, 2 -> {
-                    String text = Files.size(log.getPath("")) == 0 ? header + line : line;
-                    log.append(text);
-                    expected.append(text);
-                }
-                case 3 -> {
-                    if (usesCopy) {
-                        log.copyToRotatedFile();
-                        pollTimes(random.nextInt(3));
-                        log.truncate();
-                    } else {
-                        log.rotateByRename();
-                    }
-                    pollTimes(random.nextInt(3));
-                    log.compress(compressedSuffix);
-                }
-                case 4 -> {
-                    if (!usesCopy && Files.exists(log.getPath(".1"))) {
-                        log.appendTo(".1", line);
-                        expected.append(line);
-                    }
-                }
-                case 5 -> stopFollower();
-                default -> pollTimes(1 + random.nextInt(4));
+        log.append("");
+        log.rotateByRename();
+        log.append("a\n");
+        assertCounted("a\n");
+        stopFollower();
+        log.appendTo(".1", "late\n");
+        log.rotateByRename();
+        assertCounted("a\nlate\n");
+    }
+
+    @Test
+    void doesNotJoinAPartialLineWithTheNextGeneration() throws IOException {
+        log.append("header\na");
+        assertCounted("header\n");
+        log.append("1\n");
+        log.rotateByCopy();
+        log.append("header\nb2\n");
+        assertCounted("header\na1\nheader\nb2\n");
+    }
+
+    /** cronolog links the path to the current file, and rotatelogs -L creates a hard link. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsOnceIfThePathIsALinkToASibling(boolean isSymbolic) throws IOException {
+        var expected = new StringBuilder();
+        for (String suffix : List.of(".20270107", ".20270108", ".20270109")) {
+            log.appendTo(suffix, suffix + "\n");
+            Files.deleteIfExists(log.getPath(""));
+            if (isSymbolic) {
+                Files.createSymbolicLink(log.getPath(""), log.getPath(suffix));
+            } else {
+                Files.createLink(log.getPath(""), log.getPath(suffix));
             }
+            assertCounted(expected.append(suffix).append('\n').toString());
+            stopFollower();
+            log.append("after the restart\n");
+            assertCounted(expected.append("after the restart\n").toString());
         }
-        assertCounted(expected.toString());
+    }
+
+    @Test
+    void reportsCarriageReturnLineEndsWithoutWaitingForALineFeed() throws IOException {
+        log.append("a\rb\r");
+        assertCounted("");
+        assertThat(notices).singleElement().asString().contains("convert CR line ends");
     }
 
     /** Restarts keep the resolver running, so that some truncations fall between two of its reads. */
@@ -313,7 +340,9 @@ class FileFollowerTest {
         });
         new Thread(rotator).start();
         while (!rotator.isDone()) {
-            pollTimes(2);
+            follower.poll();
+            follower.poll();
+            follower.flush();
             stopFollower();
         }
         rotator.get();
@@ -326,35 +355,14 @@ class FileFollowerTest {
         }
     }
 
-    private void pollTimes(int count) throws IOException {
-        for (int i = 0; i < count; i++) {
-            getFollower().poll();
-            pipeline.finish();
-        }
-    }
-
     private void assertCounted(String expectedLines) throws IOException {
-        boolean hasWork = true;
-        while (hasWork) {
-            hasWork = getFollower().poll();
-        }
-        pipeline.finish();
+        follower.pollUntilIdle();
         assertThat(site.getKeys().stream().sorted().toList())
                 .isEqualTo(expectedLines.lines().sorted().toList());
     }
 
-    private FileFollower getFollower() throws IOException {
-        if (follower == null) {
-            Path path = log.getPath("");
-            var statistics = new ShipStatistics();
-            var client = new SiteClient(site.getUrl(), OPTIONS);
-            stateFile = StateFile.lock(
-                    directory.resolve("state"), client.getStatus().logId(), path);
-            var sender = new BatchSender(client, "test", stateFile, statistics, notice -> {});
-            Checkpoint saved = sender.recover();
-            pipeline = new LinePipeline(new WholeLineParser(), sender, statistics, notices::add);
-            follower = new FileFollower(path, saved, pipeline, rotationWait, notices::add);
-        }
-        return follower;
+    private void createFollower(Duration rotationWait) {
+        var settings = new ShipSettings(WholeLineParser::new, directory.resolve("state"), rotationWait, notices::add);
+        follower = new TestFollower(new SiteClient(site.getUrl(), OPTIONS), settings, log.getPath(""));
     }
 }

@@ -147,10 +147,10 @@ class ShipperTest {
 
     @Test
     void accountsForEveryLineAndNamesTheCauses() throws IOException {
-        String content = "a\n\nÿ\n" + "x".repeat(8193) + "\n" + "y".repeat(3_000_000) + "\nb\r\r\n";
+        String content = "a\n\nÿ\n" + "x".repeat(8193) + "\n" + "y".repeat(3_000_000) + "\nb\r\n";
         Shipper shipper = createShipper(site);
         shipper.shipFile(Files.writeString(file, content, ISO_8859_1), false);
-        assertThat(site.getKeys()).containsExactly("a", "b\r");
+        assertThat(site.getKeys()).containsExactly("a", "b");
         assertThat(shipper.getStatistics())
                 .isEqualTo(new ShipStatistics.Snapshot(
                         5,
@@ -168,10 +168,11 @@ class ShipperTest {
         var expected = new ArrayList<String>();
         for (int i = 0; i < 100; i++) {
             var text = new StringBuilder();
-            random.ints(200, 0, 6).forEach(index -> text.append("ab é\r\n".charAt(index)));
+            random.ints(200, 0, 30).forEach(index -> text.append(index == 0 ? '\r' : "ab é\n".charAt(index % 5)));
+            text.append("z").append(random.nextBoolean() ? "\r\n" : "");
             Arrays.stream(text.toString().split("\n", -1))
                     .map(line -> line.replaceFirst("\r\\z", ""))
-                    .filter(line -> !line.isEmpty())
+                    .filter(line -> !line.isEmpty() && !line.contains("\r"))
                     .forEach(expected::add);
             byte[] bytes = ((random.nextBoolean() ? "\uFEFF" : "") + text).getBytes(UTF_8);
             createShipper(site).shipStream("stream", new ByteArrayInputStream(bytes) {
@@ -202,6 +203,27 @@ class ShipperTest {
         assertThat(site.getKeys()).isEqualTo(keys);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\n"})
+    void rejectsCarriageReturnLineEndsAndShipsTheConvertedFile(String end) throws IOException {
+        parserFactory = () -> new AccessLogParser(AccessLogParser.KeyPart.TARGET);
+        String line = "192.0.2.1 - - [07/Jan/2027:00:00:00 +0000] \"GET /a HTTP/1.1\" 200 1";
+        Shipper shipper = createShipper(site);
+        shipper.shipFile(Files.writeString(file, (line + "\r").repeat(3) + end), false);
+        assertThat(shipper.getStatistics().rejectedByCause())
+                .containsOnlyKeys(Rejection.LINE_HAS_CARRIAGE_RETURN.getDescription());
+        shipper.shipFile(Files.writeString(file, (line + "\n").repeat(3)), false);
+        assertThat(site.getKeys()).containsExactly("/a", "/a", "/a");
+    }
+
+    @Test
+    void reportsALineThatWasShippedBeforeItWasComplete() throws IOException {
+        createShipper(site).shipFile(Files.writeString(file, "a\nb"), false);
+        createShipper(site).shipFile(Files.writeString(file, "a\nbc\nd\n"), false);
+        assertThat(site.getKeys()).containsExactly("a", "b", "d");
+        assertThat(notices).singleElement().asString().contains("input:2: the line was shipped before it was complete");
+    }
+
     @Test
     void refusesUtf16() throws IOException {
         Files.writeString(file, "a\nb\n", UTF_16);
@@ -213,7 +235,7 @@ class ShipperTest {
     void refusesACorruptOrARestoredStateFile() throws IOException {
         createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
         Path stateFile;
-        try (Stream<Path> entries = Files.list(directory.resolve("state"))) {
+        try (Stream<Path> entries = Files.walk(directory.resolve("state"))) {
             stateFile = entries.filter(path -> path.toString().endsWith(".state"))
                     .findAny()
                     .orElseThrow();

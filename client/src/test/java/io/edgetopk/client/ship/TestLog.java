@@ -10,6 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 
 /** Writes and rotates a log as a server and logrotate do. Modification times come from a counter, so they never tie. */
@@ -64,6 +67,15 @@ final class TestLog {
         shiftRotatedFiles();
         Files.copy(path, getPath(".1"));
         touch(".1");
+    }
+
+    /** Returns the live file and its rotations, newest first. */
+    List<Path> listFiles() {
+        return IntStream.rangeClosed(0, MAX_INDEX)
+                .mapToObj(index -> index == 0 ? "" : "." + index)
+                .flatMap(suffix -> Stream.of(getPath(suffix), getPath(suffix + ".gz")))
+                .filter(Files::exists)
+                .toList();
     }
 
     void truncate() throws IOException {

@@ -1,0 +1,247 @@
+package io.edgetopk.client.ship;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.FakeSite;
+import io.edgetopk.client.FakeSite.Fault;
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.format.WholeLineParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Seeded histories of writes, renames, copytruncate, compression, deletion and crashes. In the end the site must have
+ * each written line as often as it was written. {@code -DfirstSeed=M -Dseeds=N} runs other seeds.
+ */
+@Timeout(60)
+class RotationModelTest {
+    /** The first failure ends the run, with its batch pending. */
+    private static final ClientOptions NO_RETRIES =
+            ClientOptions.builder().retryTimeout(Duration.ZERO).build();
+
+    private static final int STEP_COUNT = 80;
+    private static final String LONG_HEADER = "h".repeat(ReadPosition.FINGERPRINT_LENGTH) + "\n";
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private final FakeSite site = new FakeSite();
+
+    @AutoClose
+    private TestFollower follower;
+
+    private final StringBuilder expected = new StringBuilder();
+    private final StringBuilder history = new StringBuilder();
+    private Random random;
+    private TestLog log;
+    private Shipper shipper;
+    private boolean usesCopy;
+    private String compressedSuffix;
+    private String header;
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    static IntStream getSeeds() {
+        int firstSeed = Integer.getInteger("firstSeed", 0);
+        return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seeds", 30));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    void countsEachLineOnceWithFollowing(int seed) throws IOException {
+        createModel(seed);
+        follower.pollUntilIdle();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            int action = random.nextInt(13);
+            switch (action) {
+                case 0, 1, 2 -> appendLine(step, this::pollFollower);
+                case 3 -> rotateLog(this::pollFollower);
+                case 4 -> rotateLog(this::appendAndReadLine);
+                case 5 -> appendLateLine(step);
+                case 6 -> follower.close();
+                case 7 -> {
+                    runWithFaults(this::pollFollower);
+                    follower.close();
+                }
+                case 8 -> {
+                    follower.pollUntilIdle();
+                    deleteOldFiles();
+                }
+                case 9 -> {
+                    follower.close();
+                    runWithFaults(this::shipRandomFile);
+                }
+                default -> pollFollower();
+            }
+            recordStep(step, action);
+        }
+        follower.pollUntilIdle();
+        assertCountedOnce();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    void countsEachLineOnceWithoutFollowing(int seed) throws IOException {
+        createModel(seed);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            int action = random.nextInt(10);
+            switch (action) {
+                case 0, 1, 2 -> appendLine(step, () -> {});
+                case 3, 4 -> rotateLog(this::shipRandomFile);
+                case 5 -> appendLateLine(step);
+                case 6, 7 -> runWithFaults(this::shipRandomFile);
+                case 8 -> {
+                    shipAllFiles();
+                    deleteOldFiles();
+                }
+                default -> shipRandomFile();
+            }
+            recordStep(step, action);
+        }
+        if (random.nextBoolean()) {
+            follower.pollUntilIdle();
+            follower.close();
+        }
+        shipAllFiles();
+        assertCountedOnce();
+    }
+
+    private void createModel(int seed) throws IOException {
+        random = new Random(seed * 0x9E3779B97F4A7C15L);
+        Duration rotationWait = random.nextBoolean() ? Duration.ZERO : Duration.ofHours(1);
+        usesCopy = random.nextBoolean();
+        compressedSuffix = List.of(".1", ".2", ".none").get(random.nextInt(3));
+        header = List.of("", "header\n", LONG_HEADER).get(random.nextInt(3));
+        log = new TestLog(
+                Files.createDirectory(directory.toRealPath().resolve("logs")).resolve("access.log"));
+        log.append("");
+        var client = new SiteClient(site.getUrl(), NO_RETRIES);
+        var settings = new ShipSettings(
+                WholeLineParser::new,
+                directory.resolve("state"),
+                rotationWait,
+                notice -> history.append(notice).append('\n'));
+        shipper = new Shipper(client, settings);
+        follower = new TestFollower(client, settings, log.getPath(""));
+    }
+
+    /** Runs {@code midLineStep} between the two writes of the line. */
+    private void appendLine(int index, Step midLineStep) throws IOException {
+        String start = (Files.size(log.getPath("")) == 0 ? header : "") + "line " + index;
+        log.append(start);
+        if (random.nextInt(4) == 0) {
+            midLineStep.run();
+        }
+        log.append(" end\n");
+        expected.append(start).append(" end\n");
+    }
+
+    private void appendLateLine(int index) throws IOException {
+        if (!usesCopy && Files.exists(log.getPath(".1"))) {
+            log.appendTo(".1", "late " + index + "\n");
+            expected.append("late ").append(index).append('\n');
+        }
+    }
+
+    /** A line between a copy and its truncation is in no file afterwards, so it must be read at once. */
+    private void appendAndReadLine() throws IOException {
+        appendLine(STEP_COUNT + expected.length(), () -> {});
+        follower.pollUntilIdle();
+    }
+
+    private void rotateLog(Step concurrentStep) throws IOException {
+        if (usesCopy) {
+            log.copyToRotatedFile();
+            if (random.nextBoolean()) {
+                concurrentStep.run();
+            }
+            log.truncate();
+        } else {
+            log.rotateByRename();
+        }
+        if (random.nextBoolean()) {
+            concurrentStep.run();
+        }
+        log.compress(compressedSuffix);
+    }
+
+    /** Frees inodes for reuse. The caller has shipped every line. */
+    private void deleteOldFiles() throws IOException {
+        List<Path> files = log.listFiles();
+        for (Path file : files.subList(random.nextInt(files.size() + 1), files.size())) {
+            Files.delete(file);
+        }
+        if (!Files.exists(log.getPath(""))) {
+            log.append("");
+        }
+    }
+
+    private void pollFollower() throws IOException {
+        for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {
+            follower.poll();
+            follower.flush();
+        }
+    }
+
+    private void shipRandomFile() throws IOException {
+        List<Path> files = log.listFiles();
+        shipper.shipFile(files.get(random.nextInt(Math.min(3, files.size()))), false);
+    }
+
+    private void shipAllFiles() throws IOException {
+        var files = new ArrayList<>(log.listFiles());
+        Collections.shuffle(files, random);
+        for (Path file : files) {
+            shipper.shipFile(file, false);
+        }
+    }
+
+    /** The site refuses each batch of {@code step}, or saves it without a response. */
+    private void runWithFaults(Step step) throws IOException {
+        Fault fault = random.nextBoolean() ? Fault.REFUSE : Fault.LOSE_ACK;
+        site.setFaults(() -> fault);
+        try {
+            step.run();
+        } catch (IOException e) {
+            assertThat(e).hasMessageContaining("/v1/events");
+        }
+        site.setFaults(() -> Fault.NONE);
+    }
+
+    private void recordStep(int step, int action) throws IOException {
+        history.append("step %d, action %d, %d counted:"
+                .formatted(step, action, site.getKeys().size()));
+        for (Path file : log.listFiles()) {
+            history.append(
+                    " %s#%d".formatted(file.getFileName(), FileStatus.read(file).inode()));
+        }
+        history.append('\n');
+    }
+
+    private void assertCountedOnce() {
+        var surplusByLine = new TreeMap<String, Integer>();
+        site.getKeys().forEach(key -> surplusByLine.merge(key, 1, Integer::sum));
+        expected.toString().lines().forEach(line -> surplusByLine.merge(line, -1, Integer::sum));
+        surplusByLine.values().removeIf(surplus -> surplus == 0);
+        assertThat(surplusByLine)
+                .as("usesCopy=%s, compressedSuffix=%s%n%s", usesCopy, compressedSuffix, history)
+                .isEmpty();
+    }
+}
