@@ -2,8 +2,10 @@ package io.edgetopk.client;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.edgetopk.client.api.Json;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -23,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.zip.GZIPInputStream;
 
 /** The base URLs of equivalent servers, with failover between them and retries. Thread-safe. */
 final class Endpoints {
@@ -127,7 +130,7 @@ final class Endpoints {
     }
 
     HttpRequest.Builder createRequest(String url) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url));
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url)).header("Accept-Encoding", "gzip");
         return options.token == null ? request : request.header("Authorization", "Bearer " + options.token);
     }
 
@@ -141,14 +144,35 @@ final class Endpoints {
     <T> T exchange(HttpRequest request, Class<T> type) throws IOException {
         HttpResponse<byte[]> response =
                 await(request, options.httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()));
-        if (response.statusCode() / 100 != 2) {
-            throw ApiException.fromResponse(request.uri(), response.statusCode(), response.headers(), response.body());
-        }
-        try {
-            return Json.MAPPER.readValue(response.body(), type);
+        try (InputStream body = openBody(response, new ByteArrayInputStream(response.body()))) {
+            return Json.MAPPER.readValue(body, type);
         } catch (JacksonException e) {
             throw new IOException(request.uri() + ": the response is not a valid " + type.getSimpleName(), e);
         }
+    }
+
+    /**
+     * Returns the decoded content of {@code rawBody}, which is the body of {@code response}.
+     *
+     * @throws ApiException if the status is not 2xx
+     */
+    static InputStream openBody(HttpResponse<?> response, InputStream rawBody) throws IOException {
+        boolean isGzip =
+                response.headers().firstValue("Content-Encoding").orElse("").equalsIgnoreCase("gzip");
+        InputStream body = !isGzip
+                ? rawBody
+                : new GZIPInputStream(rawBody) {
+                    /** The inherited 1 would make a reader wait for a full buffer before it returns an event. */
+                    @Override
+                    public int available() {
+                        return 0;
+                    }
+                };
+        if (response.statusCode() / 100 != 2) {
+            throw ApiException.fromResponse(
+                    response.uri(), response.statusCode(), response.headers(), body.readAllBytes());
+        }
+        return body;
     }
 
     /** Unlike {@link HttpRequest#timeout()}, this timeout also covers a response body that stalls. */

@@ -1,16 +1,21 @@
 package io.edgetopk.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodySubscriber;
-import java.net.http.HttpResponse.BodySubscribers;
-import java.net.http.HttpResponse.ResponseInfo;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Flow;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +25,7 @@ final class EventStream implements AutoCloseable {
 
     private final URI uri;
     private final Duration timeout;
-    private final CompletableFuture<?> response;
+    private final CompletableFuture<HttpResponse<InputStream>> response;
 
     private @Nullable String latestEvent;
     private @Nullable IOException failure;
@@ -38,7 +43,7 @@ final class EventStream implements AutoCloseable {
     private EventStream(HttpClient client, HttpRequest request, Duration timeout) {
         this.uri = request.uri();
         this.timeout = timeout;
-        this.response = client.sendAsync(request, this::createBodySubscriber);
+        this.response = client.sendAsync(request, BodyHandlers.ofInputStream());
     }
 
     /**
@@ -48,11 +53,9 @@ final class EventStream implements AutoCloseable {
      */
     static EventStream open(HttpClient client, HttpRequest request, Duration timeout) throws IOException {
         var stream = new EventStream(client, request, timeout);
-        var unused = stream.response.whenComplete((result, cause) -> stream.fail(
-                cause == null
-                        ? new IOException(request.uri() + ": the server closed the stream")
-                        : Endpoints.describeFailure(
-                                request.uri(), Objects.requireNonNullElse(cause.getCause(), cause))));
+        var readerThread = new Thread(stream::readEvents, "edgetopk-stream");
+        readerThread.setDaemon(true);
+        readerThread.start();
         try {
             stream.waitForEvent();
         } catch (IOException e) {
@@ -76,6 +79,13 @@ final class EventStream implements AutoCloseable {
     @Override
     public void close() {
         response.cancel(true);
+        var unused = response.thenAccept(received -> {
+            try {
+                received.body().close(); // Ends the reader thread.
+            } catch (IOException e) {
+                fail(e);
+            }
+        });
     }
 
     private synchronized String waitForEvent() throws IOException {
@@ -103,43 +113,32 @@ final class EventStream implements AutoCloseable {
         }
     }
 
-    private BodySubscriber<Void> createBodySubscriber(ResponseInfo info) {
-        if (info.statusCode() == 200) {
-            return BodySubscribers.fromLineSubscriber(new LineSubscriber());
+    private void readEvents() {
+        try (InputStream rawBody = response.join().body();
+                var lines = new BufferedReader(
+                        new InputStreamReader(Endpoints.openBody(response.join(), rawBody), UTF_8))) {
+            var data = new StringBuilder();
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                handleLine(line, data);
+            }
+            fail(new IOException(uri + ": the server closed the stream"));
+        } catch (ApiException e) {
+            fail(e);
+        } catch (IOException | CancellationException e) {
+            fail(Endpoints.describeFailure(uri, e));
+        } catch (CompletionException e) {
+            fail(Endpoints.describeFailure(uri, Objects.requireNonNullElse(e.getCause(), e)));
         }
-        return BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> {
-            fail(ApiException.fromResponse(uri, info.statusCode(), info.headers(), body));
-            return null;
-        });
     }
 
-    private final class LineSubscriber implements Flow.Subscriber<String> {
-        private final StringBuilder data = new StringBuilder();
-
-        @Override
-        public void onSubscribe(Flow.Subscription subscription) {
-            subscription.request(Long.MAX_VALUE);
+    private synchronized void handleLine(String line, StringBuilder data) {
+        lastLineNs = System.nanoTime();
+        if (line.startsWith(DATA_FIELD)) {
+            data.append(line, DATA_FIELD.length(), line.length()).append('\n');
+        } else if (line.isEmpty() && !data.isEmpty()) {
+            latestEvent = data.toString();
+            data.setLength(0);
+            notifyAll();
         }
-
-        @Override
-        public void onNext(String line) {
-            synchronized (EventStream.this) {
-                lastLineNs = System.nanoTime();
-                if (line.startsWith(DATA_FIELD)) {
-                    data.append(line, DATA_FIELD.length(), line.length()).append('\n');
-                } else if (line.isEmpty() && !data.isEmpty()) {
-                    latestEvent = data.toString();
-                    data.setLength(0);
-                    EventStream.this.notifyAll();
-                }
-            }
-        }
-
-        // The response future reports both ends of the stream.
-        @Override
-        public void onError(Throwable cause) {}
-
-        @Override
-        public void onComplete() {}
     }
 }

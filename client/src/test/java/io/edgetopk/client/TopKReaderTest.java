@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -74,6 +75,37 @@ class TopKReaderTest {
                 .isInstanceOf(InterruptedIOException.class);
         assertThat(Thread.interrupted()).isTrue();
         assertThat(versions).containsExactly(5L, 6L);
+    }
+
+    /** The stream stays open, so the event must be delivered without further input. */
+    @Test
+    void requestsAndDecodesGzip() throws IOException {
+        var reader = new TopKReader(
+                startServers(exchange -> {
+                    String json = new String(Json.toBytes(createAnswer(7)), UTF_8);
+                    boolean isStream = exchange.getRequestURI().getPath().endsWith("/stream");
+                    exchange.getResponseHeaders()
+                            .add(
+                                    "Content-Encoding",
+                                    exchange.getRequestHeaders().getFirst("Accept-Encoding"));
+                    exchange.sendResponseHeaders(200, 0);
+                    var body = new GZIPOutputStream(exchange.getResponseBody(), true);
+                    body.write((isStream ? "data: " + json + "\n\n" : json).getBytes(UTF_8));
+                    body.flush();
+                    if (!isStream) {
+                        body.close();
+                    }
+                }),
+                ClientOptions.createDefault());
+        assertThat(reader.getTopK()).isEqualTo(createAnswer(7));
+        var answers = new ArrayList<TopK>();
+        assertThatThrownBy(() -> reader.streamTopK(answer -> {
+                    answers.add(answer);
+                    Thread.currentThread().interrupt();
+                }))
+                .isInstanceOf(InterruptedIOException.class);
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(answers).containsExactly(createAnswer(7));
     }
 
     @Test
