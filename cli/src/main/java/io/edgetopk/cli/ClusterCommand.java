@@ -10,14 +10,19 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Stack;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IParameterConsumer;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -65,17 +70,22 @@ final class ClusterCommand implements Callable<Integer> {
 
     @Option(
             names = "--site-arg",
+            parameterConsumer = NodeArgumentConsumer.class,
             paramLabel = "ARG",
             description = "Pass ARG to every site, as in --site-arg=--memory-limit=2GiB. Repeatable.")
     private List<String> siteArguments = new ArrayList<>();
 
-    @Option(names = "--coordinator-arg", paramLabel = "ARG", description = "Pass ARG to every coordinator. Repeatable.")
+    @Option(
+            names = "--coordinator-arg",
+            parameterConsumer = NodeArgumentConsumer.class,
+            paramLabel = "ARG",
+            description = "Pass ARG to every coordinator. Repeatable.")
     private List<String> coordinatorArguments = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         var allCoordinatorArguments = new ArrayList<>(coordinatorArguments);
-        if (exactCounts) {
+        if (exactCounts && !coordinatorArguments.contains("--exact-counts")) {
             allCoordinatorArguments.add("--exact-counts");
         }
         ClusterSettings settings = ClusterSettings.builder(dataDirectory)
@@ -112,5 +122,17 @@ final class ClusterCommand implements Callable<Integer> {
         out.printf("  Dashboard   %s/%n", coordinatorUrl);
         out.printf("  Nodes       %s%n", directory.resolve(ClusterManifest.FILE_NAME));
         out.flush();
+    }
+
+    /** Picocli would refuse a value that is also an option of this command, such as {@code --exact-counts}. */
+    static final class NodeArgumentConsumer implements IParameterConsumer {
+        @Override
+        public void consumeParameters(Stack<String> arguments, ArgSpec option, CommandSpec command) {
+            if (arguments.isEmpty()) {
+                throw new ParameterException(
+                        command.commandLine(), "Missing required parameter for " + ((OptionSpec) option).longestName());
+            }
+            option.<List<String>>getValue().add(arguments.pop());
+        }
     }
 }

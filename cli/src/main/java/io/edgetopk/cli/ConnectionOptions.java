@@ -2,7 +2,6 @@ package io.edgetopk.cli;
 
 import io.edgetopk.client.ClientOptions;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -54,10 +53,6 @@ public final class ConnectionOptions {
             String variable = System.getenv().getOrDefault("EDGETOPK_TOKEN", "").strip();
             return variable.isEmpty() ? null : variable;
         }
-        try {
-            return Files.readString(file).replace("\uFEFF", "").strip();
-        } catch (IOException e) {
-            throw new IOException("cannot use --token-file " + file, e);
-        }
+        return TextFiles.readText(file).strip();
     }
 }

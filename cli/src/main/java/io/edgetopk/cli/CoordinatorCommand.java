@@ -6,7 +6,6 @@ import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.transport.Addresses;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -19,19 +18,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "coordinator", description = "Run one coordinator replica: prove the ranking and serve it.")
 final class CoordinatorCommand implements Callable<Integer> {
-    @Option(
-            names = "--id",
-            required = true,
-            paramLabel = "ID",
-            description = "The replica's id, as in its certificate.")
-    private String id;
-
-    @Option(
-            names = "--data-dir",
-            required = true,
-            paramLabel = "DIR",
-            description = "Holds the Raft log and snapshots.")
-    private Path dataDirectory;
+    @Mixin
+    private NodeOptions node;
 
     @Option(
             names = "--peers",
@@ -40,20 +28,6 @@ final class CoordinatorCommand implements Callable<Integer> {
             paramLabel = "ID=HOST:PORT",
             description = "The Raft address of every replica, this one included. Run 1, 3 or 5.")
     private List<String> peers;
-
-    @Option(
-            names = "--tls-dir",
-            required = true,
-            paramLabel = "DIR",
-            description = "Holds ca.crt, node.crt and node.key from 'edgetopk certs'.")
-    private Path tlsDirectory;
-
-    @Option(
-            names = "--listen",
-            defaultValue = "127.0.0.1:7000",
-            paramLabel = "HOST:PORT",
-            description = "Address of the HTTP API and the dashboard. Default: ${DEFAULT-VALUE}.")
-    private String listenAddress;
 
     @Option(
             names = "--site-listen",
@@ -93,7 +67,7 @@ final class CoordinatorCommand implements Callable<Integer> {
     private Duration electionTimeout;
 
     @Mixin
-    private HttpServerOptions httpOptions;
+    private HttpServerOptions httpOptions = new HttpServerOptions(7000);
 
     /** Needs no shutdown hook: a committed entry is durable, so every stop is handled like a crash. */
     @Override
@@ -101,10 +75,10 @@ final class CoordinatorCommand implements Callable<Integer> {
         // The gRPC inside Ratis logs through the JDK, in another format.
         Logger.getLogger("").setLevel(Level.SEVERE);
         var settings = new ServerSettings(
-                id,
-                dataDirectory,
-                tlsDirectory,
-                httpOptions.createSettings(listenAddress, tlsDirectory),
+                node.getId(),
+                node.getDataDirectory(),
+                node.getTlsDirectory(),
+                httpOptions.createSettings(node.getTlsDirectory()),
                 Addresses.parse(siteListenAddress),
                 PeerList.parse(peers),
                 raftListenAddress == null ? null : Addresses.parse(raftListenAddress),

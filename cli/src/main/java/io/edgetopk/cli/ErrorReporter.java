@@ -49,11 +49,12 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
         Throwable current = failure;
         for (int depth = 0; current != null && depth < MAX_CAUSE_COUNT; depth++, current = current.getCause()) {
             String message = current.getMessage();
+            String description = describeException(current);
             Throwable cause = current.getCause();
             boolean onlyWrapsCause = cause != null && cause.toString().equals(message);
-            boolean addsNothing = !text.isEmpty() && (message == null || text.indexOf(message) >= 0);
+            boolean addsNothing = !text.isEmpty() && (message == null || text.indexOf(description) >= 0);
             if (!onlyWrapsCause && !addsNothing) {
-                text.append(text.isEmpty() ? "" : ": ").append(describeException(current));
+                text.append(text.isEmpty() ? "" : ": ").append(description);
             }
         }
         return text.toString();

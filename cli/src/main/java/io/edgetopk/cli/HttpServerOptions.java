@@ -8,7 +8,6 @@ import io.edgetopk.transport.http.HttpSettings.HttpsFiles;
 import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.tls.NodeCredentials;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
@@ -17,9 +16,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that secure and limit a node's HTTP API. Tokens never appear on the command line. */
+/** The options of a node's HTTP API. Tokens never appear on the command line. */
 final class HttpServerOptions {
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "Address of the HTTP API. Default: ${DEFAULT-VALUE}.")
+    private String listenAddress;
 
     @Option(names = "--https", description = "Serve HTTPS, by default with the node's own certificate.")
     private boolean usesHttps;
@@ -56,10 +59,14 @@ final class HttpServerOptions {
     @Option(
             names = "--max-connections",
             paramLabel = "N",
-            description = "Largest number of HTTP connections (default: ${DEFAULT-VALUE}).")
+            description = "Largest number of HTTP connections. Default: ${DEFAULT-VALUE}.")
     private int maxConnections = HttpLimits.DEFAULT.maxConnections();
 
-    HttpSettings createSettings(String listenAddress, Path tlsDirectory) throws IOException {
+    HttpServerOptions(int defaultPort) {
+        listenAddress = "127.0.0.1:" + defaultPort;
+    }
+
+    HttpSettings createSettings(Path tlsDirectory) throws IOException {
         Map<Scope, List<String>> tokens = new EnumMap<>(Scope.class);
         tokens.put(Scope.INGEST, readTokens(Scope.INGEST, ingestTokenFile));
         tokens.put(Scope.READ, readTokens(Scope.READ, readTokenFile));
@@ -88,15 +95,12 @@ final class HttpServerOptions {
 
     private static List<String> readTokens(Scope scope, @Nullable Path file) throws IOException {
         String variable = "EDGETOPK_" + scope.name() + "_TOKEN";
-        String text = file != null ? Files.readString(file) : System.getenv(variable);
+        String text = file != null ? TextFiles.readText(file) : System.getenv(variable);
         if (text == null) {
             return List.of();
         }
-        List<String> tokens = text.replace(BYTE_ORDER_MARK, "")
-                .lines()
-                .map(String::strip)
-                .filter(line -> !line.isEmpty())
-                .toList();
+        List<String> tokens =
+                text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
         if (tokens.isEmpty()) {
             throw new IllegalArgumentException((file != null ? file : variable) + " contains no " + scope + " token");
         }

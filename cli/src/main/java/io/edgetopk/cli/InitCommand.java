@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(name = "init", description = "Form a new cluster once, or rebuild one that lost every coordinator disk.")
 final class InitCommand implements Callable<Integer> {
     @Mixin
-    private AdminOptions admin;
+    private CoordinatorOptions coordinators;
 
     @Option(
             names = "--cluster-id",
@@ -29,7 +29,7 @@ final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        admin.postCommand("init", new Admin.InitRequest(clusterId, sites));
+        coordinators.postCommand("init", new Admin.InitRequest(clusterId, sites));
         return 0;
     }
 }

@@ -2,7 +2,6 @@ package io.edgetopk.cli;
 
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -24,7 +23,6 @@ import picocli.CommandLine.ParameterException;
 final class OptionDefaults implements IDefaultValueProvider {
     static final String CONFIG_OPTION = "--config";
     static final String VARIABLE_PREFIX = "EDGETOPK_";
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private final Map<String, String> environment;
     private final Supplier<@Nullable Path> configFlag;
@@ -75,11 +73,9 @@ final class OptionDefaults implements IDefaultValueProvider {
         if (file != null && !file.equals(loadedFile)) {
             var properties = new Properties();
             try {
-                String text = Files.readString(file);
-                properties.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+                properties.load(new StringReader(TextFiles.readText(file)));
             } catch (IOException | IllegalArgumentException e) {
-                throw new ParameterException(
-                        command, "Cannot read config file " + file + ": " + ErrorReporter.describeFailure(e), e);
+                throw new ParameterException(command, "Invalid --config: " + ErrorReporter.describeFailure(e), e);
             }
             loadedProperties = properties;
             loadedFile = file;

@@ -13,8 +13,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "replicas", description = "List, replace or recover coordinator replicas.")
 final class ReplicasCommand {
     @Command(name = "list", description = "List the replicas, as the first coordinator that answers sees them.")
-    void listReplicas(@Mixin AdminOptions admin) throws IOException {
-        CoordinatorStatus status = admin.createClient().get("/v1/status", CoordinatorStatus.class);
+    void listReplicas(@Mixin CoordinatorOptions coordinators) throws IOException {
+        CoordinatorStatus status = coordinators.createClient().get("/v1/status", CoordinatorStatus.class);
         var table = new TextTable("REPLICA", "ADDRESS", "ROLE", "TERM", "LOG_INDEX", "SITE_LINKS");
         for (CoordinatorStatus.Member member : status.replicas()) {
             table.addRow(
@@ -25,15 +25,15 @@ final class ReplicasCommand {
                     member.lastLogIndex(),
                     member.siteLinks());
         }
-        table.printTo(admin.getOutput());
+        table.printTo(coordinators.getOutput());
         if (status.notReadyReason() != null) {
-            admin.getOutput().println("Not ready: " + status.notReadyReason());
+            coordinators.getOutput().println("Not ready: " + status.notReadyReason());
         }
     }
 
     @Command(name = "set", description = "Change the membership while the cluster runs. Start new replicas first.")
     void setReplicas(
-            @Mixin AdminOptions admin,
+            @Mixin CoordinatorOptions coordinators,
             @Parameters(
                             arity = "1..*",
                             split = ",",
@@ -43,17 +43,17 @@ final class ReplicasCommand {
             throws IOException {
         var addresses = new TreeMap<String, String>();
         PeerList.parse(replicas).forEach((id, address) -> addresses.put(id, Addresses.format(address)));
-        admin.postCommand("replicas", new Admin.ReplicasRequest(addresses));
+        coordinators.postCommand("replicas", new Admin.ReplicasRequest(addresses));
     }
 
     @Command(name = "force-recovery", description = "Let a restarted replica vote although a peer is down.")
-    void forceRecovery(@Mixin AdminOptions admin, @Mixin Confirmation confirmation) throws IOException {
-        if (admin.getUrlCount() != 1) {
+    void forceRecovery(@Mixin CoordinatorOptions coordinators, @Mixin Confirmation confirmation) throws IOException {
+        if (coordinators.getUrls().size() != 1) {
             throw new IllegalArgumentException("--url must name exactly one replica: the one that waits");
         }
         confirmation.requireReply(
                 "If this replica's disk was restored or replaced, published versions and watermarks can go back.",
                 "force");
-        admin.postCommand("force-recovery", null);
+        coordinators.postCommand("force-recovery", null);
     }
 }

@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
         name = "ship",
         description = {
             "Send log files to a site, counting each line once.",
-            "A rerun, also after a crash, sends only what this site has not counted from the same path."
+            "A rerun, also after a crash or a rotation, sends only the lines that this site has not counted."
         })
 final class ShipCommand implements Callable<Integer> {
     private static final Path STANDARD_INPUT = Path.of("-");
@@ -96,7 +96,8 @@ final class ShipCommand implements Callable<Integer> {
         shipWithReports(shipper, spec.commandLine().getOut());
         ShipStatistics.Snapshot statistics = shipper.getStatistics();
         if (!follow && statistics.readCount() > 0 && statistics.countedCount() == 0) {
-            throw new IOException("every line was rejected; check --format");
+            throw new IOException("every line was rejected: "
+                    + String.join("; ", statistics.rejectedByCause().keySet()) + " (check --format)");
         }
         return 0;
     }

@@ -6,7 +6,6 @@ import io.edgetopk.site.SiteServerSettings;
 import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.transport.Addresses;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -18,11 +17,8 @@ import picocli.CommandLine.Option;
 final class SiteCommand implements Callable<Integer> {
     private static final int BYTES_PER_KILOBIT = 125;
 
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "The site's id, as in its certificate.")
-    private String id;
-
-    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Holds the log and the counts.")
-    private Path dataDirectory;
+    @Mixin
+    private NodeOptions node;
 
     @Option(
             names = "--coordinators",
@@ -38,20 +34,6 @@ final class SiteCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             description = "The --site-listen address of one or two mirrors. Without any, losing the disk loses events.")
     private List<String> mirrors = new ArrayList<>();
-
-    @Option(
-            names = "--tls-dir",
-            required = true,
-            paramLabel = "DIR",
-            description = "Holds ca.crt, node.crt and node.key from 'edgetopk certs'.")
-    private Path tlsDirectory;
-
-    @Option(
-            names = "--listen",
-            defaultValue = "127.0.0.1:7100",
-            paramLabel = "HOST:PORT",
-            description = "Address of the HTTP API. Default: ${DEFAULT-VALUE}.")
-    private String listenAddress;
 
     @Option(
             names = "--memory-limit",
@@ -76,20 +58,20 @@ final class SiteCommand implements Callable<Integer> {
     private int httpThreadCount;
 
     @Mixin
-    private HttpServerOptions httpOptions;
+    private HttpServerOptions httpOptions = new HttpServerOptions(7100);
 
     /** Needs no shutdown hook: an acknowledged event is durable, so every stop is handled like a crash. */
     @Override
     public Integer call() throws IOException, InterruptedException {
         int linkBytesPerSecond = (int) Math.min((long) linkKilobitsPerSecond * BYTES_PER_KILOBIT, Integer.MAX_VALUE);
         var settings = new SiteServerSettings(
-                new SiteSettings(id, linkBytesPerSecond),
-                dataDirectory,
+                new SiteSettings(node.getId(), linkBytesPerSecond),
+                node.getDataDirectory(),
                 StoreSettings.forMemoryLimit(memoryLimitBytes),
-                tlsDirectory,
+                node.getTlsDirectory(),
                 coordinators.stream().map(Addresses::parse).toList(),
                 mirrors.stream().map(Addresses::parse).toList(),
-                httpOptions.createSettings(listenAddress, tlsDirectory),
+                httpOptions.createSettings(node.getTlsDirectory()),
                 httpThreadCount);
         new SiteServer(settings).run(address -> {});
         return 0;

@@ -11,9 +11,10 @@ import picocli.CommandLine.Parameters;
 @Command(name = "sites", description = "List, retire or reset sites.")
 final class SitesCommand {
     @Command(name = "list", description = "List every registered site, as of the latest answer.")
-    void listSites(@Mixin AdminOptions admin) throws IOException {
+    void listSites(@Mixin CoordinatorOptions coordinators) throws IOException {
         var table = new TextTable("SITE", "STATE", "GENERATION", "WATERMARK", "REACHABLE", "STALE", "LAG_MS");
-        for (TopK.Site site : admin.createClient().get("/v1/topk", TopK.class).sites()) {
+        for (TopK.Site site :
+                coordinators.createClient().get("/v1/topk", TopK.class).sites()) {
             Long lagMs = site.lagMs() < 0 ? null : site.lagMs();
             table.addRow(
                     site.id(),
@@ -24,21 +25,22 @@ final class SitesCommand {
                     site.stale(),
                     lagMs);
         }
-        table.printTo(admin.getOutput());
+        table.printTo(coordinators.getOutput());
     }
 
     @Command(name = "retire", description = "Stop alerting on a site that is gone. Its reported events stay counted.")
     void retireSite(
-            @Mixin AdminOptions admin, @Parameters(paramLabel = "SITE", description = "The site's id.") String siteId)
+            @Mixin CoordinatorOptions coordinators,
+            @Parameters(paramLabel = "SITE", description = "The site's id.") String siteId)
             throws IOException {
-        admin.postCommand(getResource(siteId) + "/retire", null);
+        coordinators.postCommand(getResource(siteId) + "/retire", null);
     }
 
     @Command(
             name = "reset",
             description = "Give up the events of a site whose log is gone for good, and let it start a new log.")
     void resetSite(
-            @Mixin AdminOptions admin,
+            @Mixin CoordinatorOptions coordinators,
             @Mixin Confirmation confirmation,
             @Parameters(paramLabel = "SITE", description = "The site's id.") String siteId)
             throws IOException {
@@ -47,7 +49,7 @@ final class SitesCommand {
                 "This gives up the reported events of site " + siteId
                         + " that its log no longer holds, and raises its generation.",
                 siteId);
-        admin.postCommand(resource + "/reset", null);
+        coordinators.postCommand(resource + "/reset", null);
     }
 
     private static String getResource(String siteId) {

@@ -1,5 +1,7 @@
 package io.edgetopk.cli;
 
+import static io.edgetopk.cli.ErrorReporter.describeFailure;
+
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.cli.terminal.RankingText;
@@ -10,7 +12,6 @@ import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -38,13 +39,8 @@ final class TopCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(
-            names = "--url",
-            required = true,
-            split = ",",
-            paramLabel = "COORDINATOR",
-            description = "Base URL of a coordinator. List all replicas for failover.")
-    private List<URI> urls;
+    @Mixin
+    private CoordinatorOptions coordinators = new CoordinatorOptions(Duration.ofSeconds(5));
 
     @Option(
             names = "--watch",
@@ -60,15 +56,6 @@ final class TopCommand implements Callable<Integer> {
     @Option(names = "--reachable", description = "Show the ranking over reachable sites only.")
     private boolean reachable;
 
-    @Option(
-            names = "--retry-timeout",
-            paramLabel = "DURATION",
-            description = "Give up if there is no first answer within this time. Default: 5s.")
-    private Duration retryTimeout = Duration.ofSeconds(5);
-
-    @Mixin
-    private ConnectionOptions connection = new ConnectionOptions();
-
     @Override
     public Integer call() throws IOException {
         if (limit < 1) {
@@ -77,7 +64,7 @@ final class TopCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         // Also with --watch, so that a wrong URL or token is an error and not an endless retry.
         TopK answer = readAnswer(new TopKReader(
-                urls, connection.createBuilder().retryTimeout(retryTimeout).build()));
+                coordinators.getUrls(), coordinators.createBuilder().build()));
         if (output == Output.CSV) {
             out.println(RankingText.CSV_HEADER);
         }
@@ -88,10 +75,12 @@ final class TopCommand implements Callable<Integer> {
             }
         } else if (output == Output.TABLE) {
             try (var display = RankingDisplay.open(out, limit, Thread.currentThread()::interrupt)) {
-                watchAnswers(out, display::showAnswer, failure -> display.showConnectionError(describe(failure)));
+                watchAnswers(
+                        out, display::showAnswer, failure -> display.showConnectionError(describeFailure(failure)));
             }
         } else {
-            watchAnswers(out, next -> printAnswer(out, next), failure -> LOG.warn("Retrying: {}", describe(failure)));
+            watchAnswers(
+                    out, next -> printAnswer(out, next), failure -> LOG.warn("Retrying: {}", describeFailure(failure)));
         }
         return 0;
     }
@@ -99,12 +88,12 @@ final class TopCommand implements Callable<Integer> {
     /** Returns when the user quits or the reader of {@code out} has closed it. */
     private void watchAnswers(PrintWriter out, Consumer<TopK> answerListener, Consumer<IOException> retryListener)
             throws IOException {
-        ClientOptions options = connection
+        ClientOptions options = coordinators
                 .createBuilder()
                 .retryTimeout(ClientOptions.UNLIMITED)
                 .retryListener(retryListener)
                 .build();
-        var reader = new TopKReader(urls, options);
+        var reader = new TopKReader(coordinators.getUrls(), options);
         Consumer<TopK> listener = answer -> {
             answerListener.accept(answer.limitRanking(limit));
             if (out.checkError()) {
@@ -165,9 +154,5 @@ final class TopCommand implements Callable<Integer> {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static String describe(IOException failure) {
-        return ErrorReporter.describeFailure(failure);
     }
 }

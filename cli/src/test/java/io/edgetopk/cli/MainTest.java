@@ -117,6 +117,12 @@ class MainTest {
                 .isEqualTo("edgetopk sample: error: cannot start ?[2J: /a: no such file or directory");
     }
 
+    @Test
+    void namesTheCauseOfAFailureWhosePathIsInTheOuterMessage() {
+        assertThat(ErrorReporter.describeFailure(new IOException("cannot ship /a", new NoSuchFileException("/a"))))
+                .isEqualTo("cannot ship /a: /a: no such file or directory");
+    }
+
     @ParameterizedTest
     @MethodSource("listCommands")
     void everyCommandHasHelp(String command) {
@@ -131,6 +137,19 @@ class MainTest {
         assertThat(execute(Map.of(), "cluster", "--help")).isZero();
 
         assertThat(out.toString().lines()).first().isEqualTo("Usage: edgetopk cluster --data-dir DIR [OPTIONS]");
+    }
+
+    @Test
+    void clusterPassesOnArgumentsThatAreAlsoItsOwnOptions() {
+        CommandLine.Model.CommandSpec cluster = Main.createCommandLine(Map.of("EDGETOPK_SITE_ARG", "--log-level=debug"))
+                .parseArgs(
+                        "cluster", "--data-dir=d", "--coordinator-arg=--exact-counts", "--coordinator-arg", "--config")
+                .subcommand()
+                .commandSpec();
+
+        assertThat(cluster.findOption("--coordinator-arg").<List<String>>getValue())
+                .containsExactly("--exact-counts", "--config");
+        assertThat(cluster.findOption("--site-arg").<List<String>>getValue()).containsExactly("--log-level=debug");
     }
 
     static Stream<String> listCommands() {

@@ -1,6 +1,7 @@
 package io.edgetopk.cli;
 
 import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.api.Admin;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -13,8 +14,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The options of a command that administers the coordinators, and its connection to them. */
-final class AdminOptions {
+/** The options of a command that calls the coordinators, and its connection to them. */
+final class CoordinatorOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
 
@@ -28,16 +29,27 @@ final class AdminOptions {
 
     @Option(
             names = "--retry-timeout",
-            defaultValue = "15s",
             paramLabel = "DURATION",
-            description = "Give up if no coordinator is available within this time. Default: ${DEFAULT-VALUE}.")
+            description = "Give up if no coordinator is available within this time. Default: 15s; 5s for top.")
     private Duration retryTimeout;
 
     @Mixin
     private ConnectionOptions connection;
 
-    int getUrlCount() {
-        return urls.size();
+    CoordinatorOptions() {
+        this(Duration.ofSeconds(15));
+    }
+
+    CoordinatorOptions(Duration defaultRetryTimeout) {
+        retryTimeout = defaultRetryTimeout;
+    }
+
+    List<URI> getUrls() {
+        return urls;
+    }
+
+    ClientOptions.Builder createBuilder() throws IOException {
+        return connection.createBuilder().retryTimeout(retryTimeout);
     }
 
     PrintWriter getOutput() {
@@ -45,8 +57,7 @@ final class AdminOptions {
     }
 
     AdminClient createClient() throws IOException {
-        return new AdminClient(
-                urls, connection.createBuilder().retryTimeout(retryTimeout).build());
+        return new AdminClient(urls, createBuilder().build());
     }
 
     /** Posts to {@code /v1/admin/<resource>} and prints the result. */
