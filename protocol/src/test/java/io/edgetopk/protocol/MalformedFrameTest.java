@@ -60,8 +60,11 @@ class MalformedFrameTest {
         Certificate draft = Certificate.EMPTY.adopt(List.of(plan));
         MapCut cut = new MapCut(Map.of(Key.of("a"), 900L, Key.of("b"), 70L, Key.of("bc"), 5L));
         byte[] diff = DiffCodec.encode(draft, SiteMonitor.computeDiff(draft, cut, 500, 1000));
-        int rejectedCount = countRejectedMutations(
-                diff, bytes -> Verifier.verify(List.of(draft.apply(DiffCodec.decode(draft, bytes))), 2, false));
+        int rejectedCount = countRejectedMutations(diff, bytes -> {
+            Verifier verifier = new Verifier();
+            verifier.add(draft.apply(DiffCodec.decode(draft, bytes)));
+            verifier.verify(2, false);
+        });
         assertThat(rejectedCount).isPositive();
     }
 

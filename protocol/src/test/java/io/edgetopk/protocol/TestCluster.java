@@ -38,6 +38,8 @@ final class TestCluster {
     /** Stops a link for good at the first message to the site that matches. */
     BiPredicate<TestSite, Message> linkFailure = (site, message) -> false;
 
+    int logBytesPerMs = Integer.MAX_VALUE;
+
     private final CoordinatorSettings settings;
     private final TreeMap<Long, Deque<Runnable>> events = new TreeMap<>();
     private final Map<Long, TestSite> links = new LinkedHashMap<>();
@@ -171,7 +173,7 @@ final class TestCluster {
         }
         long proposalTerm = term;
         for (Output.Proposal proposal : output.proposals()) {
-            schedule(COMMIT_MS, () -> {
+            schedule(COMMIT_MS + proposal.command().length / logBytesPerMs, () -> {
                 if (term == proposalTerm) {
                     commit(proposal.command());
                 }

@@ -5,7 +5,6 @@ import static java.lang.Math.subtractExact;
 
 import io.edgetopk.protocol.Key;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,87 +26,17 @@ public final class Verifier {
     private static final Comparator<Total> BY_LOWER_BOUND =
             Comparator.<Total>comparingLong(total -> total.lower).reversed();
 
-    private Verifier() {}
+    private final Map<Key, Total> totals = new HashMap<>();
 
-    /**
-     * Returns the proved top {@code k}, or what is unproved.
-     *
-     * @param requireExactCounts true if a ranked key with a range of possible counts is unproved too
-     * @throws ArithmeticException if a total does not fit in a long
-     */
-    public static Verdict verify(List<Certificate> certificates, int k, boolean requireExactCounts) {
-        long borderSum = 0;
-        Map<Key, Total> totals = new HashMap<>();
-        // For each ordered pair, how much more of a lead the order rules prove than the guards alone.
-        Map<Pair, Long> extraLeads = new HashMap<>();
-        for (Certificate certificate : certificates) {
-            borderSum = addExact(borderSum, certificate.getBorder());
-            addCertificate(certificate, totals, extraLeads);
-        }
-        for (Total total : totals.values()) {
-            total.upper = addExact(total.upper, borderSum);
-        }
-        // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
-        List<Total> leaders = findFirst(totals.values(), k, BY_ESTIMATE);
-        if (borderSum > 0 && (leaders.size() < k || borderSum >= leaders.get(k - 1).estimate)) {
-            return new Verdict(k, toBounds(leaders), /* borderProved= */ false, Set.of(), totals.size());
-        }
+    /** For each ordered pair, how much more of a lead the order rules prove than the guards alone. */
+    private final Map<Pair, Long> extraLeads = new HashMap<>();
 
-        // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked. It remains a
-        // candidate only if it is near enough to interest the planner.
-        long threshold = leaders.size() < k
-                ? 0
-                : findFirst(totals.values(), k, BY_LOWER_BOUND).get(k - 1).lower;
-        List<Total> candidates = new ArrayList<>();
-        for (Total total : totals.values()) {
-            if (total.upper >= Math.max(1, threshold) || total.estimate > threshold / 4) {
-                candidates.add(total);
-            }
-        }
-        candidates.sort(BY_ESTIMATE);
+    private long borderSum;
 
-        Set<Key> unproved = new LinkedHashSet<>();
-        for (int index = 0; index < candidates.size(); index++) {
-            Total total = candidates.get(index);
-            if (index > 0) {
-                Total predecessor = candidates.get(Math.min(index, k) - 1);
-                if (!isOrderProved(predecessor, total, extraLeads)) {
-                    unproved.add(predecessor.key);
-                    unproved.add(total.key);
-                }
-            }
-            if (index < k && (total.lower == 0 || (requireExactCounts && total.lower != total.upper))) {
-                unproved.add(total.key);
-            }
-        }
-        if (borderSum > 0 && borderSum >= candidates.get(k - 1).lower) {
-            unproved.add(candidates.get(k - 1).key);
-        }
-        return new Verdict(k, toBounds(candidates), /* borderProved= */ true, unproved, totals.size());
-    }
-
-    /** Returns the first {@code count} totals in {@code order}. There can be millions, so the others are not sorted. */
-    private static List<Total> findFirst(Collection<Total> totals, int count, Comparator<Total> order) {
-        Queue<Total> first = new PriorityQueue<>(order.reversed());
-        for (Total total : totals) {
-            if (first.size() < count) {
-                first.add(total);
-            } else if (order.compare(total, first.element()) < 0) {
-                first.remove();
-                first.add(total);
-            }
-        }
-        return first.stream().sorted(order).toList();
-    }
-
-    private static List<Verdict.Bounds> toBounds(List<Total> totals) {
-        return totals.stream()
-                .map(total -> new Verdict.Bounds(total.key, total.estimate, total.lower, total.upper))
-                .toList();
-    }
-
-    private static void addCertificate(Certificate certificate, Map<Key, Total> totals, Map<Pair, Long> extraLeads) {
+    /** Adds the certificate of one more site. */
+    public void add(Certificate certificate) {
         long border = certificate.getBorder();
+        borderSum = addExact(borderSum, border);
         for (Entry entry : certificate.entries()) {
             Total total = totals.get(entry.key()); // Unlike computeIfAbsent, this is small enough to be inlined.
             if (total == null) {
@@ -118,7 +47,7 @@ public final class Verifier {
             long upper = certificate.getUpperBound(entry);
             total.estimate = addExact(total.estimate, estimate);
             total.lower = addExact(total.lower, certificate.getLowerBound(entry));
-            total.upper = addExact(total.upper, upper - border); // The caller adds every site's border.
+            total.upperLessBorders = addExact(total.upperLessBorders, upper - border);
 
             int predecessorIndex = certificate.findIndex(entry.predecessor());
             if (predecessorIndex >= 0) {
@@ -134,10 +63,79 @@ public final class Verifier {
         }
     }
 
-    private static boolean isOrderProved(Total first, Total second, Map<Pair, Long> extraLeads) {
+    /**
+     * Returns the proved top {@code k} over the sites added so far, or what is unproved.
+     *
+     * @param requireExactCounts true if a ranked key with a range of possible counts is unproved too
+     * @throws ArithmeticException if a total does not fit in a long
+     */
+    public Verdict verify(int k, boolean requireExactCounts) {
+        // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
+        List<Total> leaders = findFirst(k, BY_ESTIMATE);
+        if (borderSum > 0 && (leaders.size() < k || borderSum >= leaders.get(k - 1).estimate)) {
+            return new Verdict(k, toBounds(leaders), /* borderProved= */ false, Set.of(), totals.size());
+        }
+
+        // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked. It remains a
+        // candidate only if it is near enough to interest the planner.
+        long threshold = leaders.size() < k ? 0 : findFirst(k, BY_LOWER_BOUND).get(k - 1).lower;
+        List<Total> candidates = new ArrayList<>();
+        for (Total total : totals.values()) {
+            if (getUpperBound(total) >= Math.max(1, threshold) || total.estimate > threshold / 4) {
+                candidates.add(total);
+            }
+        }
+        candidates.sort(BY_ESTIMATE);
+
+        Set<Key> unproved = new LinkedHashSet<>();
+        for (int index = 0; index < candidates.size(); index++) {
+            Total total = candidates.get(index);
+            if (index > 0) {
+                Total predecessor = candidates.get(Math.min(index, k) - 1);
+                if (!isOrderProved(predecessor, total)) {
+                    unproved.add(predecessor.key);
+                    unproved.add(total.key);
+                }
+            }
+            if (index < k && (total.lower == 0 || (requireExactCounts && total.lower != getUpperBound(total)))) {
+                unproved.add(total.key);
+            }
+        }
+        if (borderSum > 0 && borderSum >= candidates.get(k - 1).lower) {
+            unproved.add(candidates.get(k - 1).key);
+        }
+        return new Verdict(k, toBounds(candidates), /* borderProved= */ true, unproved, totals.size());
+    }
+
+    /** Returns the first {@code count} totals in {@code order}. There can be millions, so the others are not sorted. */
+    private List<Total> findFirst(int count, Comparator<Total> order) {
+        Queue<Total> first = new PriorityQueue<>(order.reversed());
+        for (Total total : totals.values()) {
+            if (first.size() < count) {
+                first.add(total);
+            } else if (order.compare(total, first.element()) < 0) {
+                first.remove();
+                first.add(total);
+            }
+        }
+        return first.stream().sorted(order).toList();
+    }
+
+    private List<Verdict.Bounds> toBounds(List<Total> selected) {
+        return selected.stream()
+                .map(total -> new Verdict.Bounds(total.key, total.estimate, total.lower, getUpperBound(total)))
+                .toList();
+    }
+
+    private boolean isOrderProved(Total first, Total second) {
         long lead = addExact(
-                subtractExact(first.lower, second.upper), extraLeads.getOrDefault(new Pair(first.key, second.key), 0L));
+                subtractExact(first.lower, getUpperBound(second)),
+                extraLeads.getOrDefault(new Pair(first.key, second.key), 0L));
         return lead > 0 || (lead == 0 && first.key.compareTo(second.key) < 0);
+    }
+
+    private long getUpperBound(Total total) {
+        return addExact(total.upperLessBorders, borderSum);
     }
 
     private record Pair(Key first, Key second) {}
@@ -147,7 +145,9 @@ public final class Verifier {
         final Key key;
         long estimate;
         long lower;
-        long upper;
+
+        /** Less the borders of the sites that track the key, so that adding all borders gives its upper bound. */
+        long upperLessBorders;
 
         Total(Key key) {
             this.key = key;

@@ -17,8 +17,11 @@ sealed interface Command {
     /**
      * What the leader has learned from the sites. It takes effect only in {@code term}, whose clock its times use, and
      * only once, so the leader may propose it again after a timeout.
+     *
+     * @param defersVerification true if another batch follows at once. Verifying takes longer than applying a batch.
      */
-    record Batch(long term, long number, CoordinatorSettings settings, List<Update> updates) implements Command {}
+    record Batch(long term, long number, CoordinatorSettings settings, boolean defersVerification, List<Update> updates)
+            implements Command {}
 
     /** One event of a site, in a batch. */
     sealed interface Update {

@@ -43,6 +43,7 @@ final class CommandCodec {
             writer.writeUnsigned(batch.term());
             writer.writeUnsigned(batch.number());
             writeSettings(writer, batch.settings());
+            writer.writeBoolean(batch.defersVerification());
             writer.writeList(batch.updates(), update -> writeUpdate(writer, update));
         } else if (command instanceof Initialize initialize) {
             writer.writeEnum(CommandType.INITIALIZE);
@@ -71,6 +72,7 @@ final class CommandCodec {
                         reader.readUnsigned(),
                         reader.readUnsigned(),
                         readSettings(reader),
+                        reader.readBoolean(),
                         reader.readList(() -> readUpdate(reader)));
             case INITIALIZE -> new Initialize(reader.readLong(), reader.readList(reader::readString));
             case RETIRE -> new Retire(reader.readString());

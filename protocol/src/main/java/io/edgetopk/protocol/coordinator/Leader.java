@@ -39,6 +39,7 @@ final class Leader {
     private final ReachabilityMonitor reachability;
     private final TickSchedule schedule;
     private final BatchTimer batchTimer;
+    private final FlowController flowController = new FlowController();
     private final Planner planner = new Planner();
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
@@ -167,7 +168,7 @@ final class Leader {
             }
         }
         // Within a round, the planner runs when the replies are committed or overdue.
-        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs) && !queue.hasBacklog();
+        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs) && !state.verificationDeferred;
     }
 
     /** The caller runs this after each event. */
@@ -185,7 +186,7 @@ final class Leader {
         }
         queue.retryIfDue(nowMs, output);
         if (!plannerDue && !queue.hasBatchInFlight() && nowMs >= getProposalTimeMs()) {
-            queue.proposeNextBatch(output);
+            queue.proposeNextBatch(nowMs, output);
             proposedAtMs = nowMs;
             batchTimer.handleProposed(queue.size() > 0, nowMs);
         }
@@ -240,8 +241,10 @@ final class Leader {
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
                 .ifPresent(schedule::adaptTo);
+        flowController.handleTick(queue.hasBacklog());
         for (Session session : sessions.values()) {
             session.sendScheduleIfNeeded(schedule, nowMs, output);
+            session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
             if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
                 awaitSite(session, schedule.getCurrentTickMs());
             }
@@ -293,8 +296,9 @@ final class Leader {
         } else if (sessions.containsKey(site.id)) {
             link.close("another link of the site has a session", output);
         } else {
-            Session session =
-                    new Session(link, state, site, queue.getBatchNumber(), schedule, currentBuilder, nowMs, output);
+            Session session = new Session(link, state, site, queue.getBatchNumber(), schedule, nowMs, output);
+            session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
+            session.sendFirstPlan(currentBuilder, output);
             sessions.put(site.id, session);
             awaitSite(session, nowMs);
         }

@@ -14,11 +14,15 @@ final class ProposalQueue {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long RETRY_DELAY_MS = 50;
 
+    /** A backlog defers verification for at most this long. */
+    private static final long MAX_DEFERRAL_MS = 1500;
+
     private final long term;
     private final CoordinatorSettings settings;
     private final Deque<Update> updates = new ArrayDeque<>();
     private long batchNumber;
     private boolean backlog;
+    private long deferUntilMs = Long.MAX_VALUE;
     private @Nullable Batch inFlight;
     private long retryAtMs = Long.MAX_VALUE;
 
@@ -53,14 +57,16 @@ final class ProposalQueue {
         return retryAtMs;
     }
 
-    void proposeNextBatch(Output output) {
+    void proposeNextBatch(long nowMs, Output output) {
         List<Update> taken = new ArrayList<>();
         for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
             byteCount += CommandCodec.getEncodedLength(updates.getFirst());
             taken.add(updates.removeFirst());
         }
         backlog = !updates.isEmpty();
-        inFlight = new Batch(term, ++batchNumber, settings, taken);
+        boolean defersVerification = backlog && nowMs < deferUntilMs;
+        deferUntilMs = defersVerification ? Math.min(deferUntilMs, nowMs + MAX_DEFERRAL_MS) : Long.MAX_VALUE;
+        inFlight = new Batch(term, ++batchNumber, settings, defersVerification, taken);
         output.proposals().add(new Output.Proposal(CommandCodec.encode(inFlight)));
     }
 

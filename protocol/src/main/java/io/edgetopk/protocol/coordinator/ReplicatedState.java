@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Command.Batch;
@@ -49,6 +50,10 @@ final class ReplicatedState {
     long term;
     long monotonicMs;
     long batchNumber;
+
+    /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
+    boolean verificationDeferred;
+
     CoordinatorSettings settings;
     final SortedMap<String, SiteRecord> sites = new TreeMap<>();
     final Publication publication = new Publication(true);
@@ -60,7 +65,7 @@ final class ReplicatedState {
 
     ReplicatedState() {
         settings = new CoordinatorSettings(1, false, 1);
-        allScope = Scope.verify(List.of(), settings, 0);
+        allScope = Scope.verify(List.of(), new Verifier(), settings, 0);
         reachableScope = allScope;
     }
 
@@ -86,17 +91,26 @@ final class ReplicatedState {
     Result apply(Stamp stamp, Command command) {
         advanceClock(stamp);
         Result result = Result.SUCCESS;
-        boolean changed = false;
+        boolean changed = verificationDeferred;
+        boolean mayDefer = verificationDeferred;
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
                 batchNumber = batch.number();
-                changed = !batch.updates().isEmpty() || !batch.settings().equals(settings) || !hasAnswer();
+                changed |= !batch.updates().isEmpty() || !batch.settings().equals(settings) || !hasAnswer();
                 settings = batch.settings();
+                int siteCount = sites.size();
                 result = applyUpdates(batch.updates());
+                // A new site acknowledges events from now on, so the answer must list it.
+                mayDefer = batch.defersVerification() && sites.size() == siteCount;
             }
         } else if (!(command instanceof Command.Barrier)) {
             result = new Result(applyOperatorCommand(command, stamp), Map.of());
-            changed = result.error() == null;
+            mayDefer = false;
+            changed |= result.error() == null;
+        }
+        verificationDeferred = changed && mayDefer && monotonicMs < getNextExpiryMs();
+        if (verificationDeferred) {
+            return result;
         }
         if (changed) {
             verifyScopes();
@@ -116,10 +130,16 @@ final class ReplicatedState {
     }
 
     void verifyScopes() {
-        allScope = Scope.verify(List.copyOf(sites.values()), settings, sites.size());
         List<SiteRecord> reachable =
                 sites.values().stream().filter(site -> site.reachable).toList();
-        reachableScope = reachable.size() == sites.size() ? allScope : Scope.verify(reachable, settings, sites.size());
+        Verifier verifier = new Verifier();
+        reachable.forEach(site -> verifier.add(site.certificate));
+        reachableScope = Scope.verify(reachable, verifier, settings, sites.size());
+        allScope = reachableScope;
+        if (reachable.size() < sites.size()) {
+            sites.values().stream().filter(site -> !site.reachable).forEach(site -> verifier.add(site.certificate));
+            allScope = Scope.verify(List.copyOf(sites.values()), verifier, settings, sites.size());
+        }
         keyPool.retainTrackedKeys(allScope);
     }
 

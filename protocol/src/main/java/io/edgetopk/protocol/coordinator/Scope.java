@@ -13,12 +13,11 @@ record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
 
-    static Scope verify(List<SiteRecord> sites, CoordinatorSettings settings, int registeredCount) {
-        List<Certificate> certificates =
-                sites.stream().map(site -> site.certificate).toList();
+    /** {@code verifier} has the certificates of {@code sites}. */
+    static Scope verify(List<SiteRecord> sites, Verifier verifier, CoordinatorSettings settings, int registeredCount) {
         return new Scope(
                 sites,
-                Verifier.verify(certificates, settings.k(), settings.exactCounts()),
+                verifier.verify(settings.k(), settings.exactCounts()),
                 Limits.divideCapacity(settings.maxTrackedEntries(), registeredCount));
     }
 
@@ -40,6 +39,9 @@ record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
 
     /** Returns true if the certificate leaves open a count that the proof needs. */
     private boolean isImprecise(Certificate certificate) {
+        if (!verdict.borderProved()) {
+            return certificate.getBorder() > 0;
+        }
         int trackedCount = 0;
         for (Entry entry : certificate.entries()) {
             if (verdict.unprovedKeys().contains(entry.key())) {
@@ -50,8 +52,7 @@ record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
             }
         }
         return certificate.getBorder() > 0
-                && (!verdict.borderProved()
-                        || trackedCount < verdict.unprovedKeys().size());
+                && trackedCount < verdict.unprovedKeys().size();
     }
 
     private static List<String> getIds(List<SiteRecord> sites) {

@@ -8,6 +8,7 @@ import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.RateLimit;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
@@ -24,6 +25,9 @@ final class Session {
     private static final int MAX_UNADOPTED_PLANS = 4;
 
     private static final int MAX_PLAN_KEY_BYTES = 1 << 19;
+
+    /** A site learns of a new rate limit if it differs by this factor, because each one costs a message. */
+    private static final double RATE_LIMIT_TOLERANCE = 1.4;
 
     private final SiteLink link;
     private final SiteRecord site;
@@ -47,17 +51,17 @@ final class Session {
     private long reportedAtMs = SiteRecord.UNKNOWN_TIME;
     private long heardAtMs;
     private int tickMs;
+    private int rateLimit;
     private boolean planIncomplete;
     private boolean confirmed;
 
-    /** Opens the session, whose {@code number} is that of the batch that opened it: sends {@link Resume}, then a plan that asks for the first report. */
+    /** Opens the session with a {@link Resume}. Its {@code number} is that of the batch that opened it. */
     Session(
             SiteLink link,
             ReplicatedState state,
             SiteRecord site,
             long number,
             TickSchedule schedule,
-            PlanBuilder planBuilder,
             long nowMs,
             Output output) {
         this.link = link;
@@ -71,6 +75,7 @@ final class Session {
         generation = site.generation;
         timeCoder = new TickTimeCoder(nowMs);
         tickMs = schedule.getTickMs();
+        rateLimit = link.hello().linkBytesPerSecond();
         heardAtMs = nowMs;
         link.send(
                 new Resume(
@@ -85,7 +90,6 @@ final class Session {
                         CertificateCodec.computeDigest(committed),
                         schedule.createMessage(nowMs)),
                 output);
-        sendPlan(createPlan(planBuilder, true), output);
     }
 
     SiteLink getLink() {
@@ -164,6 +168,19 @@ final class Session {
             roundTrip.handleScheduleSent();
             link.send(schedule.createMessage(nowMs), output);
         }
+    }
+
+    void sendRateLimitIfNeeded(int bytesPerSecond, Output output) {
+        int limit = Math.min(bytesPerSecond, link.hello().linkBytesPerSecond());
+        if (Math.max(limit, rateLimit) > RATE_LIMIT_TOLERANCE * Math.min(limit, rateLimit)) {
+            rateLimit = limit;
+            link.send(new RateLimit(limit), output);
+        }
+    }
+
+    /** Sends the plan that asks for the session's first report. */
+    void sendFirstPlan(PlanBuilder planBuilder, Output output) {
+        sendPlan(createPlan(planBuilder, true), output);
     }
 
     /**

@@ -32,6 +32,7 @@ final class SnapshotCodec {
         writer.writeUnsigned(state.term);
         writer.writeLong(state.monotonicMs);
         writer.writeUnsigned(state.batchNumber);
+        writer.writeBoolean(state.verificationDeferred);
         CommandCodec.writeSettings(writer, state.settings);
         writer.writeList(state.sites.values(), site -> writeSite(writer, site));
         writePublication(writer, state.publication);
@@ -52,6 +53,7 @@ final class SnapshotCodec {
         state.term = reader.readUnsigned();
         state.monotonicMs = reader.readLong();
         state.batchNumber = reader.readUnsigned();
+        state.verificationDeferred = reader.readBoolean();
         state.settings = CommandCodec.readSettings(reader);
 
         reader.readList(() -> readSite(reader)).forEach(site -> state.sites.put(site.id, site));

@@ -57,6 +57,9 @@ public sealed interface Message {
      */
     record Schedule(long leaderTimeMs, long nextTickMs, int tickMs) implements Message {}
 
+    /** Leader to site: the leader can take reports at this rate, which may be below that of the link. */
+    record RateLimit(int bytesPerSecond) implements Message {}
+
     /** Leader to site: an encoded plan. The replicated log gets the same bytes, so keys are compressed once. */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
     record PlanUpdate(byte[] plan) implements Message {}

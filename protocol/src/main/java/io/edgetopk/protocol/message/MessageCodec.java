@@ -9,6 +9,7 @@ import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
+import io.edgetopk.protocol.message.Message.RateLimit;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resume;
@@ -32,7 +33,8 @@ public final class MessageCodec {
         SCHEDULE,
         RESUMED,
         FOLLOWER_NOTICE,
-        PROBE
+        PROBE,
+        RATE_LIMIT
     }
 
     private MessageCodec() {}
@@ -65,6 +67,9 @@ public final class MessageCodec {
         } else if (message instanceof Schedule schedule) {
             writer.writeEnum(Type.SCHEDULE);
             writeSchedule(writer, schedule);
+        } else if (message instanceof RateLimit limit) {
+            writer.writeEnum(Type.RATE_LIMIT);
+            writer.writeUnsigned(limit.bytesPerSecond());
         } else if (message instanceof FollowerNotice notice) {
             writer.writeEnum(Type.FOLLOWER_NOTICE);
             writer.writeUnsigned(notice.term());
@@ -100,6 +105,7 @@ public final class MessageCodec {
             case SCHEDULE -> readSchedule(reader);
             case RESUMED -> new Resumed(reader.readUnsigned(), reader.readUnsigned(), reader.readBoolean());
             case FOLLOWER_NOTICE -> new FollowerNotice(reader.readUnsigned());
+            case RATE_LIMIT -> new RateLimit(reader.readInt("bytesPerSecond", 1, Integer.MAX_VALUE));
             case PROBE -> new Probe();
         };
         reader.checkEnd();

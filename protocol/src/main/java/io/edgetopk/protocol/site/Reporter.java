@@ -52,6 +52,10 @@ final class Reporter {
         nextTickMs = tickPending ? schedule.nextTickMs() - tickMs : schedule.nextTickMs();
     }
 
+    void handleRateLimit(int bytesPerSecond) {
+        pacer.limitRate(bytesPerSecond);
+    }
+
     Optional<Report> handlePlan(Plan plan, long nowMs) {
         pendingPlans.add(plan);
         if (!plan.urgent()) {

@@ -9,6 +9,7 @@ import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
+import io.edgetopk.protocol.message.Message.RateLimit;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
@@ -219,13 +220,15 @@ public final class SiteProtocol implements LinkProtocol {
             handleFollowerNotice(linkId, notice.term(), nowMs);
         } else if (message instanceof Probe) {
             sendProbes(output);
-        } else if (!(message instanceof PlanUpdate || message instanceof Schedule)) {
+        } else if (!(message instanceof PlanUpdate || message instanceof Schedule || message instanceof RateLimit)) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
         } else if (reporter != null && message instanceof PlanUpdate update) {
             reporter.handlePlan(PlanCodec.decode(update.plan()), nowMs)
                     .ifPresent(report -> send(linkId, report, output));
         } else if (reporter != null && message instanceof Schedule schedule) {
             reporter.handleSchedule(schedule, nowMs);
+        } else if (reporter != null && message instanceof RateLimit limit) {
+            reporter.handleRateLimit(limit.bytesPerSecond());
         }
     }
 

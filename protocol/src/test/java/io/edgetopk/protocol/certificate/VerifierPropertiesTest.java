@@ -80,8 +80,9 @@ class VerifierPropertiesTest {
     }
 
     private static Verdict verifyAndCheck(List<CertifiedSite> sites, int k) {
-        Verdict verdict = Verifier.verify(
-                sites.stream().map(CertifiedSite::getCertificate).toList(), k, false);
+        Verifier verifier = new Verifier();
+        sites.forEach(site -> verifier.add(site.getCertificate()));
+        Verdict verdict = verifier.verify(k, false);
         List<MapCut> cuts = sites.stream().map(CertifiedSite::getCut).toList();
         for (Verdict.Bounds bounds : verdict.candidates()) {
             long total =
