@@ -48,6 +48,8 @@ False alarms, each fixed in the check:
 - `state_limit` was reported although the limit exceeded sites x keys. Long keys take several entries.
 - A mirrored site did not start on a restored backup that held a frame which no mirror had confirmed. That conflict is
   documented, and the simulated operator now resolves it as the manual says.
+- An idle site exceeded its messages when its idle probe found a link that an earlier fault had dropped silently. It then
+  rightly probes the others and reconnects, so the bound rises by one message a replica for each such link.
 - A mirror link stalled for over a minute. The model let the backoff after repeated packet loss exceed the user timeout.
 
 ## Planted bugs

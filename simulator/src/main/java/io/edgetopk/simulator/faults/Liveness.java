@@ -84,14 +84,25 @@ final class Liveness {
         }
     }
 
-    /** P5: while no site has events, each sends its keepalive and hears nothing. */
+    /**
+     * P5: while no site has events, each sends its keepalive and hears nothing. A site that finds a link broken also
+     * probes the other replicas, and greets that one again.
+     */
     void checkSilence() {
         long[] before = world.sites.stream().mapToLong(Liveness::countMessages).toArray();
+        List<List<Socket>> brokenLinks =
+                world.sites.stream().map(SimulatedSite::findBrokenLinks).toList();
         world.scheduler.runFor(OBSERVATION_US);
         long tickUs = world.getLeader().getProtocol().getStatistics().tickMs() * MILLISECOND_US;
         for (int i = 0; i < before.length; i++) {
             long messageCount = countMessages(world.sites.get(i)) - before[i];
-            if (messageCount > OBSERVATION_US / tickUs + EXTRA_IDLE_MESSAGES && !hasLowLimit()) {
+            List<Socket> stillBroken = world.sites.get(i).findBrokenLinks();
+            long endedLinkCount = brokenLinks.get(i).stream()
+                    .filter(link -> !stillBroken.contains(link))
+                    .count();
+            long repairMessageCount =
+                    endedLinkCount * world.cluster.getCoordinators().size();
+            if (messageCount > OBSERVATION_US / tickUs + EXTRA_IDLE_MESSAGES + repairMessageCount && !hasLowLimit()) {
                 throw new PromiseViolation(
                         "P5: idle site=" + world.sites.get(i).getNode().getId() + " exchanged " + messageCount
                                 + " messages in " + OBSERVATION_US / tickUs + " ticks");

@@ -9,6 +9,7 @@ import io.edgetopk.simulator.check.Ledger;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
@@ -58,6 +59,11 @@ abstract class SimulatedSite extends StorageServer {
     /** Stops or resumes the creation of batches. Pending ones are resent either way. */
     final void setProducing(boolean producing) {
         this.producing = producing;
+    }
+
+    /** Returns the links to coordinators that the site holds, although they can no longer carry frames. */
+    final List<Socket> findBrokenLinks() {
+        return node.getHost().getSockets().stream().filter(Socket::isBroken).toList();
     }
 
     final boolean hasPendingBatches() {

@@ -200,8 +200,7 @@ public final class Simulation {
 
     private List<Socket> findBrokenLinks() {
         return world.sites.stream()
-                .flatMap(site -> site.getNode().getHost().getSockets().stream())
-                .filter(Socket::isBroken)
+                .flatMap(site -> site.findBrokenLinks().stream())
                 .toList();
     }
 
