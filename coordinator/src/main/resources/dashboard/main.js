@@ -40,10 +40,11 @@ function requestRender() {
 
 function render() {
   const answer = allSites.answer;
-  const hasReachableRanking = (reachableSites.answer?.excluded_sites.length ?? 0) > 0;
+  const reachable = reachableSites.answer;
+  const hasReachableRanking = reachable !== null && reachable.excluded_sites.length > 0 && reachable.ranking.length > 0;
   const cause =
     disconnection && Date.now() - disconnection.sinceMs >= DISCONNECTION_DELAY_MS ? disconnection.cause : null;
-  renderBanner(answer, hasReachableRanking ? reachableSites.answer : null, cause);
+  renderBanner(answer, hasReachableRanking ? reachable : null, cause);
   if (document.hidden) return;
 
   scopeSelect.hidden = !hasReachableRanking;

@@ -39,6 +39,8 @@ export class RankingTable {
     const query = this.#search.value.toLowerCase();
     const entries = answer.ranking.filter((entry) => escapeKey(entry.key).toLowerCase().includes(query));
     this.#matches = { ...answer, ranking: entries };
+    const countLength = formatCount(answer.ranking[0]?.count_max ?? 0).length;
+    getElement("ranking").style.setProperty("--count-length", String(countLength));
     updateChildren(getElement("ranking-rows"), "tr", entries.slice(0, this.#rowLimit), (row, entry) => {
       row.style.setProperty("--share", `${((100 * getMidpoint(entry)) / getMidpoint(answer.ranking[0])).toFixed(1)}%`);
       updateRow(row, createCells(entry, history));

@@ -140,6 +140,14 @@ class DashboardIT {
         assertThat(browser.getTexts("#banner-text")).singleElement().asString().contains("do not report: s1.");
     }
 
+    @Test
+    void showsEveryDigitOfALargeCount() throws IOException {
+        openScriptedPage(createAnswer(200_000_000_000L, 1, "/a"));
+        browser.waitForTexts("#ranking td.count", texts -> texts.containsExactly("16,000,000,000,000"));
+        var cell = browser.findElement("#ranking td.count");
+        assertThat(cell.getDomProperty("scrollWidth")).isEqualTo(cell.getDomProperty("clientWidth"));
+    }
+
     /** Restarts the replicas with a read token, which the cluster's launcher does not have. */
     private void requireToken(TestCluster cluster) throws IOException {
         Path tokenFile = Files.writeString(directory.resolve("read.token"), TOKEN);
