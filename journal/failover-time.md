@@ -37,6 +37,17 @@ offers only a forced election, which skips the pre-vote and could depose a worki
 
 ## 4,000 sites
 
-Two attempts with `benchmarks/coordinator --sites 4000` gave no figures. All 4,000 sites linked to the three replicas, with
-1.16 million tracked entries, and the ranking was live at times. But the VM's load average was 60 to 200, sites fell more than
-five seconds behind, and the benchmark stopped because its model keeps only a site's last few cuts. It needs an idle machine.
+The first two attempts with `benchmarks/coordinator --sites 4000` gave no figures: at a load average of 60 to 200, sites fell
+more than five seconds behind, and the benchmark stopped because its model keeps only a site's last few cuts.
+
+One later run, with the cheaper protocol and a load average of about 35:
+
+| Fault of the leader | Longest gap between live answers, s | Ready again after, s |
+|---|---|---|
+| SIGKILL, twice | 20.7 and 15.1 | 14.6 and 21.8 |
+| SIGSTOP for 5 s | 7.5 | 0.1 |
+
+Each election was quick, and the sites then needed 7 to 11 s until all had reported to the new leader. After a kill, the
+gap also includes their 4,000 handshakes with the restarted replica. A profile of another pause shows 16 CPU-seconds in the
+four threads that model all sites, 4.2 in the new leader's protocol thread, and 15 in its JIT compiler, since a follower has
+never run the leader's code. Real sites report in parallel, so these figures do not isolate the coordinator.
