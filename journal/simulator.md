@@ -50,6 +50,7 @@ False alarms, each fixed in the check:
   documented, and the simulated operator now resolves it as the manual says.
 - An idle site exceeded its messages when its idle probe found a link that an earlier fault had dropped silently. It then
   rightly probes the others and reconnects, so the bound rises by one message a replica for each such link.
+- The same bound counted ticks by their length at the end of the observation, after the leader had lengthened them.
 - A mirror link stalled for over a minute. The model let the backoff after repeated packet loss exceed the user timeout.
 
 ## Planted bugs

@@ -92,8 +92,9 @@ final class Liveness {
         long[] before = world.sites.stream().mapToLong(Liveness::countMessages).toArray();
         List<List<Socket>> brokenLinks =
                 world.sites.stream().map(SimulatedSite::findBrokenLinks).toList();
+        long startTickUs = getTickUs();
         world.scheduler.runFor(OBSERVATION_US);
-        long tickUs = world.getLeader().getProtocol().getStatistics().tickMs() * MILLISECOND_US;
+        long tickUs = Math.min(startTickUs, getTickUs());
         for (int i = 0; i < before.length; i++) {
             long messageCount = countMessages(world.sites.get(i)) - before[i];
             List<Socket> stillBroken = world.sites.get(i).findBrokenLinks();
@@ -135,6 +136,10 @@ final class Liveness {
                 .map(site -> site.getNode().getId())
                 .flatMap(siteId -> world.checker.findOmission(answer, siteId, timeUs).stream())
                 .findFirst();
+    }
+
+    private long getTickUs() {
+        return world.getLeader().getProtocol().getStatistics().tickMs() * MILLISECOND_US;
     }
 
     private static long countMessages(SimulatedSite site) {
