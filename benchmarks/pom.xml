@@ -27,6 +27,10 @@
       <artifactId>edgetopk-transport</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.edgetopk</groupId>
+      <artifactId>edgetopk-site</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
