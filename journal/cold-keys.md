@@ -45,6 +45,23 @@ it, so merging needs no other state.
 Prefetching records and counts in the spill cut the time that a saturated writer waited for memory from 2.5-2.7 s to
 1.0-1.3 s a spill.
 
+## The stall at a spill
+
+At saturation the new table filled its quarter of the memory long before the run was written. A profile of the spill
+showed page-cache writes and cache misses, with no large waste. Spilling earlier would shrink the table for every site.
+Instead the new table may take 15% of the free memory at once, and up to 90% as the run progresses (07e28ca).
+
+`benchmarks/ingest --single-use 50 --warmup 0.5 --seconds 20 keys:4000:8`, alternating, three runs. The newer version also
+has the lookup changes of [the count table](count-table.md).
+
+| | Events/s | p99, ms | Slowest ack, ms | 429s | Restart, s |
+|---|---|---|---|---|---|
+| 628fbd0 | 1.05-1.12 M | 69-73 | 2,740-3,590 | 16-24 | 2.6-4.7 |
+| Paced | 1.11-1.16 M | 161-167 | 269-284 | 0 | 6.4-7.1 |
+
+The p99 is the price: many batches wait a little. The restarts probably differ because the old runs ended just after a
+stall, with the spill finished, and the paced ones inside a spill. That was not checked.
+
 ## Flat traffic
 
 The first version assumed that a scan of all cold keys would be rare, because it leaves a tight bound. With nothing but

@@ -37,7 +37,7 @@ Each was compared with the version of its time in the same run.
 
 | Attempt | Result |
 |---|---|
-| Huge pages through `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 29% faster lookups before staging, 11% after it on a busy machine. Through HTTP on a quiet one: 2.24, 2.59, 2.65 million events per CPU-second with them, and 2.14, 2.83, 2.87 without. Dropped. |
+| Huge pages through `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 29% faster lookups before staging, 11% after it on a busy machine. Through HTTP on a quiet one: 2.24, 2.59, 2.65 million events per CPU-second with them, and 2.14, 2.83, 2.87 without. Dropped, and later adopted: see below. |
 | `Unsafe` in the prefetch loop | 246 ns against 261, although a bare loop is 17 ns a load against 30. Not worth `Unsafe`. |
 | Slabs on the heap, with `-Xms1g` and huge pages | 191 ns against 261. It needs a heap sized in advance, in which garbage also stays resident. Not taken; the largest gain left. |
 | Copy the key out and compare with `Arrays.equals` | 249 to 287 ns against 219 to 232 |
@@ -54,3 +54,41 @@ another core's cache, and pays for the buffers' bounds checks and the sync.
 
 Through HTTP with batches of 4,000 on the busy VM, `baseline` gave 0.85 million events per CPU-second in one run, and
 this version 2.02, 2.02 and 2.38 million. The runs did not alternate, and the gain includes the faster body parsing.
+
+## Huge pages again, and the remaining misses
+
+`benchmarks/ingest keys:4000:8` on an idle VM, in million events per CPU-second. The VM's speed drifts by more than most
+of these gains, so only runs at the same time separate them well.
+
+| Change | Method | Before | After |
+|---|---|---|---|
+| 2c153d6 Huge pages, with aligned slabs | Alternating | 3.15, 2.94, 2.85 | 3.13, 2.93, 2.63 |
+| The same setting, off and on | Eight pairs, each at the same time | | -0.3% to +8.5%, median 4%; events/s +6% to +11% |
+| 86c0a6c Page addresses in an array; both ends of a record through one slab | Alternating | 2.10, 2.62, 2.58 | 2.68, 2.84, 2.67 |
+| All changes from 628fbd0 to e51ec9d | Alternating | 2.90, 3.39, 2.52 | 3.29, 2.91, 3.16 |
+
+The last row's median gain of 9% is inside the old version's range. Huge pages were kept for the paired result. They add
+about 4 MB to an idle site. A slab of exactly 8 MiB got only three huge pages, because malloc's header misaligns it.
+
+I expected more from them. In C on the busy VM, an independent random load takes 28 ns from 512 MB and 20 ns with huge pages,
+and still 11 to 18 ns from 8 MB. An event touches about four such lines: slot, two of the record, and count. With HTTP,
+that leaves no room in the 185 ns that 50 times the peer would need. Comparing hashes instead of keys would save two lines,
+but would not be exact.
+
+No difference beyond the 5% noise of simultaneous runs of the store alone: touching the body before hashing, rapidhash or
+XXH3, a comparison without a loop, groups of 1,024, and prefetching the next index line. Prefetching only a record's first
+line was 25% slower. Not tried: snapshots that do not rewrite the keys, which are 9% of a saturated site's CPU time.
+
+## The time of a cut
+
+The first answers of a 400-site cluster were late, and cuts were a suspect. They are not the cause: the slowest took
+170 ms. `CutBenchmark` with a limit of 10,000, 628fbd0 against the version with e83c077, alternating, three runs:
+
+| Tick | Before, ms | After, ms |
+|---|---|---|
+| First, 200,000 events | 115-129 | 68-70 |
+| First, 800,000 events | 138-170 | 90-126 |
+| Slowest of a flash crowd, 200,000 events | 26-29 | 7-8 |
+| Slowest of a flash crowd, 800,000 events | 11-17 | 11-14 |
+
+The time was in boxed heaps, a second selection that only cold keys need, and a walk of up to 31 records for each key.

@@ -54,6 +54,17 @@ The first memory limit admitted an oversized request only when it was alone, so 
 Now one request at a time may exceed the limit. The worst valid body, 16 million one-byte keys, takes an empty site to
 430 MB resident; with `-Xmx192m` it gets 413 and the site keeps running.
 
+That body was still outside `--memory-limit`. Keeping no slice for each event would have fixed it alone, but 6.7 million
+distinct 4-byte keys also add 250 MB to the table in one step. A limit on events bounds both. Peak resident MB of an
+empty site (100 when idle) after three posts of each body:
+
+| Body | Before | With the limit |
+|---|---|---|
+| 16 million one-byte keys | 420 | 173, refused |
+| 6.7 million distinct 4-byte keys | 623, with a table of 250 | refused |
+| 1 million distinct 32-byte keys | 303, with a table of 67 | 270 to 299 |
+| 250,000 keys with non-adjacent source offsets | 249, with a table of 33 | 256 |
+
 ## Silently dropped links
 
 In a network namespace, the link to the leader was routed to a black hole. `TCP_USER_TIMEOUT` closed it after 5 s, and

@@ -52,6 +52,19 @@ The log therefore writes 256 KiB of zeros ahead, but only after frames of up to 
 matters. It costs 3 more bytes an event there. An export to a mirror must stop at the last frame, because the zeros can
 be overwritten while they are copied.
 
+## A full disk at start
+
+A site exited when it could not save its incarnation.
+
+| Option | Verdict |
+|---|---|
+| Report at once, and save the incarnation later | Unsafe. After a crash the coordinator would hold an incarnation that the log lacks, which reads as a rollback. |
+| Wait for free space before the recovery | It can wait for ever, because the recovery deletes the unfinished files that may fill the disk. |
+| **Recover once, wait until a probe write succeeds, then start as usual** | Chosen. It also covers a new store and a mirror epoch. The log is read twice. |
+
+On a full tmpfs, the first attempt did not wait at all: cutting off the preallocated zeros freed enough. Without them the
+site answered 503 with the cause, and accepted events within a second of finding space.
+
 ## Tests
 
 `CrashModelTest` compares the store with a list of events, under crashes at any disk operation, torn sectors, lost
