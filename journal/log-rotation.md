@@ -84,7 +84,13 @@ truncation then failed 6 of 450 seeds: one for the first cause with an empty liv
 Treating every prefix of the live file as a copy would be simpler than the first fix, but would lose a renamed generation
 that the live file repeats.
 
-Afterwards seeds 0 to 899 passed in both modes. Real logrotate with `delaycompress`, every 0.7 s for 35 s, was exact in
-four runs: rename and `copytruncate`, each with `--follow` and with repeated `ship access.log*` (1.27 million lines, 205
-rotations, 40 kills). The writer paused during each rotation, so these runs do not cover lines between a copy and its
+Afterwards seeds 0 to 899 and 1,000 to 1,899 passed in both modes, except 1,734: an empty rotated file was no longer watched
+once a finished archive had moved the horizon past it. With that fixed, seeds 1,700 to 2,449 passed, except 2,174, which
+is left. There an empty live file is deleted while the shipper is down, a copy reuses its inode, and the shipper starts
+before the truncation but after a further write. The directory then looks exactly like a rename whose content the new
+file repeats, so one of the two has to be wrong. Whether a seed shows it depends on the file system's choice of inodes.
+
+Real logrotate with `delaycompress`, every 0.7 s for 35 s, was exact in eight runs: twice each of rename and
+`copytruncate`, with `--follow` and with repeated `ship access.log*` (2.55 million lines, 409 rotations, 80 kills).
+The writer paused during each rotation, so these runs do not cover lines between a copy and its
 truncation.

@@ -40,7 +40,9 @@ nightly `ship access.log*` counted every generation once a night. That was docum
 | The first and last KiB as the proof | Rejected. Key lists repeat; a test has two generations that differ only in the middle |
 | **One state for each file, found by its first KiB, proved by a CRC32C of the shipped part and by the inode or the name** | Chosen. The pending batch moves with the file to its new name |
 
-The price is that a rerun reads the shipped part again, as it always did for gzip.
+The price is that a rerun reads the shipped part again, as it always did for gzip: 2.2 s for a 556 MB combined log, with
+the JVM's start. Shipping that log took 3.4 to 3.7 s instead of 3.3 to 3.5 s, and 4.7 to 4.8 s of user time instead of 4.2
+to 4.6 s, for the checksum and the search for CRs together (three alternating runs on a shared machine).
 
 The two modes meet in two places. A follower looks up each file that it has no cursor for, except a new live file after
 a rotation, which is new by construction. A run without `--follow` on a followed log continues the follower to its end:

@@ -217,8 +217,9 @@ final class RotationResolver {
         var newFiles = new ArrayList<FileStatus>();
         for (FileStatus file :
                 listing.rotated().subList(firstNewIndex, listing.rotated().size())) {
-            boolean isRecent =
-                    file.modifiedNs() > checkpoint.horizonNs() || unreadFileTimes.contains(file.modifiedNs());
+            boolean isRecent = file.modifiedNs() > checkpoint.horizonNs()
+                    || unreadFileTimes.contains(file.modifiedNs())
+                    || (checkpoint.hasUndecidedFile() && file.size() == 0);
             if (isRecent && !claimedFiles.contains(file) && !isCopyOfLiveFile(file)) {
                 newFiles.add(file);
             }

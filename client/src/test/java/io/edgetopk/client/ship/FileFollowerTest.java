@@ -292,6 +292,22 @@ class FileFollowerTest {
         assertCounted("header\na1\nheader\nb2\n");
     }
 
+    /** Truncation stands in for a rename after which the live inode is reused. */
+    @Test
+    void watchesAnEmptyRotatedFileThatIsOlderThanAFinishedArchive() throws IOException {
+        log.append("a\n");
+        assertCounted("a\n");
+        log.rotateByCopy();
+        log.rotateByCopy();
+        log.appendTo(".2", "late\n");
+        log.compress(".2");
+        assertCounted("a\nlate\n");
+        stopFollower();
+        assertCounted("a\nlate\n");
+        log.appendTo(".1", "later\n");
+        assertCounted("a\nlate\nlater\n");
+    }
+
     /** cronolog links the path to the current file, and rotatelogs -L creates a hard link. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
