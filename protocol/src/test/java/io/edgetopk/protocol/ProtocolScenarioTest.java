@@ -48,6 +48,19 @@ class ProtocolScenarioTest {
     }
 
     @Test
+    void reportsAppliedEarlyArePublishedThoughAnAwaitedSiteIsSilent() {
+        TestCluster large = new TestCluster(501, TOP_TWO);
+        large.sites.forEach(site -> site.add("a", 1));
+        large.runFor(3000);
+        large.disconnect(large.sites.get(500));
+        large.sites.get(0).add("b", 600);
+        large.runFor(1500);
+        assertThat(large.coordinator.getAnswer().orElseThrow().ranking())
+                .extracting(ranked -> ranked.key().toString())
+                .containsExactly("b", "a");
+    }
+
+    @Test
     void sendsOnlyKeepalivesWhileRankingIsStable() {
         for (int second = 0; second < 60; second++) {
             if (second == 45) {

@@ -48,10 +48,14 @@ public final class CertificateCodec {
                 }));
     }
 
-    /** Returns a checksum with which the two ends confirm that they resume from the same certificate. */
+    /**
+     * Returns a checksum with which the two ends confirm that they resume from the same certificate. A new leader
+     * computes it for every site, so it covers each key's hash code instead of its bytes.
+     */
     public static int computeDigest(Certificate certificate) {
         BitWriter writer = new BitWriter();
-        writeCertificate(writer, certificate, writer::writeKey);
+        writeCertificate(
+                writer, certificate, key -> writer.writeBits(Integer.toUnsignedLong(key.hashCode()), Integer.SIZE));
         CRC32C checksum = new CRC32C();
         checksum.update(writer.toByteArray());
         return (int) checksum.getValue();

@@ -14,7 +14,7 @@ final class BatchTimer {
     private static final long LATE_REPORT_DELAY_MS = 30;
 
     /** With a large state they are collected for longer, so that verifying it takes a bounded share of a core. */
-    private static final long ENTRIES_PER_DELAY_MS = 2500;
+    private static final long ENTRIES_PER_DELAY_MS = 10_000;
 
     /** The sites whose report for this tick, or whose reply in this round, has not arrived. */
     private final Set<String> awaitedSites = new HashSet<>();
@@ -67,7 +67,7 @@ final class BatchTimer {
     void scheduleUpdates(LongSupplier entryCount, long nowMs) {
         if (proposeAtMs == Long.MAX_VALUE) {
             long delayMs = Math.max(LATE_REPORT_DELAY_MS, entryCount.getAsLong() / ENTRIES_PER_DELAY_MS);
-            proposeAtMs = Math.max(awaitedSites.isEmpty() ? nowMs : awaitDeadlineMs, nowMs + delayMs);
+            proposeAtMs = !awaitedSites.isEmpty() && nowMs < awaitDeadlineMs ? awaitDeadlineMs : nowMs + delayMs;
         }
     }
 

@@ -18,7 +18,7 @@ sealed interface Command {
      * What the leader has learned from the sites. It takes effect only in {@code term}, whose clock its times use, and
      * only once, so the leader may propose it again after a timeout.
      *
-     * @param defersVerification true if another batch follows at once. Verifying takes longer than applying a batch.
+     * @param defersVerification true if another batch follows soon. Verifying takes longer than applying a batch.
      */
     record Batch(long term, long number, CoordinatorSettings settings, boolean defersVerification, List<Update> updates)
             implements Command {}

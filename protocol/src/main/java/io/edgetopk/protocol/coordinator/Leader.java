@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
     private static final long SCAN_INTERVAL_MS = 100;
 
+    /** This many updates are applied ahead of their batch's time, while the reports of distant sites are in flight. */
+    private static final int EARLY_BATCH_UPDATES = 500;
+
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
     private static final long SESSION_TIMEOUT_MS = 10_000;
 
@@ -185,10 +188,13 @@ final class Leader {
             batchTimer.scheduleUpdates(state::getEntryCount, nowMs);
         }
         queue.retryIfDue(nowMs, output);
-        if (!plannerDue && !queue.hasBatchInFlight() && nowMs >= getProposalTimeMs()) {
-            queue.proposeNextBatch(nowMs, output);
+        boolean isDue = nowMs >= getProposalTimeMs();
+        if (!plannerDue && !queue.hasBatchInFlight() && (isDue || queue.size() >= EARLY_BATCH_UPDATES)) {
+            queue.proposeNextBatch(/* isEarly= */ !isDue, nowMs, output);
             proposedAtMs = nowMs;
-            batchTimer.handleProposed(queue.size() > 0, nowMs);
+            if (isDue) {
+                batchTimer.handleProposed(queue.size() > 0, nowMs);
+            }
         }
     }
 

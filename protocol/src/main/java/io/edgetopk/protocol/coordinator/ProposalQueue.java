@@ -57,14 +57,15 @@ final class ProposalQueue {
         return retryAtMs;
     }
 
-    void proposeNextBatch(long nowMs, Output output) {
+    /** {@code isEarly} is true if the caller will propose another batch when more reports have arrived. */
+    void proposeNextBatch(boolean isEarly, long nowMs, Output output) {
         List<Update> taken = new ArrayList<>();
         for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
             byteCount += CommandCodec.getEncodedLength(updates.getFirst());
             taken.add(updates.removeFirst());
         }
         backlog = !updates.isEmpty();
-        boolean defersVerification = backlog && nowMs < deferUntilMs;
+        boolean defersVerification = (backlog || isEarly) && nowMs < deferUntilMs;
         deferUntilMs = defersVerification ? Math.min(deferUntilMs, nowMs + MAX_DEFERRAL_MS) : Long.MAX_VALUE;
         inFlight = new Batch(term, ++batchNumber, settings, defersVerification, taken);
         output.proposals().add(new Output.Proposal(CommandCodec.encode(inFlight)));
