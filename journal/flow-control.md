@@ -30,6 +30,7 @@ an operator's command and a new site each end it.
 
 ## Result
 
-The three changes were measured together. The same start kept all but about 200 sessions, and was live after 63 s. The site
+The three changes were measured together, and on larger machines: 8 cores a coordinator instead of 4, and 5 for 80 sites
+instead of 4, with a larger MTU. The leader closed about 300 links, none for a backlog, and was live after 63 s. The site
 machines were then the limit: 80 JVMs compiling on 5 cores, with load averages of 50 to 150, and half of the sites late in
 every tick. `full-scale-run.md` has the later runs. `OverloadTest` repeats the case with a slow log.
