@@ -30,6 +30,11 @@ a third is splitting and validation, and the rest is one copy, the body's finger
 
 - **Netty's leak detector** showed in the profile of one-event requests. Turning it off gave 42-44 µs a request against
   36-41 µs: no gain, so it stays on.
+- **Bit masks for line feeds, and one UTF-8 check of the whole body** (84b27e1, removed by 3ab4398). Splitting and
+  validation were 14% of a saturated site, and I blamed mispredicted branches and expected to save 35 ns. The HTTP thread
+  went from 104-110 to 93-104 ns, in three alternating runs on an idle VM. That is 2% of the site, for two more classes.
+- **Two hardware CRCs as the body's fingerprint** (2a7912c) fell from 2-4% of a profile to 0.6%. Together with the bit
+  masks the HTTP thread gained 7 ns, so its own gain is not shown. It was kept, and was not timed alone.
 - **One-event requests** cost the HTTP thread 38 µs, two thirds of it in the kernel, mostly in waking the loopback
   client. Nothing was changed; batching is the remedy.
 - **A p99 of 260 ms at 200,000 events/s** looked like garbage collection. Timing the writer's steps showed the protocol
