@@ -263,7 +263,7 @@ paths:
     post:
       operationId: skipMirrors
       tags: [site]
-      summary: Let a starting site go on without the mirrors that do not answer
+      summary: Let a starting site go on without the mirrors that do not answer, or a running site use an unverified mirror
       security: [{adminToken: []}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -504,6 +504,6 @@ components:
               address: {type: string}
               id: {type: string}
               state:
-                enum: [disconnected, connected, consulted, restoring_site, copying, catching_up, in_sync, conflict, superseded]
+                enum: [disconnected, connected, consulted, restoring_site, unverified, copying, catching_up, in_sync, conflict, superseded]
               lag_bytes: {$ref: "#/components/schemas/Count"}
               problem: {type: string}

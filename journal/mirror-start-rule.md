@@ -46,7 +46,4 @@ Three faults were found by reading the code, each shown by a test before its fix
 | A superseded process sent its log to an emptied mirror, which put that mirror in conflict with the new process | It has one data loss a round, and ends the old process with the round |
 | A rolled-back mirror was `in_sync` before it had caught up, if it had lost less than 2 s of log | It reads the states only when all is idle |
 
-One loss remains, and was reproduced with the model's classes: a replaced process that does not know it yet reaches an emptied
-mirror before its successor does, and acknowledges through it. A mirror restored from the old process's time looks to that
-process like one that never failed, so no check of the mirror can tell. Closing this takes both mirrors or the coordinator in
-the path of an acknowledgement, and then one failed mirror or the WAN would stop ingest.
+A fourth, a replaced process that acknowledges through an emptied mirror, has [its own page](mirror-fencing.md).

@@ -105,6 +105,21 @@ class Faults:
     def restore_target(self, target: str, is_old: bool) -> None:
         [node] = self.select_nodes(target)
         self.restore_node(node, self.take_backup(node) if is_old else None)
+        if target == "mirror" and len(self.cluster.mirrors) == len(self.cluster.sites):
+            self.accept_only_mirror(node)
+
+    def accept_only_mirror(self, mirror: Node) -> None:
+        """No other mirror can verify it, so the site waits for the operator."""
+        [site] = [site for site in self.cluster.sites if mirror.id.startswith(f"{site.id}.")]
+
+        def skip_until_in_sync() -> bool:
+            states = [entry["state"] for entry in get_json(site.url, "/v1/mirrors").get("mirrors", [])]
+            if states == ["unverified"]:
+                call_node(site.url, "/v1/admin/mirrors/skip", b"", {"Content-Type": "application/json"})
+            return states == ["in_sync"]
+
+        wait_until(lambda: call_node(mirror.url, "/healthz")[0] == 200, f"/healthz of {mirror.id}")
+        wait_until(skip_until_in_sync, f"{mirror.id} to be in_sync")
 
     def restore_beside_deposed_leader(self) -> None:
         """A follower forgets a term, and then can reach only the leader of the term before."""

@@ -14,7 +14,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "mirrors", description = "List a site's mirrors, or let a site start without one of them.")
+@Command(name = "mirrors", description = "List a site's mirrors, or let a site stop waiting for one.")
 final class MirrorsCommand {
     @Spec
     private CommandSpec spec;
@@ -49,12 +49,13 @@ final class MirrorsCommand {
     @Command(
             name = "skip",
             description = {
-                "Let a starting site go on without the mirror that it is waiting for.",
-                "This is safe if the site's data directory was neither lost nor restored. It applies to this start only."
+                "Let a starting site go on without the mirror that it is waiting for, or a running site use an unverified mirror.",
+                "This is safe if no other process of the site runs, and its data directory was neither lost nor restored. It applies once."
             })
     void skipMirror(@Mixin SiteOptions site, @Mixin Confirmation confirmation) throws IOException {
         confirmation.requireReply(
-                "If the site's disk was replaced or restored, events that only the skipped mirror has are lost.",
+                "If the site's disk was replaced or restored, events that only the skipped mirror has are lost."
+                        + " If another process of the site runs, the events that one of the two acknowledges are lost.",
                 "skip");
         Admin.Result result = site.createClient().post("/v1/admin/mirrors/skip", null, Admin.Result.class);
         spec.commandLine().getOut().println(result.message());

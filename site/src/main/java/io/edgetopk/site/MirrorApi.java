@@ -56,7 +56,7 @@ final class MirrorApi {
     void runSkipRequests(PrimaryProtocol protocol) {
         for (CompletableFuture<Response> result = skipRequests.poll(); result != null; result = skipRequests.poll()) {
             try {
-                var body = new Admin.Result("The site starts although " + protocol.skipBlockingMirrors());
+                var body = new Admin.Result(protocol.skipBlockingMirrors());
                 result.complete(Response.json(200, Json.toBytes(body)));
             } catch (IllegalStateException e) {
                 result.complete(refuseSkip(String.valueOf(e.getMessage())));

@@ -23,6 +23,7 @@ import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -64,7 +65,7 @@ public final class MirrorServer {
         try (Disk disk = FileDisk.open(settings.dataDirectory());
                 var loop = new EventLoops("link", 1);
                 Replica replica = Replica.open(disk, STORE_SETTINGS, storeThreads, System::gc);
-                var protocol = new MirrorProtocol(siteId, disk, replica)) {
+                var protocol = new MirrorProtocol(siteId, disk, replica, new SecureRandom())) {
             status = protocol.getStatus();
             new LinkServer(loop, credentials, NodeRole.SITE, counters, inbox, Optional::empty)
                     .listen(settings.siteListenAddress());

@@ -112,8 +112,12 @@ class MirrorIT extends FaultTestBase {
         assertThat(site.watermark()).isEqualTo(watermark);
 
         cluster.restartNodes(SECOND);
+        waitForStates(State.DISCONNECTED, State.UNVERIFIED);
+        checkIngestIsRefused("s1.m2 has state=unverified");
+        assertThat(runMirrorsCommand("skip", "--yes")).contains("The site skips the verification");
         load.waitUntilLive();
         cluster.restartNodes(FIRST);
+        waitUntilInSync();
     }
 
     @Test

@@ -27,6 +27,8 @@ public record MirrorList(List<Mirror> mirrors) {
         CONSULTED,
         /** The mirror sends what the starting site lacks. */
         RESTORING_SITE,
+        /** The mirror has restarted, and is not used until the site has proof that no later site process runs. */
+        UNVERIFIED,
         /** The mirror receives a copy of all files. */
         COPYING,
         /** The mirror lacks frames that are more than 1 to 2 s old. */

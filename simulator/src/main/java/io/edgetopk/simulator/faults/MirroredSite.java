@@ -86,15 +86,23 @@ final class MirroredSite extends SimulatedSite {
         return server == serverWithLostDisk;
     }
 
-    /** A backup can hold a frame that was never confirmed, at a position that the others have used since. */
+    /**
+     * A backup can hold a frame that was never confirmed, at a position that the others have used since. A site's only
+     * mirror cannot be verified after the loss of its disk.
+     */
     @Override
-    void resolveMirrorConflict() {
-        if (serverWithLostDisk != null
-                && latestProtocol != null
-                && latestProtocol.getStatus().mirrors().stream()
-                        .anyMatch(mirror -> mirror.state() == MirrorList.State.CONFLICT)) {
+    void repairMirrors() {
+        if (serverWithLostDisk == null || latestProtocol == null) {
+            return;
+        }
+        List<MirrorList.State> states = latestProtocol.getStatus().mirrors().stream()
+                .map(MirrorList.Mirror::state)
+                .toList();
+        if (states.contains(MirrorList.State.CONFLICT)) {
             serverWithLostDisk.replaceDisk(new MemoryDisk());
             serverWithLostDisk.start();
+        } else if (states.equals(List.of(MirrorList.State.UNVERIFIED)) && mirrors.contains(serverWithLostDisk)) {
+            latestProtocol.skipBlockingMirrors();
         }
     }
 

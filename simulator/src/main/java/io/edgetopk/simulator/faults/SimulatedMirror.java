@@ -28,7 +28,7 @@ final class SimulatedMirror extends StorageServer {
     @Override
     void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
         Replica replica = Replica.open(disk, drawSettings(), createBackgroundExecutor(process), () -> {});
-        protocol = new MirrorProtocol(siteId, disk, replica);
+        protocol = new MirrorProtocol(siteId, disk, replica, random);
         process.repeat(Scheduler.SECOND_US, toRunnable(protocol::maintain));
     }
 

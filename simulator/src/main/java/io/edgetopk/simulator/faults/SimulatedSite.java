@@ -48,8 +48,8 @@ abstract class SimulatedSite extends StorageServer {
     /** Returns whether {@code server} may lose its disk now. If so, the caller must replace that disk. */
     abstract boolean permitDiskLoss(StorageServer server);
 
-    /** Does what the manual tells an operator to do if a restored disk conflicts with its mirror or its site. */
-    void resolveMirrorConflict() {}
+    /** Does what the manual tells an operator to do if a lost disk leaves a mirror in conflict or unverified. */
+    void repairMirrors() {}
 
     @Override
     final SiteNode getNode() {

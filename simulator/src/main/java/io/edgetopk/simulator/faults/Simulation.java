@@ -125,7 +125,7 @@ public final class Simulation {
             if (world.scheduler.getNowUs() >= nextOperatorActionUs) {
                 nextOperatorActionUs = world.scheduler.getNowUs() + OPERATOR_INTERVAL_US;
                 resetLostSites();
-                world.sites.forEach(SimulatedSite::resolveMirrorConflict);
+                world.sites.forEach(SimulatedSite::repairMirrors);
             }
             return liveness.isLive();
         });

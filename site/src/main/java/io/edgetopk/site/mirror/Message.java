@@ -14,8 +14,15 @@ sealed interface Message {
     /** Asks the mirror to refuse, from now on, every site process with a lower {@code epoch}. */
     record Hello(long epoch) implements Message {}
 
-    /** The mirror's highest epoch and the end of its synced log. The hello is refused if its epoch was lower. */
-    record State(long epoch, Optional<Point> end) implements Message {}
+    /**
+     * The mirror's highest epoch and the end of its synced log. The hello is refused if its epoch was lower.
+     *
+     * @param processId random, and different after each start of the mirror
+     */
+    record State(long epoch, long processId, Optional<Point> end) implements Message {}
+
+    /** Sent by the site, and returned by a mirror that has accepted no other hello since that of this connection. */
+    record EpochCheck(long sequence) implements Message {}
 
     /** Asks for the mirror's log after the site's {@code end}. */
     record Fetch(Optional<Point> end) implements Message {}

@@ -4,6 +4,7 @@ import io.edgetopk.site.mirror.Message.Ack;
 import io.edgetopk.site.mirror.Message.CopyEnd;
 import io.edgetopk.site.mirror.Message.CopyStart;
 import io.edgetopk.site.mirror.Message.Diverged;
+import io.edgetopk.site.mirror.Message.EpochCheck;
 import io.edgetopk.site.mirror.Message.Failure;
 import io.edgetopk.site.mirror.Message.Fetch;
 import io.edgetopk.site.mirror.Message.FileChunk;
@@ -35,6 +36,7 @@ final class MessageCodec {
     private static final int ACK = 9;
     private static final int HEARTBEAT = 10;
     private static final int FAILURE = 11;
+    private static final int EPOCH_CHECK = 12;
 
     private MessageCodec() {}
 
@@ -76,7 +78,11 @@ final class MessageCodec {
         } else if (message instanceof State state) {
             output.writeByte(STATE);
             output.writeLong(state.epoch());
+            output.writeLong(state.processId());
             writeOptionalPoint(output, state.end());
+        } else if (message instanceof EpochCheck check) {
+            output.writeByte(EPOCH_CHECK);
+            output.writeLong(check.sequence());
         } else if (message instanceof Fetch fetch) {
             output.writeByte(FETCH);
             writeOptionalPoint(output, fetch.end());
@@ -104,7 +110,8 @@ final class MessageCodec {
         int type = input.readUnsignedByte();
         return switch (type) {
             case HELLO -> readHello(input);
-            case STATE -> new State(readEpoch(input), readOptionalPoint(input));
+            case STATE -> new State(readEpoch(input), input.readLong(), readOptionalPoint(input));
+            case EPOCH_CHECK -> new EpochCheck(input.readLong());
             case FETCH -> new Fetch(readOptionalPoint(input));
             case DIVERGED -> new Diverged();
             case FRAMES -> {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * DISCONNECTED -> CONNECTED -> CONSULTED &lt;-> RESTORING_SITE -> CONFLICT
  *                    |            |  \-> CONFLICT
- *                SUPERSEDED       \-> CATCHING_UP &lt;-> COPYING, IN_SYNC
+ *                SUPERSEDED       \-> [UNVERIFIED ->] CATCHING_UP &lt;-> COPYING, IN_SYNC
  * </pre>
  *
  * <p>The end of the connection leads from every state to DISCONNECTED.
@@ -43,6 +44,17 @@ final class MirrorPeer {
 
     /** The end of the site's log when this connection began to send it. The mirror may have lost any part of it. */
     private long catchUpPosition;
+
+    /** The highest position that the mirror has confirmed to this site process, on any connection. */
+    private long maxSyncedPosition = Ack.NO_POSITION;
+
+    private long processId;
+
+    /** The mirror process that may count for acknowledgements. See {@link MirrorVerifier}. */
+    private OptionalLong verifiedProcessId = OptionalLong.empty();
+
+    private long epochCheckSequence;
+    private boolean hasConfirmedEpoch;
 
     MirrorPeer(String address) {
         this.address = address;
@@ -76,15 +88,51 @@ final class MirrorPeer {
         return sender != null && syncedPosition >= position;
     }
 
+    /** Returns true if the mirror has answered the latest {@link #startEpochCheck}. */
+    boolean hasConfirmedEpoch() {
+        return hasConfirmedEpoch;
+    }
+
+    /** Returns true if the log that the mirror reported is shorter than one that it had confirmed. */
+    boolean hasLostFrames() {
+        return Ack.toPosition(reportedEnd) < maxSyncedPosition;
+    }
+
+    boolean isVerified() {
+        return verifiedProcessId.isPresent() && verifiedProcessId.getAsLong() == processId;
+    }
+
+    boolean needsVerification() {
+        return state == State.UNVERIFIED;
+    }
+
+    void markVerified() {
+        verifiedProcessId = OptionalLong.of(processId);
+        if (state == State.UNVERIFIED) {
+            state = State.CONSULTED;
+            problem = null;
+        }
+    }
+
+    /** Invalidates earlier confirmations of the epoch, and asks for a new one if the mirror has accepted the hello. */
+    void startEpochCheck() {
+        hasConfirmedEpoch = false;
+        epochCheckSequence++;
+        if (state != State.CONNECTED && state != State.SUPERSEDED) {
+            send(new Message.EpochCheck(epochCheckSequence));
+        }
+    }
+
     void handleConnected(Connection opened, String mirrorId) {
         connection = opened;
         id = mirrorId;
         state = State.CONNECTED;
     }
 
-    void handleConsulted(Optional<Point> end) {
-        reportedEnd = end;
-        syncedPosition = Ack.toPosition(end);
+    void handleConsulted(Message.State reported) {
+        processId = reported.processId();
+        reportedEnd = reported.end();
+        syncedPosition = Ack.toPosition(reportedEnd);
         problem = null;
         state = State.CONSULTED;
     }
@@ -94,6 +142,8 @@ final class MirrorPeer {
         if (message instanceof Ack ack && sender != null) {
             sender.handleAck(ack);
             syncedPosition = sender.getSyncedPosition();
+        } else if (message instanceof Message.EpochCheck check) {
+            hasConfirmedEpoch |= check.sequence() == epochCheckSequence;
         } else if (message instanceof Message.Data data && receiver != null) {
             receiver.handleData(data);
         } else if (message instanceof Message.Diverged && receiver != null) {
@@ -128,7 +178,9 @@ final class MirrorPeer {
     /** Sends what the mirror lacks of {@code log}, unless the mirror has something that {@code log} lacks. */
     void sendLog(ReplicatedLog log) throws IOException {
         if (state == State.CONSULTED) {
-            if (reportedEnd.isEmpty() || log.containsPoint(reportedEnd.get())) {
+            if (!isVerified()) {
+                markUnverified();
+            } else if (reportedEnd.isEmpty() || log.containsPoint(reportedEnd.get())) {
                 sender = new LogSender(log, requireNonNull(connection), reportedEnd);
                 catchUpPosition = log.getEnd().position();
                 state = State.CATCHING_UP;
@@ -139,6 +191,7 @@ final class MirrorPeer {
         if (sender != null) {
             sender.sendPending();
             neededPosition = sender.getNeededPosition();
+            maxSyncedPosition = Math.max(maxSyncedPosition, syncedPosition);
         }
     }
 
@@ -193,6 +246,13 @@ final class MirrorPeer {
     @Override
     public String toString() {
         return (id == null ? address : id) + " has state=" + state.name().toLowerCase(Locale.ROOT);
+    }
+
+    private void markUnverified() {
+        state = State.UNVERIFIED;
+        problem = "it has restarted, and no mirror has shown yet that this is the latest process of the site"
+                + " (see 'edgetopk mirrors skip --help')";
+        LOG.info("Mirror {}: {}", this, problem);
     }
 
     private void markConflict() {

@@ -3,6 +3,7 @@ package io.edgetopk.site.mirror;
 import io.edgetopk.site.mirror.Message.Ack;
 import io.edgetopk.site.mirror.Message.Data;
 import io.edgetopk.site.mirror.Message.Diverged;
+import io.edgetopk.site.mirror.Message.EpochCheck;
 import io.edgetopk.site.mirror.Message.Failure;
 import io.edgetopk.site.mirror.Message.Fetch;
 import io.edgetopk.site.mirror.Message.Heartbeat;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,14 +38,16 @@ public final class MirrorProtocol implements Closeable {
     private final String siteId;
     private final Replica replica;
     private final EpochFile epochFile;
+    private final long processId;
     private final Set<Connection> awaitingHello = new LinkedHashSet<>();
     private @Nullable Session session;
 
     /** {@code replica} must be open on {@code disk}, and stays open after {@link #close()}. */
-    public MirrorProtocol(String siteId, Disk disk, Replica replica) throws IOException {
+    public MirrorProtocol(String siteId, Disk disk, Replica replica, RandomGenerator random) throws IOException {
         this.siteId = siteId;
         this.replica = replica;
         epochFile = EpochFile.open(disk, siteId);
+        processId = random.nextLong();
     }
 
     /** {@code peerSiteId} is the id in the peer's verified certificate. */
@@ -108,7 +112,7 @@ public final class MirrorProtocol implements Closeable {
         } else {
             LOG.warn("Refused a site process with epoch={}, below epoch={}", hello.epoch(), epochFile.getEpoch());
         }
-        connection.send(MessageCodec.encode(new State(epochFile.getEpoch(), replica.getEnd())));
+        connection.send(MessageCodec.encode(new State(epochFile.getEpoch(), processId, replica.getEnd())));
     }
 
     /** The hello that a dead process left in flight could otherwise supersede a successor that lost its epoch. */
@@ -149,6 +153,8 @@ public final class MirrorProtocol implements Closeable {
             } else if (message instanceof Ack ack && sender != null) {
                 sender.handleAck(ack);
                 sender.sendPending();
+            } else if (message instanceof EpochCheck) {
+                connection.send(MessageCodec.encode(message));
             } else if (message instanceof Failure failure) {
                 LOG.warn("The site closes the connection: {}", failure.reason());
             } else if (!(message instanceof Heartbeat)) {

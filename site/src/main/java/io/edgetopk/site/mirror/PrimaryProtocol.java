@@ -144,17 +144,20 @@ public final class PrimaryProtocol implements Closeable {
     }
 
     /**
-     * Lets the site start without the mirrors that it is waiting for, and returns their description.
+     * Lets a starting site go on without the mirrors that it is waiting for, or a running site use its unverified
+     * mirrors. Returns a message for the operator.
      *
      * @throws IllegalStateException with a message for the operator, if that is not possible or not needed
      */
     public String skipBlockingMirrors() {
-        if (replication != null) {
-            throw new IllegalStateException("the site has started already");
+        if (isSuperseded) {
+            throw new IllegalStateException(getRefusal().orElseThrow());
         }
-        String description = MirrorPeer.describeAll(recovery.skipBlockingPeers());
-        LOG.warn("An operator lets the site start although {}", description);
-        return description;
+        String result = replication == null
+                ? "The site starts although " + MirrorPeer.describeAll(recovery.skipBlockingPeers())
+                : "The site skips the verification: " + MirrorPeer.describeAll(replication.skipVerification());
+        LOG.warn("An operator has run 'mirrors skip'. {}", result);
+        return result;
     }
 
     public MirrorList getStatus() {
@@ -181,7 +184,8 @@ public final class PrimaryProtocol implements Closeable {
     private void handleState(MirrorPeer peer, Message.State state) throws IOException {
         // A mirror whose disk was emptied has lost the later epoch, and must not get this process's log.
         if (state.epoch() <= epochFile.getEpoch() && !isSuperseded) {
-            peer.handleConsulted(state.end());
+            peer.handleConsulted(state);
+            peers.forEach(MirrorPeer::startEpochCheck);
         } else if (replication != null) {
             peer.markSuperseded();
             isSuperseded = true;

@@ -12,7 +12,8 @@ import java.util.Optional;
  * The start of a mirrored site: extends the site's log until it contains the log of every mirror.
  *
  * <p>A site cannot tell an intact disk from a restored one, and an acknowledged event may be on any one mirror. Every
- * start therefore consults all mirrors, and the site adds no frame of its own until then.
+ * start therefore consults all mirrors, and the site adds no frame of its own until then. A mirror counts once it
+ * has confirmed the epoch after the last mirror has answered, because it can lose the epoch with its disk in between.
  */
 final class Recovery {
     private final Replica replica;
@@ -41,6 +42,9 @@ final class Recovery {
                 .filter(peer -> peer.getState() == State.CONSULTED && !replica.containsLog(peer.getReportedEnd()))
                 .max(Comparator.comparingLong(peer -> Ack.toPosition(peer.getReportedEnd())));
         source.ifPresent(peer -> peer.startRestore(replica));
+        if (source.isEmpty()) {
+            peers.stream().filter(MirrorPeer::hasConfirmedEpoch).forEach(MirrorPeer::markVerified);
+        }
         return source.isEmpty();
     }
 
@@ -76,6 +80,7 @@ final class Recovery {
     }
 
     private static boolean isUsable(MirrorPeer peer) {
-        return peer.getState() == State.CONSULTED || peer.getState() == State.RESTORING_SITE;
+        return peer.hasConfirmedEpoch()
+                && (peer.getState() == State.CONSULTED || peer.getState() == State.RESTORING_SITE);
     }
 }

@@ -22,6 +22,7 @@ final class Replication {
 
     private final SiteStore store;
     private final List<MirrorPeer> peers;
+    private final MirrorVerifier verifier;
 
     /** The end of the latest group or, before the first one, of the recovered log. */
     private long requiredPosition;
@@ -38,6 +39,7 @@ final class Replication {
     Replication(SiteStore store, List<MirrorPeer> peers) {
         this.store = store;
         this.peers = peers;
+        verifier = new MirrorVerifier(peers);
         requiredPosition = store.getEnd().position();
         recentPosition = requiredPosition;
         sampledPosition = requiredPosition;
@@ -70,6 +72,7 @@ final class Replication {
     }
 
     void advance(long nowMs) throws IOException {
+        verifier.verifyPeers(store, isRecoveredLogConfirmed);
         sendLog();
         if (isConfirmed()) {
             isRecoveredLogConfirmed = true;
@@ -84,6 +87,10 @@ final class Replication {
         }
         hasTimedOut = unconfirmedSinceMs != NEVER && nowMs - unconfirmedSinceMs >= ACK_TIMEOUT_MS;
         updateProgress();
+    }
+
+    List<MirrorPeer> skipVerification() {
+        return verifier.skipVerification();
     }
 
     /** Call it about once a second. */

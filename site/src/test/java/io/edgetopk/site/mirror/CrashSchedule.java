@@ -8,13 +8,15 @@ import io.edgetopk.site.storage.MemoryDisk;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreFixture;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
  * One seeded run in rounds. A round has any number of crashes, power losses, broken connections and full disks, and at
- * most one loss of data. Then the faults stop, and all copies must become current and match the {@link EventModel}.
+ * most one {@link DataLoss}. Then the faults stop, and all copies must become current and match the {@link EventModel}.
  */
 final class CrashSchedule {
     private static final int ROUND_COUNT = 4;
@@ -26,6 +28,8 @@ final class CrashSchedule {
         OLD_SITE,
         /** The site is replaced by an empty one, although it still runs. */
         SECOND_SITE,
+        /** As above, and the old process is partitioned until mirrors have lost the epoch of the new one. */
+        SECOND_SITE_THEN_MIRRORS,
         EMPTY_MIRRORS,
         OLD_MIRRORS
     }
@@ -42,7 +46,12 @@ final class CrashSchedule {
     private final EventModel model;
     private final Map<Machine<?>, MemoryDisk> backups = new HashMap<>();
     private final Map<Machine<?>, Long> mirrorPositions = new HashMap<>();
+    private final Set<Machine<?>> machinesWithLostDisk = new HashSet<>();
     private Machine<PrimaryProtocol> replacedSite;
+
+    /** A site machine that opens no connection until the end of the round. */
+    private Machine<PrimaryProtocol> partitionedSite;
+
     private int slowMirrorIndex;
 
     CrashSchedule(long seed) {
@@ -57,11 +66,13 @@ final class CrashSchedule {
     void run() {
         for (int round = 0; round < ROUND_COUNT; round++) {
             DataLoss loss = pickElement(List.of(DataLoss.values()));
-            int lossStep = random.nextInt(STEP_COUNT);
+            int lossStep = random.nextInt(loss == DataLoss.SECOND_SITE_THEN_MIRRORS ? STEP_COUNT / 4 : STEP_COUNT);
             int faultInterval = 15 << random.nextInt(5);
             for (int step = 0; step < STEP_COUNT; step++) {
                 if (step == lossStep) {
                     loseData(loss);
+                } else if (replacedSite != null && partitionedSite == replacedSite && isServing(system.site)) {
+                    loseMirrorEpochs();
                 } else if (random.nextInt(faultInterval) == 0) {
                     injectFault();
                 } else {
@@ -87,7 +98,11 @@ final class CrashSchedule {
             case 4 -> system.advanceClock(site, random.nextInt(300));
             case 5 -> pickElement(system.listMachines()).runNextTask();
             case 6 -> pickElement(system.listMachines()).startIfDown();
-            case 7, 8 -> system.connect(site, random.nextInt(system.mirrors.size()));
+            case 7, 8 -> {
+                if (site != partitionedSite) {
+                    system.connect(site, random.nextInt(system.mirrors.size()));
+                }
+            }
             default -> deliverMessages();
         }
     }
@@ -134,13 +149,39 @@ final class CrashSchedule {
             case NONE -> {}
             case EMPTY_SITE -> clearDisk(system.site);
             case OLD_SITE -> restoreDisk(system.site);
-            case SECOND_SITE -> {
-                replacedSite = system.site;
-                system.site = system.createSiteMachine();
+            case SECOND_SITE -> replaceSite();
+            case SECOND_SITE_THEN_MIRRORS -> {
+                if (isServing(system.site)) { // A process that is still starting would take a later epoch.
+                    system.links.forEach(MirroredSite.Link::reset);
+                    partitionedSite = system.site;
+                    backups.put(
+                            system.mirrors.get(0), system.mirrors.get(0).disk.copy());
+                    replaceSite();
+                }
             }
             case EMPTY_MIRRORS -> listSomeMirrors().forEach(this::clearDisk);
             case OLD_MIRRORS -> listSomeMirrors().forEach(this::restoreDisk);
         }
+    }
+
+    private void replaceSite() {
+        replacedSite = system.site;
+        system.site = system.createSiteMachine();
+    }
+
+    /** The only mirror of a site is not restored: its latest backup cannot be told from a restart. */
+    private void loseMirrorEpochs() {
+        partitionedSite = random.nextInt(4) == 0 ? null : system.site;
+        if (system.mirrors.size() > 1 && random.nextBoolean()) {
+            restoreDisk(pickElement(system.mirrors));
+        } else {
+            listSomeMirrors().forEach(this::clearDisk);
+        }
+        system.startAll();
+    }
+
+    private static boolean isServing(Machine<PrimaryProtocol> site) {
+        return site.protocol != null && site.protocol.getStore().isPresent();
     }
 
     private List<Machine<MirrorProtocol>> listSomeMirrors() {
@@ -148,13 +189,17 @@ final class CrashSchedule {
     }
 
     private void clearDisk(Machine<?> machine) {
-        machine.replaceDisk(new MemoryDisk());
-        mirrorPositions.remove(machine);
+        replaceDisk(machine, new MemoryDisk());
     }
 
     private void restoreDisk(Machine<?> machine) {
-        machine.replaceDisk(backups.getOrDefault(machine, new MemoryDisk()).copy());
+        replaceDisk(machine, backups.getOrDefault(machine, new MemoryDisk()).copy());
+    }
+
+    private void replaceDisk(Machine<?> machine, MemoryDisk disk) {
+        machine.replaceDisk(disk);
         mirrorPositions.remove(machine);
+        machinesWithLostDisk.add(machine);
     }
 
     private void checkMirrorsNeverShrink() {
@@ -174,6 +219,7 @@ final class CrashSchedule {
         if (replacedSite != null) {
             replacedSite.killProcess();
             replacedSite = null;
+            partitionedSite = null;
         }
         for (Machine<?> machine : system.listMachines()) {
             machine.removeDiskLimit();
@@ -183,7 +229,10 @@ final class CrashSchedule {
         }
         system.startAll();
         system.runUntilIdle();
+        skipVerificationIfNoMirrorKeptALog();
         resolveConflicts(loss);
+        skipVerificationIfNoMirrorKeptALog();
+        machinesWithLostDisk.clear();
         system.advanceClock(system.site, 1000);
         system.runUntilIdle();
         assertThat(system.site.protocol.canAppend())
@@ -198,11 +247,24 @@ final class CrashSchedule {
         }
     }
 
+    /** In every other case the site must verify its mirrors without an operator. */
+    private void skipVerificationIfNoMirrorKeptALog() {
+        boolean hasLostDisk = system.mirrors.stream().anyMatch(machinesWithLostDisk::contains);
+        boolean hasKeptLog = system.mirrors.stream()
+                .anyMatch(mirror -> !machinesWithLostDisk.contains(mirror)
+                        && mirror.protocol.getStatus().end().isPresent());
+        if (hasLostDisk && !hasKeptLog && system.getStates().contains(State.UNVERIFIED)) {
+            system.runOnSite(system.site, PrimaryProtocol::skipBlockingMirrors);
+            system.runUntilIdle();
+        }
+    }
+
     /** A backup or a second site can hold frames that no other log has. The operator then deletes that directory. */
     private void resolveConflicts(DataLoss loss) {
         List<State> states = system.getStates();
         for (int index = 0; index < states.size(); index++) {
-            if (states.get(index) == State.CONFLICT && loss == DataLoss.OLD_MIRRORS) {
+            if (states.get(index) == State.CONFLICT
+                    && (loss == DataLoss.OLD_MIRRORS || loss == DataLoss.SECOND_SITE_THEN_MIRRORS)) {
                 clearDisk(system.mirrors.get(index));
             } else if (states.get(index) == State.CONFLICT
                     && (loss == DataLoss.OLD_SITE || loss == DataLoss.SECOND_SITE)) {

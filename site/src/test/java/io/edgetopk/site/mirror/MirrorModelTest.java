@@ -27,7 +27,8 @@ final class MirrorModelTest {
         SITE_ACKNOWLEDGES_WITHOUT_MIRROR,
         SITE_STARTS_WITHOUT_CONSULTING_EVERY_MIRROR,
         MIRROR_IGNORES_THE_EPOCH,
-        MIRROR_REPORTS_AN_EMPTY_LOG
+        MIRROR_REPORTS_AN_EMPTY_LOG,
+        MIRROR_HIDES_ITS_RESTART
     }
 
     @Test
@@ -78,7 +79,11 @@ final class MirrorModelTest {
                 system.mirrorInputFilter = message -> message instanceof Message.Hello ? new Message.Hello(0) : message;
             case MIRROR_REPORTS_AN_EMPTY_LOG ->
                 system.siteInputFilter = message -> message instanceof Message.State state
-                        ? new Message.State(state.epoch(), Optional.empty())
+                        ? new Message.State(state.epoch(), state.processId(), Optional.empty())
+                        : message;
+            case MIRROR_HIDES_ITS_RESTART ->
+                system.siteInputFilter = message -> message instanceof Message.State state
+                        ? new Message.State(state.epoch(), 0, state.end())
                         : message;
         }
     }
@@ -88,7 +93,11 @@ final class MirrorModelTest {
                 .map(MirrorList.Mirror::state)
                 .toList();
         if (states.containsAll(List.of(MirrorList.State.CONSULTED, MirrorList.State.DISCONNECTED))) {
-            protocol.skipBlockingMirrors();
+            try {
+                protocol.skipBlockingMirrors();
+            } catch (IllegalStateException e) {
+                assertThat(e).hasMessageContaining("no mirror is usable"); // Its epoch check is still in flight.
+            }
         }
     }
 

@@ -39,7 +39,7 @@ final class MirroredSite {
         this.settings = settings;
         this.random = random;
         for (int index = 0; index < mirrorCount; index++) {
-            mirrors.add(new Machine<>(settings, (disk, replica) -> new MirrorProtocol(SITE_ID, disk, replica)));
+            mirrors.add(new Machine<>(settings, (disk, replica) -> new MirrorProtocol(SITE_ID, disk, replica, random)));
         }
         site = createSiteMachine();
     }

@@ -1,0 +1,172 @@
+package io.edgetopk.site.mirror;
+
+import static io.edgetopk.site.storage.StoreFixture.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.site.storage.StoreFixture;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A mirror that restarts may have lost the epoch of a later site process. */
+final class MirrorFencingTest {
+    enum DiskLoss {
+        EMPTY,
+        OLD_BACKUP,
+        /** Has every frame that the mirror confirmed to the first site process. */
+        LATEST_BACKUP
+    }
+
+    private MirroredSite system;
+    private Machine<MirrorProtocol> first;
+    private MemoryDisk oldBackup;
+    private MemoryDisk latestBackup;
+
+    @ParameterizedTest
+    @CsvSource({"1,EMPTY", "1,OLD_BACKUP", "2,EMPTY", "2,OLD_BACKUP", "2,LATEST_BACKUP"})
+    void replacedSiteCannotAcknowledgeThroughAMirrorThatLostItsDisk(int mirrorCount, DiskLoss loss) {
+        startSite(mirrorCount);
+        List<AppendResult> results = replaceSiteDuringCommit();
+
+        loseFirstDisk(loss);
+        system.runUntilIdle(link -> link.mirrorIndex == 0);
+        assertThat(results).isEmpty();
+
+        first.killProcess();
+        system.startAll();
+        system.runUntilIdle();
+        assertThat(results).isEmpty();
+    }
+
+    @Test
+    void replacedSiteCannotAcknowledgeThroughTwoEmptiedMirrors() {
+        startSite(2);
+        List<AppendResult> results = replaceSiteDuringCommit();
+
+        system.mirrors.forEach(mirror -> mirror.replaceDisk(new MemoryDisk()));
+        system.startAll();
+        system.runUntilIdle();
+
+        assertThat(results).isEmpty();
+        assertThat(first.protocol.getStatus().end()).isEmpty();
+    }
+
+    /** The second mirror rightly confirms the old epoch, because the replacement has not reached it yet. */
+    @Test
+    void replacementDoesNotStartOnAnAnswerThatTheMirrorHasLostSince() {
+        startSite(2);
+        Machine<PrimaryProtocol> replaced = system.site;
+        Machine<PrimaryProtocol> replacement = system.createSiteMachine();
+        replacement.replaceDisk(replaced.disk.copy());
+        replacement.startIfDown();
+        system.connect(replacement, 0);
+        MirroredSite.Link staleLink = system.links.get(2);
+        while (staleLink.deliverToMirror()) {
+            staleLink.deliverToSite();
+        }
+        loseFirstDisk(DiskLoss.EMPTY);
+        system.runUntilIdle(link -> link != staleLink);
+
+        system.site = replacement;
+        system.runUntilIdle(link -> link.mirrorIndex == 1);
+
+        assertThat(replacement.protocol.getStore()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void mirrorThatLostItsDiskCountsAgainOnceTheOtherHasAnswered(DiskLoss loss) {
+        startSite(2);
+        loseFirstDisk(loss);
+        system.runUntilIdle();
+
+        system.mirrors.get(1).killProcess();
+
+        saveKey("c");
+    }
+
+    @Test
+    void reconnectionToTheSameMirrorProcessNeedsNoOtherMirror() {
+        startSite(2);
+        system.mirrors.get(1).killProcess();
+
+        system.links.forEach(MirroredSite.Link::reset);
+
+        saveKey("c");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2"})
+    void restartOfAllMirrorsNeedsNoOperator(int mirrorCount) {
+        startSite(mirrorCount);
+
+        system.mirrors.forEach(Machine::killProcess);
+        system.startAll();
+
+        saveKey("c");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,EMPTY", "2,LATEST_BACKUP"})
+    void operatorAcceptsAMirrorThatNoOtherCanVerify(int mirrorCount, DiskLoss loss) {
+        startSite(mirrorCount);
+        system.mirrors.forEach(Machine::killProcess);
+        loseFirstDisk(loss);
+        List<AppendResult> results = system.commitBatch(createBatch(List.of("c")));
+        system.runUntilIdle();
+        system.advanceClock(system.site, Replication.ACK_TIMEOUT_MS);
+        assertThat(results).isEmpty();
+        assertThat(system.site.protocol.getRefusal().orElseThrow()).contains("s1.m0 has state=unverified");
+
+        system.runOnSite(system.site, PrimaryProtocol::skipBlockingMirrors);
+        system.runUntilIdle();
+
+        assertThat(results).singleElement().isInstanceOf(AppendResult.Saved.class);
+    }
+
+    private void startSite(int mirrorCount) {
+        system = new MirroredSite(
+                mirrorCount, StoreFixture.createSettings(100_000, 4096, 1 << 20), new SplittableRandom(1));
+        first = system.mirrors.get(0);
+        system.startAll();
+        system.runUntilIdle();
+        saveKey("a");
+        oldBackup = first.disk.copy();
+        saveKey("b");
+        latestBackup = first.disk.copy();
+    }
+
+    /** Leaves {@code system.site} at the replaced process, and returns the results of its pending batch. */
+    private List<AppendResult> replaceSiteDuringCommit() {
+        Machine<PrimaryProtocol> replaced = system.site;
+        system.links.forEach(MirroredSite.Link::reset);
+        List<AppendResult> results = system.commitBatch(createBatch(List.of("only on the replaced site")));
+        system.site = system.createSiteMachine();
+        system.startAll();
+        system.runUntilIdle();
+        saveKey("only on the replacement");
+        system.site = replaced;
+        return results;
+    }
+
+    private void loseFirstDisk(DiskLoss loss) {
+        first.replaceDisk(
+                switch (loss) {
+                    case EMPTY -> new MemoryDisk();
+                    case OLD_BACKUP -> oldBackup;
+                    case LATEST_BACKUP -> latestBackup;
+                });
+        first.startIfDown();
+    }
+
+    private void saveKey(String key) {
+        List<AppendResult> results = system.commitBatch(createBatch(List.of(key)));
+        system.runUntilIdle();
+        assertThat(results).singleElement().isInstanceOf(AppendResult.Saved.class);
+    }
+}
