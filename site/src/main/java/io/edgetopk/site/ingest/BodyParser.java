@@ -31,7 +31,7 @@ final class BodyParser {
         if (ByteArrays.startsWith(bytes, start, end, BYTE_ORDER_MARK)) {
             start += BYTE_ORDER_MARK.length;
         }
-        if (options.syntax() == IngestOptions.Syntax.LINES && options.accessLogKeyPart() != null) {
+        if (options.syntax() == IngestOptions.Syntax.LINES) {
             checkLineEnds(bytes, start, end);
         }
         var builder = new BatchBuilder(options, bytes, start, end, memoryReserver);
@@ -67,9 +67,9 @@ final class BodyParser {
         }
     }
 
-    /** The access-log parser ignores the end of a line, so it would count such a body as one request. */
+    /** A body with CR line ends would count as one event. A key may contain a CR if its body also has an LF. */
     private static void checkLineEnds(byte[] bytes, int start, int end) {
-        if (ByteArrays.find(bytes, start, end, '\n') == end && ByteArrays.find(bytes, start, end, '\r') < end - 1) {
+        if (ByteArrays.find(bytes, start, end, '\n') == end && ByteArrays.find(bytes, start, end, '\r') < end) {
             throw new HttpException(400, "invalid_body", "the lines end in CR; convert them to LF or CRLF");
         }
     }

@@ -75,6 +75,14 @@ class BodyParserTest {
     }
 
     @Test
+    void refusesKeysWithCrLineEnds() {
+        for (String body : List.of("/a\r/b\r", "/a\r/b", "/a\r")) {
+            assertThatThrownBy(() -> parseText(Syntax.LINES, body)).hasMessageContaining("end in CR");
+        }
+        assertThat(getKeys(parseText(Syntax.LINES, "/a\r/b\n"))).containsExactly("/a\r/b");
+    }
+
+    @Test
     void brokenJsonLineRejectsOnlyItself() {
         String deep = "{\"key\":\"deep\",\"x\":" + "[".repeat(64) + "]".repeat(64) + "}";
         BatchBuilder parsed = parseText(
@@ -198,6 +206,12 @@ class BodyParserTest {
         String[] pieces = {"\n", "\r", "\r\n", "a", "\u000b", "\0", "Ã©", "Ã", "\u008a", "0123456", "x".repeat(4096)};
         for (int seed = 0; seed < 5000; seed++) {
             String body = joinRandomPieces(new Random(seed), pieces);
+            if (body.contains("\r") && !body.contains("\n")) {
+                assertThatThrownBy(() -> parseBytes(createOptions(Syntax.LINES), body.getBytes(ISO_8859_1)))
+                        .as("seed=%d", seed)
+                        .hasMessageContaining("end in CR");
+                continue;
+            }
             List<String> expected = new ArrayList<>();
             int expectedRejections = 0;
             for (String line : body.split("\r?\n", -1)) {
