@@ -8,7 +8,7 @@ import { getElement, setText, updateCell, updateChildren } from "./dom.js";
 import { formatCompact, formatCount, formatTime } from "./format.js";
 import { RankingHistory } from "./history.js";
 import { RankingTable, renderChanges } from "./ranking.js";
-import { getSiteState, renderSites } from "./sites.js";
+import { getSiteState, renderSites, updateLags } from "./sites.js";
 import { WanHistory, estimateForwardingRate, renderWanChart } from "./wan.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -56,7 +56,7 @@ function render() {
   updateChildren(getElement("replicas"), "li", replicaCells, updateCell);
   if (answer !== null) {
     setText(getElement("version"), `version ${answer.version} as of ${formatTime(answer.as_of)}`);
-    renderSites(answer.sites, siteSearch.value);
+    renderSites(updateLags(answer, Date.now()), siteSearch.value);
     renderTotals(answer.sites.map(getSiteState).filter((state) => state !== "retired"));
   }
 }

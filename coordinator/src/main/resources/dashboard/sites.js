@@ -1,6 +1,6 @@
 /** @file One cell for each site, a legend, and a table of the sites that are furthest behind. */
 
-/** @import {Site} from "./types.js" */
+/** @import {Answer, Site} from "./types.js" */
 
 import { getElement, updateCell, updateChildren, updateRow } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
@@ -18,6 +18,17 @@ export function getSiteState(site) {
   if (site.state !== "active") return site.state === "retired" ? "retired" : "log-lost";
   if (!site.reachable) return "unreachable";
   return site.stale ? "stale" : "current";
+}
+
+/**
+ * Returns the answer's sites, with the answer's age added to the lag of the stale ones: while no site reports, there is
+ * no new version. A version is the leader's time in milliseconds. A fresh site's lag does not use the browser's clock.
+ * @param {Answer} answer
+ * @param {number} nowMs
+ */
+export function updateLags(answer, nowMs) {
+  const ageMs = Math.max(0, nowMs - answer.version);
+  return answer.sites.map((site) => (site.stale && site.lag_ms >= 0 ? { ...site, lag_ms: site.lag_ms + ageMs } : site));
 }
 
 /**

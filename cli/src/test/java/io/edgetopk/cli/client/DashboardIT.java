@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -133,11 +134,18 @@ class DashboardIT {
 
     @Test
     void pointsAtTheOneOf4000SitesThatBlocksTheRanking() throws IOException {
-        openScriptedPage(createAnswer(7, 4000, "/a"));
+        long futureVersion = Instant.now().plus(Duration.ofHours(1)).toEpochMilli(); // Adds no age to the lag.
+        openScriptedPage(createAnswer(futureVersion, 4000, "/a"));
         browser.waitForTexts("#site-legend li", texts -> texts.containsExactly("1 unreachable", "3,999 current"));
         assertThat(browser.getTexts("#site-grid div")).hasSize(4000);
         assertThat(browser.getTexts("#site-rows tr:first-child td")).containsExactly("s1", "unreachable", "90 s", "10");
         assertThat(browser.getTexts("#banner-text")).singleElement().asString().contains("do not report: s1.");
+    }
+
+    @Test
+    void addsTheAgeOfTheAnswerToTheLagOfAStaleSite() throws IOException {
+        openScriptedPage(createAnswer(Instant.now().minus(Duration.ofHours(5)).toEpochMilli(), 2, "/a"));
+        browser.waitForTexts("#site-rows td:nth-child(3)", texts -> texts.containsExactly("5 h", "50 ms"));
     }
 
     @Test
@@ -213,7 +221,7 @@ class DashboardIT {
                 version,
                 2,
                 isBlocked ? TopK.Status.BLOCKED : TopK.Status.LIVE,
-                Instant.ofEpochSecond(version),
+                Instant.ofEpochSecond(version % 1_000_000),
                 isBlocked ? List.of("s1") : List.of(),
                 isBlocked ? TopK.BlockedReason.UNREACHABLE_SITES : null,
                 IntStream.range(0, keys.length)
