@@ -37,12 +37,7 @@ class CrashIT extends FaultTestBase {
     @Test
     void killedLeaderIsReplaced() throws Exception {
         for (int round = 0; round < 2; round++) {
-            List<String> leader = List.of(cluster.waitForLeader());
-            cluster.killNodes(leader);
-            measureWait("failover", load::waitUntilLive);
-
-            cluster.restartNodes(leader);
-            waitUntilServing(leader.get(0));
+            killAndRestartLeader();
         }
     }
 

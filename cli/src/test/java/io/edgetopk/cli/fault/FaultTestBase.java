@@ -143,6 +143,16 @@ abstract class FaultTestBase {
         LOG.info("MEASURED {}: {} took {} ms", testName, description, (System.nanoTime() - startNs) / 1_000_000);
     }
 
+    /** Kills the leader, waits for live answers from its successor, and restarts it. */
+    void killAndRestartLeader() throws IOException, InterruptedException {
+        List<String> leader = List.of(cluster.waitForLeader());
+        cluster.killNodes(leader);
+        measureWait("failover", load::waitUntilLive);
+
+        cluster.restartNodes(leader);
+        waitUntilServing(leader.get(0));
+    }
+
     /** Returns the first answer that {@code coordinatorId} serves. */
     TopK waitUntilServing(String coordinatorId) {
         return await("answer from " + coordinatorId)

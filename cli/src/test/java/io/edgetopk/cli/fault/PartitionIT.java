@@ -86,12 +86,7 @@ class PartitionIT extends FaultTestBase {
         }
         measureWait("reconnect", load::waitUntilLive);
 
-        List<String> leader = List.of(cluster.waitForLeader());
-        cluster.killNodes(leader);
-        measureWait("failover", load::waitUntilLive);
-
-        cluster.restartNodes(leader);
-        waitUntilServing(leader.get(0));
+        killAndRestartLeader();
     }
 
     /** The history check fails if a report counts as fresh because it has just arrived. */
