@@ -7,7 +7,6 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
-import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.Socket;
 import java.util.List;
 import java.util.Optional;
@@ -25,9 +24,6 @@ final class Liveness {
 
     private static final long OBSERVATION_US = 6 * SECOND_US;
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
-
-    /** Allows for a tick at each end of the observation, a change of the schedule, and a last plan. */
-    private static final int EXTRA_IDLE_MESSAGES = 4;
 
     private final World world;
 
@@ -84,30 +80,10 @@ final class Liveness {
         }
     }
 
-    /**
-     * P5: while no site has events, each sends its keepalive and hears nothing. A site that finds a link broken also
-     * probes the other replicas, and greets that one again.
-     */
+    /** P5: while no site has events, each sends little more than its keepalive. */
     void checkSilence() {
-        long[] before = world.sites.stream().mapToLong(Liveness::countMessages).toArray();
-        List<List<Socket>> brokenLinks =
-                world.sites.stream().map(SimulatedSite::findBrokenLinks).toList();
-        long startTickUs = getTickUs();
-        world.scheduler.runFor(OBSERVATION_US);
-        long tickUs = Math.min(startTickUs, getTickUs());
-        for (int i = 0; i < before.length; i++) {
-            long messageCount = countMessages(world.sites.get(i)) - before[i];
-            List<Socket> stillBroken = world.sites.get(i).findBrokenLinks();
-            long endedLinkCount = brokenLinks.get(i).stream()
-                    .filter(link -> !stillBroken.contains(link))
-                    .count();
-            long repairMessageCount =
-                    endedLinkCount * world.cluster.getCoordinators().size();
-            if (messageCount > OBSERVATION_US / tickUs + EXTRA_IDLE_MESSAGES + repairMessageCount && !hasLowLimit()) {
-                throw new PromiseViolation(
-                        "P5: idle site=" + world.sites.get(i).getNode().getId() + " exchanged " + messageCount
-                                + " messages in " + OBSERVATION_US / tickUs + " ticks");
-            }
+        if (!hasLowLimit()) {
+            IdleMessageCheck.checkSites(world);
         }
     }
 
@@ -136,15 +112,6 @@ final class Liveness {
                 .map(site -> site.getNode().getId())
                 .flatMap(siteId -> world.checker.findOmission(answer, siteId, timeUs).stream())
                 .findFirst();
-    }
-
-    private long getTickUs() {
-        return world.getLeader().getProtocol().getStatistics().tickMs() * MILLISECOND_US;
-    }
-
-    private static long countMessages(SimulatedSite site) {
-        Host host = site.getNode().getHost();
-        return host.getSent().getMessageCount() + host.getReceived().getMessageCount();
     }
 
     /** A cluster that has never proved a ranking has no answer in which to name the limit. */

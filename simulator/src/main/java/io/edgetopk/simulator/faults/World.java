@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -53,6 +54,7 @@ final class World implements ClusterObserver {
     private final @Nullable Consumer<String> traceWriter;
     private CoordinatorSettings settings;
     private int commitStallCount;
+    private BiConsumer<Host, byte[]> frameListener = (sender, frame) -> {};
 
     World(long seed, StoreFactory storeFactory, @Nullable Consumer<String> traceWriter) {
         this.traceWriter = traceWriter;
@@ -121,6 +123,11 @@ final class World implements ClusterObserver {
                 () -> node.getProcess().schedule(BARRIER_RETRY_DELAY_US, () -> submitRestartBarrier(node)));
     }
 
+    /** {@code listener} receives each frame that a protocol class sends from now on, with its sender. */
+    void setFrameListener(BiConsumer<Host, byte[]> listener) {
+        frameListener = listener;
+    }
+
     void trace(Supplier<String> line) {
         if (traceWriter != null) {
             traceWriter.accept(String.format(Locale.ROOT, "%10.6f %s", scheduler.getNowUs() * 1e-6, line.get()));
@@ -140,6 +147,7 @@ final class World implements ClusterObserver {
 
     @Override
     public void handleFrameSent(Host sender, long linkId, byte[] frame) {
+        frameListener.accept(sender, frame);
         trace(() -> sender.getName() + " sends " + frame.length + " B on link " + linkId + ": " + describeFrame(frame));
     }
 

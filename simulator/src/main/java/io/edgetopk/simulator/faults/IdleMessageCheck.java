@@ -1,0 +1,93 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.simulator.check.PromiseViolation;
+import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.Socket;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * P5: the messages of one site while no site has events. Each type of message has its own limit, so that the allowance
+ * for one cannot hide an excess of another.
+ */
+final class IdleMessageCheck {
+    /** Shorter than the interval between two probes of idle links. */
+    private static final long OBSERVATION_US = 6 * SECOND_US;
+
+    /** One schedule for a new tick length, and one for a new round trip. */
+    private static final int MAX_RECEIVED_COUNT = 2;
+
+    private final SimulatedSite site;
+    private final Host host;
+    private final int replicaCount;
+    private final long initialReceivedCount;
+    private final List<Socket> initialBrokenLinks;
+    private final int initialMissingLinkCount;
+    private final List<Message> sentMessages = new ArrayList<>();
+
+    private IdleMessageCheck(SimulatedSite site, int replicaCount) {
+        this.site = site;
+        this.replicaCount = replicaCount;
+        host = site.getNode().getHost();
+        initialReceivedCount = host.getReceived().getMessageCount();
+        initialBrokenLinks = site.findBrokenLinks();
+        initialMissingLinkCount = Math.max(0, replicaCount - host.getSockets().size());
+    }
+
+    /** Runs {@code world} for the time of the observation, and checks every site. */
+    static void checkSites(World world) {
+        int replicaCount = world.cluster.getCoordinators().size();
+        List<IdleMessageCheck> checks = world.sites.stream()
+                .map(site -> new IdleMessageCheck(site, replicaCount))
+                .toList();
+        long initialTickUs = getTickUs(world);
+        world.setFrameListener((sender, frame) -> checks.forEach(check -> check.recordFrame(sender, frame)));
+        world.scheduler.runFor(OBSERVATION_US);
+        world.setFrameListener((sender, frame) -> {});
+        long maxTickCount = OBSERVATION_US / Math.min(initialTickUs, getTickUs(world)) + 1;
+        checks.forEach(check -> check.checkCounts(maxTickCount));
+    }
+
+    private static long getTickUs(World world) {
+        return world.getLeader().getProtocol().getStatistics().tickMs() * MILLISECOND_US;
+    }
+
+    private void recordFrame(Host sender, byte[] frame) {
+        if (sender == host) {
+            sentMessages.add(MessageCodec.decode(frame));
+        }
+    }
+
+    /** A site that finds a link broken probes its other links, reconnects and sends a hello. */
+    private void checkCounts(long maxTickCount) {
+        List<Socket> brokenLinks = site.findBrokenLinks();
+        long endedLinkCount = initialBrokenLinks.stream()
+                .filter(link -> !brokenLinks.contains(link))
+                .count();
+        long reportCount = countSent(Message.Report.class);
+        long probeCount = countSent(Message.Probe.class);
+        long helloCount = countSent(Message.Hello.class);
+        checkCount("reports", reportCount, maxTickCount);
+        checkCount("probes", probeCount, 1 + endedLinkCount * (replicaCount - 1));
+        checkCount("hellos", helloCount, endedLinkCount + initialMissingLinkCount);
+        checkCount("other sent messages", sentMessages.size() - reportCount - probeCount - helloCount, 0);
+        checkCount(
+                "received messages", host.getReceived().getMessageCount() - initialReceivedCount, MAX_RECEIVED_COUNT);
+    }
+
+    private long countSent(Class<? extends Message> type) {
+        return sentMessages.stream().filter(type::isInstance).count();
+    }
+
+    private void checkCount(String description, long count, long limit) {
+        if (count > limit) {
+            throw new PromiseViolation("P5: idle site=" + site.getNode().getId() + " has " + count + " " + description
+                    + " in " + OBSERVATION_US / SECOND_US + " s, above limit=" + limit);
+        }
+    }
+}
