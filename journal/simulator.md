@@ -49,9 +49,26 @@ False alarms, each fixed in the check:
 - A mirrored site did not start on a restored backup that held a frame which no mirror had confirmed. That conflict is
   documented, and the simulated operator now resolves it as the manual says.
 - An idle site exceeded its messages when its idle probe found a link that an earlier fault had dropped silently. It then
-  rightly probes the others and reconnects, so the bound rises by one message a replica for each such link.
-- The same bound counted ticks by their length at the end of the observation, after the leader had lengthened them.
+  rightly probes the others and reconnects. See [the idle messages](#the-idle-messages).
+- A link to a restarted follower outlived the deadline of 2 s, in 1 seed of 24,000. The site's idle probe had gone to the
+  host while it was down, and the requested probe waited behind it for TCP's backed-off retransmission. Only such a link
+  now has the user timeout of 4 s instead.
 - A mirror link stalled for over a minute. The model let the backoff after repeated packet loss exceed the user timeout.
+
+## The idle messages
+The first check limited the sum of an idle site's messages in 6 s to the ticks plus 4. It was wrong: with the idle phase in
+every run, it failed 5 of 6,000 seeds, each on the repair of a broken link. The second added a message a replica for each
+such link, and counted ticks by the shorter of the first and the last schedule. That made it weaker where the tick grows.
+Both were too weak at a tick of 1.5 s, where 4 spare messages are as many as the reports.
+
+`IdleMessageCheck` limits each type of message separately. Without a bug it fails none of 24,000 seeds. With one, these
+are the failures in 300 seeds, all with the idle phase:
+
+| planted bug | first check | second | by type |
+|---|---|---|---|
+| A probe with every report | 138 | 124 | 291 |
+| Idle links probed ten times as often | 1 | 0 | 201 |
+| A schedule in every second tick | 0 | 0 | 290 |
 
 ## Planted bugs
 The first run of `plant-bugs` missed 4 of 18 in 1,000 seeds, which showed gaps in the faults rather than in the checks:

@@ -12,6 +12,7 @@ import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.storage.SiteStore;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -191,9 +192,16 @@ public final class Simulation {
         follower.kill(/* powerLoss= */ true);
         world.scheduler.runFor(world.random.nextLong(SETTLING_US));
         world.startCoordinator(follower);
+        long restartUs = world.scheduler.getNowUs();
+        List<Socket> exemptLinks = new ArrayList<>(brokenBefore);
+        findBrokenLinks().stream().filter(Socket::isRetransmitting).forEach(exemptLinks::add);
         liveness.waitUntil(
-                "the end of the links to a restarted replica",
+                "the end of the idle links to a restarted replica",
                 LINK_PROBE_TIMEOUT_US,
+                () -> exemptLinks.containsAll(findBrokenLinks()));
+        liveness.waitUntil(
+                "the end of the retransmitting links to a restarted replica",
+                restartUs + Socket.USER_TIMEOUT_US - world.scheduler.getNowUs(),
                 () -> brokenBefore.containsAll(findBrokenLinks()));
         world.scheduler.runFor(SETTLING_US);
     }

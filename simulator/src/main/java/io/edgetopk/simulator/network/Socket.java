@@ -116,6 +116,11 @@ public final class Socket {
         return blackHoled || peer.closed;
     }
 
+    /** Returns true if the user timeout is running. A later frame then waits for the next retransmission. */
+    public boolean isRetransmitting() {
+        return unacknowledgedSinceUs != NOT_WAITING;
+    }
+
     /** Returns true if the user timeout has ended the connection. */
     public boolean hasTimedOut() {
         return timedOut;
