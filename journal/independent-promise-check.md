@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 The product's tests and its oracle were written with the code, and can share its misreadings. `checks/promises` was
-written from the requirements and the docs, without reading the source or the tests. It records what HTTP clients send and
+written from the documented promises, without reading the source or the tests. It records what HTTP clients send and
 receive while real processes fail, and compares that with a brute-force count.
 
 ## Promises
