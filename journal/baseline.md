@@ -101,7 +101,7 @@ The late answers of `drifting` and `ties` are the start-up stall reaching past s
 
 `baseline` and `1e5a0cf` alternately, three runs each, on a 32-core AMD EPYC VM with 125 GiB and OpenJDK 17.0.15 that ran
 nothing else. One saturated site, plain keys in batches of 4,000 on 8 connections, Zipf 0.9 over 5 million keys. The
-baseline has no ingest benchmark, so that of `1e5a0cf`, built in `../candidate`, measured both. In each built checkout:
+ingest benchmark of `1e5a0cf`, built in `../candidate`, measured both. In each built checkout:
 
 ```sh
 java -XX:+UseZGC -Xmx2g -Dedgetopk.home=../candidate -cp ../candidate/benchmarks/target/benchmarks.jar \
@@ -123,3 +123,63 @@ The median rose from 1.37 to 2.56 million events per CPU-second, 1.87 times, and
 was exact in every run. Each run measured only 8 s, against the default of 15 s, and those of `1e5a0cf` vary by 15% either
 side of their median. Its median restart was slower, 4.2 s against 3.9 s, after more events, and its third run wrote four
 times the disk bytes an event. Neither was investigated.
+
+## Ingest and WAN cost, against `fcbb94b`
+
+[Performance](../docs/performance.md#against-the-first-version) has the commands, the machine and the medians. The commits
+ran alternately, `baseline` first, and no run was discarded.
+
+### Do both measure the same thing?
+
+For ingest, one build of the benchmark drives both sites, with the same stream, 5 s of warm-up and 15 s of measurement.
+Each site starts through its own launcher, so JVM options and huge pages are part of the difference. Both sync their log.
+
+For the WAN, each commit runs its own simulator, because the protocol's interface has changed. The three scenarios, the
+cost of a frame, the cost recorder, the delay histogram and the timing of the leader are the same in both. These differ:
+
+| Difference in `fcbb94b` | Effect |
+|---|---|
+| Each site draws one more random number, for its start time | A seed gives the same keys and rates, but other Poisson noise and load walks. Hence three seeds |
+| Probes replace TCP keepalives on idle links | Both count as bytes. Only probes count as messages, 0.027 a second |
+| A command reaches the log at once, not after up to 1 ms | At most 1 ms less delay |
+
+Each scenario and seed has its own JVM, so that one's GC pauses are not timed as another's leader. The scenarios are
+shortened from 10 minutes to 5, which gives the flash crowd's climb twice its usual weight.
+
+### Ingest
+
+| Runs 1 to 4 | `baseline` | `fcbb94b` |
+|---|---|---|
+| Events per CPU-second | 1,189,980; 1,425,102; 1,325,560; 1,356,980 | 3,221,183; 3,756,279; 2,902,013; 3,307,847 |
+| Events/s | 1,550,595; 1,861,575; 1,696,113; 1,745,932 | 4,500,220; 4,843,757; 3,745,461; 4,382,136 |
+| HTTP thread, ns an event | 219; 182; 194; 188 | 97; 88; 104; 96 |
+| GC, ns an event | 29; 27; 25; 25 | 3; 3; 3; 3 |
+| Ack p99, ms | 57.2; 56.3; 58.4; 56.0 | 12.1; 10.7; 13.1; 13.0 |
+| Disk bytes an event | 3.1; 3.1; 3.1; 3.1 | 8.4; 8.0; 9.2; 8.4 |
+| Peak resident memory, MB | 633; 632; 634; 636 | 637; 637; 633; 634 |
+| SIGKILL to first ack, s | 4.4; 4.4; 4.6; 4.4 | 4.2; 4.3; 3.8; 3.9 |
+
+The worst run of `fcbb94b` has 2.0 times the events per CPU-second of the best of `baseline`. Memory did not change.
+The extra disk bytes come to about 350 MB in each run, which suggests one snapshot in the 56 to 73 million measured
+events, and none in the baseline's 23 to 28 million. That was not confirmed, and a longer run would be fairer on this row.
+
+### WAN
+
+The simulation is deterministic: only the leader's cores differed between the three runs of a seed. Every tick was
+proved. Cells are `baseline`, then `fcbb94b`.
+
+| Scenario | Seed | Wire bytes/s | Messages/s | Rounds | Delay max, s | Delay p99, s | Leader cores, runs 1 to 3, in thousandths |
+|---|---|---|---|---|---|---|---|
+| regional | 9473 | 1,231.4; 96.7 | 2.307; 0.695 | 164; 0 | 1.78; 1.63 | 1.74; 1.59 | 90, 90, 85; 10, 9, 11 |
+| | 9474 | 617.1; 98.2 | 1.427; 0.697 | 76; 0 | 1.76; 1.64 | 1.71; 1.61 | 51, 47, 44; 10, 10, 10 |
+| | 9475 | 1,126.0; 98.4 | 2.408; 0.697 | 174; 0 | 1.78; 1.65 | 1.73; 1.60 | 88, 82, 80; 9, 9, 9 |
+| drifting | 9473 | 1,049.5; 120.2 | 2.027; 0.722 | 136; 0 | 1.79; 1.63 | 1.73; 1.59 | 79, 79, 78; 10, 11, 11 |
+| | 9474 | 1,021.7; 120.3 | 2.067; 0.730 | 140; 0 | 1.78; 1.64 | 1.73; 1.61 | 89, 80, 80; 12, 11, 12 |
+| | 9475 | 971.7; 119.2 | 2.028; 0.720 | 136; 0 | 1.78; 1.64 | 1.72; 1.60 | 78, 74, 73; 11, 10, 11 |
+| flash-crowd | 9473 | 678.3; 299.7 | 0.747; 0.725 | 8; 0 | 1.98; 1.64 | 1.64; 1.60 | 41, 37, 36; 23, 22, 23 |
+| | 9474 | 709.3; 293.0 | 0.837; 0.724 | 4; 1 | 1.76; **1.80** | 1.44; **1.61** | 43, 41, 37; 23, 22, 23 |
+| | 9475 | 735.2; 302.9 | 0.837; 0.730 | 4; 0 | 1.80; 1.65 | 1.45; **1.61** | 43, 43, 40; 23, 23, 24 |
+
+On regional and drifting traffic `baseline` ran a round in 38% to 87% of its 200 ticks, and `fcbb94b` in none. In the
+flash crowd both have few rounds, and the reports shrank from 688-757 to 273-281 payload bytes a tick. On seeds 9474 and
+9475 of the flash crowd the baseline's mean tick was 1,263 ms, against 1,500 ms in every other run; its p99 is lower there.
