@@ -257,11 +257,10 @@ class ProtocolScenarioTest {
 
         cluster.commit(Commands.reset("s2"));
         cluster.runFor(2000);
-        List<Answer.Site> sites = cluster.getAnswer().sites();
-        assertThat(sites.subList(0, 2)).extracting(Answer.Site::generation).containsExactly(2, 1);
-        assertThat(sites.get(2).generation())
-                .as("above any generation that the site could have had in the old cluster")
-                .isGreaterThanOrEqualTo(100);
+        assertThat(cluster.getAnswer().sites())
+                .extracting(Answer.Site::generation)
+                .as("s2 takes its generation from the wall clock, 1,007 s, in units of 10 s")
+                .containsExactly(2, 1, 100);
     }
 
     @Test

@@ -114,6 +114,10 @@ class MirrorIT extends FaultTestBase {
         cluster.restartNodes(SECOND);
         waitForStates(State.DISCONNECTED, State.UNVERIFIED);
         checkIngestIsRefused("s1.m2 has state=unverified");
+        load.waitForProgress(List.of("s2"));
+        assertThat(cluster.fetchResource("s1", "/v1/status", SiteStatus.class).watermark())
+                .as("an unverified mirror confirms no batch")
+                .isEqualTo(watermark);
         assertThat(runMirrorsCommand("skip", "--yes")).contains("The site skips the verification");
         load.waitUntilLive();
         cluster.restartNodes(FIRST);
