@@ -1,37 +1,66 @@
-# The run at full scale
+# The runs at full scale
 
-`docs/performance.md` has the setup and the figures. This is what they leave out.
+`docs/performance.md` has the setup and the last run of each size. This page has all of them, and what each one changed.
 
-## Attempts
+## 400 sites at 200,000 events/s
 
-| Attempt | Outcome |
+| Run | Outcome | Led to |
+|---|---|---|
+| 4,000 events/s on one overloaded machine | All 62 versions right, but blocked at the state limit for 55 s | `cold-start-and-flat-traffic.md` |
+| `8094eff`, first attempt | The machines were shut down by mistake after 3 minutes, and the records lost. Blocked for the first 9.2 s | |
+| `8094eff`, 18.5 minutes | All 1,385 versions right. Delay 6.4 s from empty and 3.3 s in the climb, otherwise 1.6 s. Leader 0.24 cores and 763 MB, a follower 1,140 MB. Leader kill 2.2 s, pause 2.4 s, healed region 3.1 s | `link-pacing.md`, `coordinator-memory.md` |
+| With pacing, 130 s, site VMs of 4 cores, flash crowd at 60 s | Not checked against the oracle. The crowd crossed the borders without a stale site. Blocked for 8 s at the start, where the feeders began 10 s late and caught up, and for 4 s in the climb | The cap was wrong |
+| `ceeca15`, 18.5 minutes | The reported run. Only its first 4 s were late without a fault | |
+
+The cap of the first three runs on VMs also limited the leader to 2 Mbit/s for a whole region. `link-pacing.md` has the
+details. So the last run differs from the first in both code and network, and I cannot say how much of the fall from 6.4
+to 3.7 s is due to each. The stall in the climb is a separate matter: a test without edgetopk reproduced it on the uplinks.
+
+The leader that was killed in a round had started it when 8 cut-off sites returned. Rounds are too rare to wait for:
+the simulator has about one in ten minutes of flash crowd.
+
+### The first answer
+
+| Second | Event |
 |---|---|
-| 400 sites x 4,000 events/s on one overloaded machine, before site capacities grew gradually | All 62 versions right, but no fresh answer for 55 s: blocked at the state limit, coordinators at 1.0 to 1.6 GB. |
-| Full scale, `8094eff` | The machines were shut down by mistake after about 3 minutes, and the records lost. Seen until then: 80 million events/s, blocked for the first 9.2 s, then live with 136,521 entries. |
-| Full scale again, same commit and seed | The reported run. |
-| 4,000 sites x 2,000 events/s, 55 s | Ingest kept up after the first 10 s. I released the machines without noticing that the reader's file had not been copied, so no answer was checked. |
+| 0.25 | First tick with events |
+| 1.3 | Most sites' largest keys have arrived. Applying and verifying that batch takes 0.5 s in a cold JVM |
+| 3.1 | The rounds for the borders and the watch list have reached all but 13 sites |
+| 3.7 | Proved |
 
-Not run: 1,000 stream readers, and a leader kill aimed at a resolution round (the kills were at fixed times).
+With free computation and a lucky phase, the simulator needs 1.4 s. A first event that just misses a tick adds 1 s, so
+even then 2 s cannot be promised from empty on these links. It happens once in a cluster's life, and the answer says so.
 
-## Open problems
+### Against the simulator
 
-- **Cold start.** From empty to 80 million events/s in one step, the first fresh answer took 6.5 s and 9.2 s.
-- **One stall in the climb.** At second 651, 97 sites were stale for 1.4 s, and 20 million events were late. The ones
-  named in the log were on the longer links. A burst of new keys filling the links is the likely cause; it is not proved.
-- **4,000 sites.** The leader was above its target of 2 cores and near its heap limit of 2 GB, in the first minute from
-  empty. WAN cost was 1,054 to 1,271 IP bytes in the last 25 s, so the cluster had not settled.
+I first compared with hour-old simulated counts, and found the real bytes 25% (regional) and 20% (drifting) too high.
+Young counts have narrower gaps, so more keys are exact. With counts of the same age the two agree within 1%: 176 and 176,
+200 and 201, 408 and 406. The run at `8094eff` had 180, 202 and 404. The simulator has its own traffic generator.
 
-## Against the simulator
+## 4,000 sites at 2,000 events/s
 
-`benchmarks/wan regional-300ms drifting-80-300ms flash-crowd-300ms --seed 701 --seconds 240` on the same protocol, with
-the same tick of 1 s, in IP bytes per site per second:
+| Run | Outcome | Led to |
+|---|---|---|
+| `8094eff`, 55 s | Leader 2.0 to 2.8 cores and 2.2 GB. The reader's file was not copied, so nothing was checked | `leader-cost.md` |
+| A leader 3 times cheaper; VMs of 4 cores | Blocked from the start, and stopped after 100 s in a storm of reconnections | `flow-control.md` |
+| With flow control, 330 s | 571 versions checked. Live after 63 s. Then 1.96 to 2.03 s, and **8.8 s** in the climb. Leader 0.9 cores, 2.0 in the climb | Early batches, in `leader-cost.md` |
+| `16d1193`, 360 s | The reported run: 37 s, 1.76 s and 2.39 s | |
 
-| Traffic | Simulator | Measured | Difference |
-|---|---|---|---|
-| Regional | 144 | 180 | +25% |
-| Drifting | 168 | 202 | +20% |
-| Flash crowd | 410 | 408 | 0% |
+The last run also changed the sites' JVM options, because 80 optimizing compilers had overloaded each VM. So its gains
+are not those of the early batches alone. Its leader used more CPU in the steady state, 1.2 against 0.9 cores: it publishes
+three versions a tick instead of two, and each is verified and encoded.
 
-The first two miss the goal of 15%. They are not like for like: the simulator's counts are an hour old and the run's
-were 1 to 10 minutes old, and the two use different traffic generators. Young counts cost more, but I did not measure
-how much of the difference they explain.
+### Left open
+
+- **From empty, 37 s.** At this rate a site's counts are so small that it needs about 500 keys, which change every tick.
+  The rate limit spreads them over tens of seconds, and some site is late in every tick. Waiting a few seconds before
+  asking for keys would avoid the churn. Not tried.
+- **The climb, 2.39 s.** 300 keys arrive from every site, and then 1.9 million counts a tick. Decoding reports on several
+  threads would be the next step. It is not needed at 400 sites, where the leader takes 0.1 cores.
+- **Failover.** Answers resumed after 2.6 s, but the last site was steady only after 9 s, while 4,000 sessions opened.
+
+## Readers
+
+10,000 reads/s and 1,000 streams each meet their targets alone. Together the p99 of the reads was 219 ms, with the
+replicas at one core of four. One VM received all 149 MB/s through a tunnel, so the client is the likely limit; I did not
+try a second one. At 4,000 sites, 10,000 reads/s are over 4 Gbit/s, and ran only on one machine (`many-readers.md`).

@@ -37,3 +37,13 @@ that, neither of which the simulation had shown:
 - Cold JVMs handled their schedules up to 150 ms late. The leader took the resulting clock offset for a round trip, and
   kept the tick at 1,000 ms instead of 1,500 ms.
 - 44 of the 50 sites had opened a relay before the cluster was formed, and kept reporting through it.
+
+## Agreement with a packet capture
+
+Before the full-scale runs, the byte accounting was checked on loopback: 50 site processes, `load --workload regional --rate
+20000`, minutes 2 to 4, against `benchmarks/wan regional-young --sites 50 --rate 20000 --seconds 120` with seeds 1 to 3. The
+capture had 0.665 messages and 132.9 IP bytes per site per second, and the simulator 0.667 to 0.675 and 129.7 to 133.8.
+The capture's 799,716 bytes equal the sites' own byte counters, plus 104 bytes for each of 4,000 messages and 200 probes.
+
+The block of 18 s with 8 lost sites, on seed 9001, was a key that rose to rank 100 and that five of them had never tracked.
+It was uncertain by their borders, 1.65 million counts.
