@@ -19,13 +19,19 @@ receive while real processes fail, and compares that with a brute-force count.
 | P4 | Every site is listed, and is stale if an event older than 2 s is omitted | `site-list`, `stale-flag`, `status` |
 | P4 | 2 s when healthy; 3 s across a leader failure; an idle site is not stale | `freshness`, `availability`, `failover`, `idle-stale` |
 | P5 | Messages are below 1% of the events on stable traffic | `message-share` |
+| Read API | Gzip and slow streams carry the same versions, in order; a stalled reader stays connected and catches up | `version-content`, `stream-order`, `stream-id`, `stream-delay`, `slow-reader` |
+| Ingest API | 1,000,000 events are saved; one more, and eight other bad requests, save nothing and use no sequence | `input-limit`, `positions` |
+| Operations | A rebuilt cluster gives no answer before its roster has reported, and reuses no generation | `rebuild`, `generation` |
+| Mirrors | Nothing is saved through an `unverified` mirror; a replaced process acknowledges nothing | `unverified`, `fencing` |
+| Operations, Protocol | Both ends of a link keep to `--link-kbit`, and the sites together to the leader's 8 MB/s | `link-rate`, `leader-rate` |
+| F3 | A site or the leader fails while a burst of new keys is being resolved | The rules of P2 and P3 |
 
-Not checked: partitions, power loss, full disks, clock steps, membership changes, source offsets, JSON ingest, and the
-freshness of the other sites while one is down. The clusters have 2 to 4 sites, at a few thousand events/s each.
+Not checked: partitions, power loss, full disks, clock steps, membership changes, source offsets, JSON ingest, tokens, the
+halving of the leader's rate, and the freshness of the other sites while one is down. The clusters have 2 to 4 sites, at a few thousand events/s each.
 
 ## Runs
 
-Each run has four clusters, on one shared machine with 32 cores. Delay is the largest age of an omitted event in a healthy
+Each run has four clusters, or six in the last two rows, on one shared machine with 32 cores. Delay is the largest age of an omitted event in a healthy
 interval. Failover is the time from a leader's kill or pause to a live answer with every earlier event.
 
 | Commit | Seed | Faults | Events | Answers | Load average | Safety | Timing misses | Delay | Failover | Messages per event |
@@ -33,9 +39,12 @@ interval. Failover is the time from a leader's kill or pause to a live answer wi
 | 5e11e58 | 1 | 54 | 10.1 M | 93,148 | 75-207 | **Failed**: finding 1 | 0 | 1.76 s | 2.50 s | 0.02-0.04% |
 | b1bcd30 | 2 | 74 | 11.4 M | 137,415 | 46-75 | No violation | 0 | 1.68 s | 1.14 s | 0.03-0.05% |
 | 4b88859 | 3 | 74 | 11.3 M | 133,470 | 15-69 | No violation; finding 2 in both unmirrored clusters | 0 | 1.59 s | 1.20 s | 0.02-0.04% |
+| e8c48ad | 70411 | 74 | 12.1 M | 136,090 | 36-102 | No violation; finding 2 | 0 | 1.57 s | 1.04 s | 0.02-0.03% |
+| e8c48ad | 70412 | 104 | 21.3 M | 227,769 | 21-102 | No violation; finding 2 | 0 | 1.67 s | 1.04 s | 0.02-0.04% |
+| 975320d | 70415 | 106 | 21.5 M | 238,772 | 15-70 | No violation; finding 2 | 0 | 1.60 s | 1.63 s | 0.02-0.03% |
 
-The first run reached its time limit before 18 of its 72 faults. The checker also plants 16 errors in each history, such as
-swapped ranks, an old version and a batch counted twice. It reported all of them in each cluster of the last two runs.
+The first run reached its time limit before 18 of its 72 faults. The checker also plants errors (16, now 20) in each history, such as
+swapped ranks, an old version and a batch counted twice. It reported all of them in each cluster of the later runs.
 
 ## Findings
 
@@ -53,3 +62,39 @@ swapped ranks, an old version and a batch counted twice. It reported all of them
 
 With that stricter check, the two unmirrored clusters ran again on the final code (`--seed 3`): 38 faults, 76,333 answers,
 no violation, and all planted errors reported.
+
+## The second review of the checker
+
+It had three gaps. A reader thread that failed on a malformed body ended silently. A read with status 500, or a timeout in a
+healthy interval, raised no finding. And the fault with a lost single mirror accepted a site that did not wait for the operator.
+
+Two of the new faults tested too little at first:
+
+- **The replaced site process.** On the code before fcbb94b it showed only a conflict, because the coordinator saw the old
+  process's shorter log and stopped it. With the coordinators paused, `fencing` and `positions` fail on that code with one and
+  with two mirrors, and pass on the current code.
+- **The burst.** With the same keys at every site, the sites did not have to send them all (seed 70414). A guard now requires
+  that half of the burst's bytes were sent, and each site gets its own keys.
+
+The peak rates over 2 s were 7,363 bytes/s on a link of 8,000, and 6.1 MB/s to the leader. Slow readers skipped up to 11
+consecutive versions, with gzip up to 10, where the answers have long keys. With short keys, the buffers hold most of a 20 s stall.
+
+4. **`state_limit` below `--max-tracked-entries`.** With seed 70414, four bursts gave each of 3 sites 16,000 keys of 4,000 bytes,
+   which weigh 512,000 entries. The answer stayed blocked until the check's timeout, a `recovery` finding; no answer was wrong.
+   A site tracks at most 500,000 entries, as [Protocol](../docs/protocol.md#flat-traffic) says, so the workload was beyond a stated
+   limit, and the bursts are now a quarter smaller. Operations advised raising the limit, which cannot help there, and was corrected.
+5. **Open: connected sites were marked unreachable in that state,** 7 times in 20 s for up to 0.9 s, at a load average of 16 to 44.
+   `blocked_reason` then read `unreachable_sites`. The cause was not found. To reproduce it, set `MAX_BURST_BYTES` to 16,000,000
+   and run `--seed 70414 --scenario fast-links`.
+
+## Review of changed fault tests
+
+| Change | Safety | Availability that it gave up |
+|---|---|---|
+| `MirrorIT`: a skip after one of two stopped mirrors returns (fcbb94b) | Stricter. It now also requires an unchanged watermark before the skip | In [Mirrors](../docs/mirrors.md#a-mirror-is-unverified) |
+| `CrashSchedule`: a skip if no mirror kept a log | As strict: the skip follows the end of the replaced process, and every acknowledged event is still required. Seeds 0 to 2,999 and 7,041,100 to 7,044,099 pass | The manual lacked the case of a restart during the first copy; added |
+| `MirrorModelTest`: the planted skip tolerates a refusal | As strict: each bug must still lose or repeat an event, in seeds that pass without it | None |
+| The simulator skips for an only mirror that lost its disk | As strict; it has no second site process. It may also skip at a later plain restart of that mirror, which `restartOfAllMirrorsNeedsNoOperator` covers | In Mirrors |
+| `checks/promises` skipped if it saw `unverified` | As strict, but it checked nothing new. It now requires that state, and a constant watermark for 4 s | In Mirrors |
+| `rebuiltClusterKeepsGenerationsAndLostLogs` (8996bb7) | The old value, 2, was the bug. A lower bound replaced an equality; it is an equality again | None |
+| The simulator's 2 s for a link that is already retransmitting (9ed388f) | No safety check changed. The exempt links are fixed at the restart, and must end within the product's user timeout of 4 s | In [Simulator](../docs/simulator.md); within the 11 s of Guarantees |

@@ -1,5 +1,6 @@
 """HTTP requests to the nodes."""
 
+import gzip
 import http.client
 import json
 from urllib.parse import urlsplit
@@ -20,10 +21,11 @@ def send_request(
     try:
         connection.request("GET" if body is None else "POST", path, body, headers or {})
         response = connection.getresponse()
-        return response.status, response.read()
+        content = response.read()
     except NETWORK_ERRORS as error:
         connection.close()
         return 0, repr(error).encode()
+    return response.status, gzip.decompress(content) if response.getheader("Content-Encoding") == "gzip" else content
 
 
 def call_node(url: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None) -> tuple[int, bytes]:

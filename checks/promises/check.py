@@ -11,7 +11,8 @@ from pathlib import Path
 from cluster import LAUNCHER
 from history import Finding, History, load_history, save_history
 from planted_errors import PLANTED_ERRORS, find_missed_errors
-from rules import check_history, measure_failovers, measure_healthy_delays
+from rate_rules import measure_peak_rates
+from rules import check_history, count_skipped_versions, measure_failovers, measure_healthy_delays
 from scenarios import SCENARIOS, Scenario, run_scenario
 from site_logs import build_logs
 
@@ -30,7 +31,10 @@ def format_report(name: str, history: History, findings: list[Finding]) -> str:
         f"  maximum delay {max(delays, default=0):.2f} s in {len(delays)} healthy reads; "
         f"failovers {[round(delay, 2) for _, delay in measure_failovers(history)]} s; "
         f"{history.stable_message_count} messages for {history.stable_event_count} stable events",
+        f"  most consecutive versions skipped: {count_skipped_versions(history)}",
     ]
+    if history.wan_samples:
+        lines.append(f"  peak bytes/s in a burst: {measure_peak_rates(history)}")
     groups: dict[tuple[str, str], list[str]] = defaultdict(list)
     for finding in findings:
         groups[finding.severity, finding.rule].append(finding.evidence)

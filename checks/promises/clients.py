@@ -1,15 +1,18 @@
 """Producers and readers that record every request in a History."""
 
+import itertools
 import json
 import os
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from random import Random
 
-from api import NETWORK_ERRORS, open_connection, send_request
+from api import open_connection, send_request
 from cluster import Cluster, Node
-from history import Batch, History, Json, Read, Resource
+from history import Batch, Finding, History, Json, Read, Resource
+from streams import StreamReader
 from workloads import Workload
 
 
@@ -26,9 +29,14 @@ class Producer:
         self.generation = 1
         self.batches: list[Batch] = []
         self.pending: Batch | None = None
+        self.queued_batches: list[list[bytes]] = []  # Sent before the workload's next batch.
         self.enabled = True
         self.request_lock = threading.Lock()
         self.draining = False
+
+    def create_next_batch(self, keys: list[bytes]) -> Batch:
+        producer_id = f"{self.name}-{self.generation}"
+        return Batch(self.site.id, self.generation, producer_id, len(self.batches) + 1, keys, time.monotonic())
 
     def post_batch(self, batch: Batch) -> tuple[int, bytes]:
         headers = {"Producer-Id": batch.producer, "Producer-Sequence": str(batch.sequence), "Content-Type": "text/plain"}
@@ -44,15 +52,17 @@ class Producer:
                 if status not in (0, 429, 503):
                     batch.resend_replies.append(json.loads(body))
                 return
-            keys = self.workload(self.random, self.history.sites.index(self.site.id), elapsed)
-            producer_id = f"{self.name}-{self.generation}"
-            self.pending = Batch(self.site.id, self.generation, producer_id, len(self.batches) + 1, keys, time.monotonic())
+            site_index = self.history.sites.index(self.site.id)
+            keys = self.queued_batches[0] if self.queued_batches else self.workload(self.random, site_index, elapsed)
+            self.pending = self.create_next_batch(keys)
             self.history.batches.append(self.pending)
         self.pending.attempt_count += 1
         status, body = self.post_batch(self.pending)
         if status == 200:
             self.pending.ack_time, self.pending.reply = time.monotonic(), json.loads(body)
             self.batches.append(self.pending)
+            if self.queued_batches and self.queued_batches[0] is self.pending.keys:
+                self.queued_batches.pop(0)
             self.pending = None
         elif status not in (0, 429, 503):
             self.pending.refusal = f"{status} {body!r}"
@@ -93,11 +103,19 @@ class Clients:
             self.start_thread(self.poll_answers, node, "topk", 0.7)
             self.start_thread(self.poll_answers, node, "topk", 15.0)
             self.start_thread(self.poll_answers, node, "reachable", 1.5)
-            self.start_thread(self.read_stream, cluster.coordinators, index)
+            self.start_thread(self.read_streams, cluster.coordinators, index, index > 0, 0.0)
+        self.start_thread(self.read_streams, cluster.coordinators, 0, False, 12.0)
+        self.start_thread(self.read_streams, cluster.coordinators, 1, True, 12.0)
         self.start_thread(self.sample_load)
 
     def start_thread(self, target: Callable[..., None], *arguments: object) -> None:
-        self.threads.append(threading.Thread(target=target, args=arguments, daemon=True))
+        def run_target() -> None:
+            try:
+                target(*arguments)
+            except Exception:  # Such as a body that is not valid gzip or JSON.
+                self.history.fault_findings.append(Finding("safety", "client-error", traceback.format_exc()))
+
+        self.threads.append(threading.Thread(target=run_target, daemon=True))
         self.threads[-1].start()
 
     def record_read(self, reader: str, resource: Resource, start_time: float, status: int, body: bytes) -> None:
@@ -109,33 +127,27 @@ class Clients:
     def poll_answers(self, node: Node, resource: Resource, timeout: float) -> None:
         connection = open_connection(node.url, timeout)
         path = "/v1/topk" if resource == "topk" else "/v1/topk/reachable"
+        encodings = itertools.cycle(["identity", "gzip"])
         while not self.stop_event.wait(0.04):
             start_time = time.monotonic()
-            status, body = send_request(connection, path)
+            status, body = send_request(connection, path, headers={"Accept-Encoding": next(encodings)})
             self.record_read(f"{node.id}/{resource}/{timeout}", resource, start_time, status, body)
 
-    def read_stream(self, nodes: list[Node], reader_index: int) -> None:
+    def read_streams(self, nodes: list[Node], reader_index: int, is_gzip: bool, stall_seconds: float) -> None:
         """Moves to the next replica with Last-Event-ID whenever the stream ends or is silent for 4 s."""
-        headers: dict[str, str] = {}
+        reader = StreamReader(f"stream{reader_index}/gzip={is_gzip}/stall={stall_seconds}", is_gzip, stall_seconds)
         node_index = reader_index
         while not self.stop_event.wait(0.1):
-            connection = open_connection(nodes[node_index % len(nodes)].url, 4.0)
+            self.record_stream(reader, nodes[node_index % len(nodes)], self.stop_event)
             node_index += 1
-            start_time = time.monotonic()
-            try:
-                connection.request("GET", "/v1/topk/stream", headers=headers)
-                response = connection.getresponse()
-                fields: dict[bytes, bytes] = {}
-                while response.status == 200 and not self.stop_event.is_set() and (line := response.readline()):
-                    if line == b"\n" and b"data" in fields:
-                        self.record_read(f"stream{reader_index}", "stream", start_time, 200, fields.pop(b"data"))
-                        headers["Last-Event-ID"] = fields[b"id"].decode()
-                    name, _, value = line.partition(b":")
-                    fields[name] = value.strip()
-            except NETWORK_ERRORS:
-                continue
-            finally:
-                connection.close()
+
+    def record_stream(self, reader: StreamReader, node: Node, stop_event: threading.Event) -> None:
+        start_time = time.monotonic()
+        for event_id, data in reader.read_events(node.url, stop_event):
+            self.record_read(reader.name, "slow-stream" if reader.stall_seconds else "stream", start_time, 200, data)
+            if event_id != self.answers_by_body[data]["version"]:
+                evidence = f"{reader.name}: id {event_id} for version {self.answers_by_body[data]['version']}"
+                self.history.fault_findings.append(Finding("safety", "stream-id", evidence))
 
     def sample_load(self) -> None:
         while not self.stop_event.wait(1.0):

@@ -1,7 +1,9 @@
-"""The faults. Each one returns with every process running again."""
+"""The faults of every cluster, and the disk faults of unmirrored sites. Each one returns with every process running again."""
 
 import dataclasses
+import gzip
 import json
+import threading
 import time
 from collections.abc import Callable
 from functools import partial
@@ -12,6 +14,12 @@ from api import call_node, get_json
 from clients import Clients, Producer
 from cluster import Cluster, Node, wait_until
 from history import Batch, Finding, History, Severity
+from streams import StreamReader
+
+FaultTable = dict[str, Callable[[], None]]
+MAX_BATCH_EVENTS = 1_000_000
+SECONDS_PER_GENERATION = 10
+STALL_SECONDS = 20.0
 
 
 class Faults:
@@ -22,7 +30,11 @@ class Faults:
         self.random = random
 
     def list_faults(self) -> list[tuple[str, Callable[[], None]]]:
-        faults: dict[str, Callable[[], None]] = {}
+        faults = self.create_faults()
+        return self.random.sample(list(faults.items()), len(faults))
+
+    def create_faults(self) -> FaultTable:
+        faults: FaultTable = {}
         for target in ("site", "leader", "follower", "everything"):
             faults[f"kill {target}"] = partial(self.restart_target, target)
             faults[f"pause {target}"] = partial(self.pause_target, target)
@@ -32,16 +44,25 @@ class Faults:
         faults["old directory beside deposed leader"] = self.restore_beside_deposed_leader
         faults["all coordinator directories empty"] = self.rebuild_coordinators
         faults["retire site"] = self.retire_site
+        faults["refused requests"] = self.send_refused_requests
+        faults["stalled stream readers"] = self.stall_stream_readers
+        return faults | self.create_disk_faults()
+
+    def create_disk_faults(self) -> FaultTable:
+        faults: FaultTable = {}
         for age, is_old in (("empty", False), ("old", True)):
-            if self.cluster.mirrors:
-                faults[f"mirrored site with {age} directory"] = partial(self.restore_target, "site", is_old)
-                faults[f"mirror with {age} directory"] = partial(self.restore_target, "mirror", is_old)
-            else:
-                faults[f"site with {age} directory, restored"] = partial(self.lose_site_log, is_old, False)
-                faults[f"site with {age} directory, reset"] = partial(self.lose_site_log, is_old, True)
-        if not self.cluster.mirrors:
-            faults["site with old directory, coordinators paused"] = partial(self.lose_site_log, True, False, True)
-        return self.random.sample(list(faults.items()), len(faults))
+            faults[f"site with {age} directory, restored"] = partial(self.lose_site_log, is_old, False)
+            faults[f"site with {age} directory, reset"] = partial(self.lose_site_log, is_old, True)
+        faults["site with old directory, coordinators paused"] = partial(self.lose_site_log, True, False, True)
+        faults["rebuild, reset of a stopped site"] = partial(self.reset_site_after_rebuild, False)
+        faults["rebuild, reset of an emptied site"] = partial(self.reset_site_after_rebuild, True)
+        return faults
+
+    def report_violation(self, rule: str, evidence: str) -> None:
+        self.history.fault_findings.append(Finding("safety", rule, evidence))
+
+    def get_producers(self, site: Node) -> list[Producer]:
+        return [producer for producer in self.clients.producers if producer.site is site]
 
     def select_nodes(self, target: str) -> list[Node]:
         if target == "everything":
@@ -105,21 +126,6 @@ class Faults:
     def restore_target(self, target: str, is_old: bool) -> None:
         [node] = self.select_nodes(target)
         self.restore_node(node, self.take_backup(node) if is_old else None)
-        if target == "mirror" and len(self.cluster.mirrors) == len(self.cluster.sites):
-            self.accept_only_mirror(node)
-
-    def accept_only_mirror(self, mirror: Node) -> None:
-        """No other mirror can verify it, so the site waits for the operator."""
-        [site] = [site for site in self.cluster.sites if mirror.id.startswith(f"{site.id}.")]
-
-        def skip_until_in_sync() -> bool:
-            states = [entry["state"] for entry in get_json(site.url, "/v1/mirrors").get("mirrors", [])]
-            if states == ["unverified"]:
-                call_node(site.url, "/v1/admin/mirrors/skip", b"", {"Content-Type": "application/json"})
-            return states == ["in_sync"]
-
-        wait_until(lambda: call_node(mirror.url, "/healthz")[0] == 200, f"/healthz of {mirror.id}")
-        wait_until(skip_until_in_sync, f"{mirror.id} to be in_sync")
 
     def restore_beside_deposed_leader(self) -> None:
         """A follower forgets a term, and then can reach only the leader of the term before."""
@@ -138,13 +144,90 @@ class Faults:
         time.sleep(3.0)
         new_leader.resume_process()
 
-    def rebuild_coordinators(self) -> None:
+    def rebuild_coordinators(self, run_during_outage: Callable[[], object] = lambda: None) -> None:
         cluster_id = get_json(self.cluster.sites[0].url, "/v1/status")["cluster_id"]
         self.cluster.kill_nodes(self.cluster.coordinators)
+        run_during_outage()
         for node in self.cluster.coordinators:
             node.replace_directory(None)
         self.cluster.start_nodes(self.cluster.coordinators)
         self.cluster.run_admin_command("init", {"cluster_id": cluster_id, "sites": self.history.sites})
+
+    def reset_site_after_rebuild(self, is_connected: bool) -> None:
+        """Loses every coordinator disk, and the disk of the site with the highest generation, which must not be reused."""
+        site = max(self.cluster.sites, key=lambda node: self.get_producers(node)[0].generation)
+        producers = self.get_producers(site)
+        wait_until(
+            lambda: time.time() // SECONDS_PER_GENERATION > producers[0].generation, "the clock to pass the generation"
+        )
+        drain_producers(producers)
+        self.wait_for_report(site)
+        self.rebuild_coordinators(lambda: self.swap_site_directory(site, producers, None))
+        if is_connected:
+            self.cluster.start_nodes([site])
+        time.sleep(4.0)
+        if answer := self.cluster.get_answer():
+            self.report_violation("rebuild", f"an answer before {site.id} has reported: {answer['sites']}")
+        reset_time, minimum = time.monotonic(), time.time() // SECONDS_PER_GENERATION
+        self.cluster.run_admin_command(f"sites/{site.id}/reset")
+        if not is_connected:
+            self.cluster.start_nodes([site])
+        self.wait_for_state(site, "active")
+        generation = self.cluster.get_site_entry(site)["generation"]
+        if not minimum <= generation <= time.time() // SECONDS_PER_GENERATION:
+            self.report_violation("generation", f"{site.id} got generation {generation}, expected {minimum:.0f}")
+        self.history.reset_times[site.id, generation] = reset_time
+        for producer in producers:
+            producer.start_generation(generation)
+
+    def send_refused_requests(self) -> None:
+        """The rule `positions` then shows that nothing was saved, and `refusal` that the sequence was not used up."""
+        producer = self.random.choice(self.clients.producers)
+        wait_until(lambda: producer.batches, f"an acknowledgement of {producer.site.id}")
+        drain_producers([producer])
+        batch = producer.create_next_batch([b"/limit"] * (MAX_BATCH_EVENTS + 1))
+        headers = {"Producer-Id": batch.producer, "Producer-Sequence": str(batch.sequence)}
+        gzip_headers = headers | {"Content-Encoding": "gzip"}
+        records = b"".join(b'{"key":"/limit","s":"a","o":%d}\n' % offset for offset in range(250_001))
+        requests = [
+            (413, "too_many_events", "", b"\n".join(batch.keys), headers),
+            (413, "too_many_events", "", gzip.compress(b"\n".join(batch.keys)), gzip_headers),
+            (413, "too_many_events", "?source_field=s&offset_field=o", records, {"Content-Type": "application/x-ndjson"}),
+            (413, "body_too_large", "", gzip.compress((b"x" * 1023 + b"\n") * (32 * 1024 + 1)), gzip_headers),
+            (400, "invalid_gzip", "", gzip.compress(b"/limit\n" * 1000)[:-4], gzip_headers),
+            (400, "invalid_body", "", b"/limit\r/limit\r", headers),
+            (409, "other_log", "", b"/limit", headers | {"Log-Id": "0123456789abcdef"}),
+            (409, "sequence_gap", "", b"/limit", headers | {"Producer-Sequence": str(batch.sequence + 1)}),
+            (409, "sequence_conflict", "", b"/limit", headers | {"Producer-Sequence": str(batch.sequence - 1)}),
+        ]
+        for expected_status, code, query, body, request_headers in requests:
+            status, reply = call_node(producer.site.url, f"/v1/events{query}", body, request_headers)
+            if status != expected_status or json.loads(reply)["code"] != code:
+                self.report_violation("input-limit", f"expected {expected_status} {code}, got {status} {reply!r:.200}")
+        producer.queued_batches.append(batch.keys[:MAX_BATCH_EVENTS])
+        producer.draining = False
+        wait_until(lambda: not producer.queued_batches, f"the acknowledgement of {MAX_BATCH_EVENTS} events")
+
+    def stall_stream_readers(self) -> None:
+        """A reader that stalls stays connected, and then skips to the latest version."""
+        stop_event = threading.Event()
+        threads = []
+        for is_gzip in (False, True):
+            reader = StreamReader(f"stalled/gzip={is_gzip}", is_gzip, STALL_SECONDS)
+            self.clients.start_thread(
+                self.clients.record_stream, reader, self.random.choice(self.cluster.coordinators), stop_event
+            )
+            threads.append((reader, self.clients.threads[-1]))
+        time.sleep(STALL_SECONDS)
+        version = self.cluster.get_answer()["version"]
+        time.sleep(2.0)
+        for reader, thread in threads:
+            if not thread.is_alive() or reader.last_event_id < version:
+                evidence = (
+                    f"{reader.name}: connected={thread.is_alive()}, version {reader.last_event_id} 2 s after {version}"
+                )
+                self.history.fault_findings.append(Finding("timing", "slow-reader", evidence))
+        stop_event.set()
 
     def wait_for_state(self, site: Node, state: str) -> None:
         wait_until(lambda: self.cluster.get_site_entry(site).get("state") == state, f"state {state} of {site.id}")
@@ -162,7 +245,7 @@ class Faults:
     def lose_site_log(self, is_old: bool, is_reset: bool, is_isolated: bool = False) -> None:
         """Starts an unmirrored site on a log that lacks reported events, then resets it or returns its directory."""
         [site] = self.select_nodes("site")
-        producers = [producer for producer in self.clients.producers if producer.site is site]
+        producers = self.get_producers(site)
         backup, backup_watermark = None, 0
         if is_old and is_reset:
             backup, backup_watermark = self.take_drained_backup(site, producers)
@@ -197,7 +280,7 @@ class Faults:
         watermark = get_json(site.url, "/v1/status")["watermark"] - len(probes)
         if watermark != backup_watermark:
             evidence = f"{site.id} recovered {watermark} events from a backup of {backup_watermark}"
-            self.history.fault_findings.append(Finding("safety", "positions", evidence))
+            self.report_violation("positions", evidence)
         self.history.retained_watermarks[site.id, generation] = backup_watermark
         self.history.batches.extend(dataclasses.replace(probe, generation=generation) for probe in probes)
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 Json = dict[str, Any]
-Resource = Literal["topk", "stream", "reachable"]
+Resource = Literal["topk", "stream", "slow-stream", "reachable"]
 Severity = Literal["safety", "liveness", "timing", "limit"]
 
 
@@ -50,6 +50,16 @@ class Interval:
 
 
 @dataclass
+class WanSample:
+    """A site's byte counters, read between `start_time` and `end_time`."""
+
+    start_time: float
+    end_time: float
+    bytes_sent: int
+    bytes_received: int
+
+
+@dataclass
 class Finding:
     severity: Severity
     rule: str
@@ -61,6 +71,7 @@ class History:
     k: int
     sites: list[str]
     exact_counts: bool
+    link_kbit: int
     batches: list[Batch] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     intervals: list[Interval] = field(default_factory=list)
@@ -68,6 +79,7 @@ class History:
     reset_times: dict[tuple[str, int], float] = field(default_factory=dict)
     retained_watermarks: dict[tuple[str, int], int] = field(default_factory=dict)  # The prefix that a reset keeps.
     load_averages: list[tuple[float, float]] = field(default_factory=list)
+    wan_samples: dict[str, list[WanSample]] = field(default_factory=dict)  # By site, during one burst without a fault.
     stable_message_count: int = 0
     stable_event_count: int = 0
     final_answer: Json | None = None

@@ -5,7 +5,7 @@ import dataclasses
 from collections import Counter
 from collections.abc import Callable
 
-from history import History, Json, Read
+from history import History, Json, Read, WanSample
 from rules import check_history, get_answered_reads
 from site_logs import build_logs
 
@@ -96,6 +96,25 @@ def exceed_message_share(history: History) -> None:
     history.stable_message_count, history.stable_event_count = 101, 10_000
 
 
+def return_server_error(history: History) -> None:
+    read = get_last_poll(history)
+    read.status, read.answer = 500, None
+
+
+def delay_streams(history: History) -> None:
+    for read in history.reads:
+        if read.resource == "stream":
+            read.answer = get_first_answer(history)
+
+
+def exceed_link_rate(history: History) -> None:
+    history.wan_samples = {"s1": [WanSample(0.0, 0.0, 0, 0), WanSample(4.0, 4.0, 0, 5 * 125 * history.link_kbit)]}
+
+
+def exceed_leader_rate(history: History) -> None:
+    history.wan_samples = {site: [WanSample(0.0, 0.0, 0, 0), WanSample(4.0, 4.0, 25 * 10**6, 0)] for site in history.sites}
+
+
 PLANTED_ERRORS: list[tuple[Callable[[History], None], str]] = [
     (swap_last_ranks, "ranking"),
     (raise_count_minimum, "count-bounds"),
@@ -113,6 +132,10 @@ PLANTED_ERRORS: list[tuple[Callable[[History], None], str]] = [
     (save_resent_batch, "resend"),
     (lose_last_event, "final-watermark"),
     (exceed_message_share, "message-share"),
+    (return_server_error, "read-status"),
+    (delay_streams, "stream-delay"),
+    (exceed_link_rate, "link-rate"),
+    (exceed_leader_rate, "leader-rate"),
 ]
 
 
@@ -121,7 +144,11 @@ def copy_prefix(history: History) -> History:
     end_time = history.batches[0].send_time + PREFIX_SECONDS
     reads = [copy.copy(read) for read in history.reads if read.end_time < end_time]
     batches = [copy.copy(history.batches[0]), *history.batches[1:]]
-    return dataclasses.replace(history, reads=reads, batches=batches, leader_failure_times=[])
+    intervals = history.intervals[:1]
+    intervals += [dataclasses.replace(history.intervals[1], end_time=end_time)]
+    return dataclasses.replace(
+        history, reads=reads, batches=batches, intervals=intervals, leader_failure_times=[], wan_samples={}
+    )
 
 
 def find_missed_errors(history: History) -> list[str]:

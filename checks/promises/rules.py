@@ -5,11 +5,13 @@ import itertools
 from collections.abc import Iterator
 
 from history import Finding, History, Json, Read
+from rate_rules import check_rates
 from site_logs import LogId, PrefixCounter, SiteLog, build_logs, get_watermark
 
 FRESHNESS_SECONDS = 2.0
 FAILOVER_SECONDS = 3.0
 MAX_MESSAGE_SHARE = 0.01
+STREAM_DELAY_SECONDS = 1.0
 
 Logs = dict[LogId, SiteLog]
 Findings = Iterator[Finding]
@@ -48,7 +50,9 @@ def check_acknowledgements(history: History, logs: Logs) -> Findings:
         for batch in log.batches:
             assert batch.reply is not None
             if (batch.reply["first"], get_watermark(batch)) != (position + 1, position + len(batch.keys)):
-                yield Finding("safety", "positions", f"{log_id}: {len(batch.keys)} events after {position} got {batch.reply}")
+                yield Finding(
+                    "safety", "positions", f"{log_id}: {len(batch.keys)} events after {position} got {batch.reply}"
+                )
             position = get_watermark(batch)
 
 
@@ -67,7 +71,7 @@ def check_version_order(history: History, reads: list[tuple[Read, Json]]) -> Fin
         if first_content is not answer and first_content != answer:
             fields = [name for name in answer if answer[name] != first_content.get(name)]
             yield Finding("safety", "version-content", f"{read.reader}: version {version} differs in {fields}")
-        if read.resource == "stream":
+        if read.resource in ("stream", "slow-stream"):
             if version <= stream_versions.get(read.reader, 0):
                 yield Finding("safety", "stream-order", f"{read.reader}: {version} after {stream_versions[read.reader]}")
             stream_versions[read.reader] = version
@@ -135,7 +139,9 @@ def measure_healthy_delays(history: History, logs: Logs) -> Iterator[tuple[Read,
     """Yields each /v1/topk read of a healthy interval with the age of the oldest event that its answer omits."""
     intervals = [interval for interval in history.intervals if interval.name == "healthy"]
     for read in history.reads:
-        if read.resource == "topk" and any(i.start_time <= read.start_time and read.end_time <= i.end_time for i in intervals):
+        if read.resource == "topk" and any(
+            i.start_time <= read.start_time and read.end_time <= i.end_time for i in intervals
+        ):
             sites = read.answer["sites"] if read.answer else []
             ages = (logs[s["id"], s["generation"]].get_omission_age(s["watermark"], read.start_time) for s in sites)
             yield read, max(ages, default=0.0)
@@ -147,16 +153,48 @@ def measure_failovers(history: History) -> Iterator[tuple[float, float]]:
     logs = build_logs(history)
 
     def covers_time(answer: Json, time: float) -> bool:
-        return all(s["watermark"] >= logs[s["id"], s["generation"]].get_acknowledged_watermark(time) for s in answer["sites"])
+        return all(
+            s["watermark"] >= logs[s["id"], s["generation"]].get_acknowledged_watermark(time) for s in answer["sites"]
+        )
 
     for time in history.leader_failure_times:
         end_times = (r.end_time for r, a in reads if r.end_time > time and a["status"] == "live" and covers_time(a, time))
         yield time, next(end_times, float("inf")) - time
 
 
+def check_stream_delays(history: History) -> Findings:
+    """At the end of a healthy interval, each fast stream has every version that a poll returned 1 s before."""
+    reads = get_answered_reads(history, False)
+    for end_time in (interval.end_time for interval in history.intervals if interval.name == "healthy"):
+        polls = (a["version"] for r, a in reads if r.resource == "topk" and r.end_time < end_time - STREAM_DELAY_SECONDS)
+        expected = max(polls, default=0)
+        versions = {r.reader: a["version"] for r, a in reads if r.resource == "stream" and r.end_time < end_time}
+        for reader, version in versions.items():
+            if version < expected:
+                yield Finding(
+                    "timing", "stream-delay", f"{reader}: {version} < {expected} {describe_time(history, end_time)}"
+                )
+
+
+def count_skipped_versions(history: History) -> dict[str, int]:
+    """Returns for each slow stream the most consecutive versions that it skipped on one connection."""
+    reads = get_answered_reads(history, False)
+    indexes = {version: index for index, version in enumerate(sorted({answer["version"] for _, answer in reads}))}
+    previous_indexes: dict[tuple[str, float], int] = {}
+    skipped_counts: dict[str, int] = {}
+    for read, answer in reads:
+        if read.resource == "slow-stream":
+            connection, index = (read.reader, read.start_time), indexes[answer["version"]]
+            skipped_count = index - previous_indexes.get(connection, index) - 1
+            skipped_counts[read.reader] = max(skipped_count, skipped_counts.get(read.reader, 0))
+            previous_indexes[connection] = index
+    return skipped_counts
+
+
 def check_timing(history: History, logs: Logs) -> Findings:
+    yield from check_stream_delays(history)
     for read, delay in measure_healthy_delays(history, logs):
-        if delay > FRESHNESS_SECONDS or read.status == 503:
+        if delay > FRESHNESS_SECONDS or read.status != 200:
             state = f"{read.answer['status']} {read.answer.get('blocked_reason', '')}" if read.answer else read.status
             rule = "freshness" if read.answer else "availability"
             yield Finding("timing", rule, f"{read.reader}: {state}, {delay:.2f} s {describe_time(history, read.start_time)}")
@@ -188,6 +226,12 @@ def check_history(history: History) -> list[Finding]:
         findings += check_version_order(history, reads)
         findings += check_answers(history, logs, reads, is_reachable)
         findings += check_stale_flags(history, logs, reads)
-    for resource in {"topk", "stream", "reachable"} - {read.resource for read in history.reads if read.answer}:
+    findings += [
+        Finding("safety", "read-status", f"{r.reader}: {r.status}") for r in history.reads if r.status not in (0, 200, 503)
+    ]
+    findings += check_rates(history)
+    for resource in {"topk", "stream", "slow-stream", "reachable"} - {
+        read.resource for read in history.reads if read.answer
+    }:
         findings.append(Finding("liveness", "no-reads", f"resource {resource} returned no answer"))
     return [*findings, *check_timing(history, logs), *check_totals(history, logs)]

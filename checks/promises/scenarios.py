@@ -8,10 +8,12 @@ from random import Random
 
 import workloads
 from api import get_json
+from burst_faults import BurstFaults
 from clients import Clients
 from cluster import Cluster, wait_until
 from faults import Faults, drain_producers
 from history import Finding, History, Interval
+from mirror_faults import MirrorFaults
 
 RECOVERY_SECONDS = 3.0  # Two ticks, from the moment at which every node is ready.
 
@@ -25,13 +27,17 @@ class Scenario:
     mirror_count: int = 0
     exact_counts: bool = False
     is_stable: bool = False
+    link_kbit: int = 8000
+    fault_type: type[Faults] = Faults
 
 
 SCENARIOS = [
     Scenario("skewed", workloads.generate_skewed, 4, 100, is_stable=True),
-    Scenario("regional", workloads.generate_regional, 2, 20, mirror_count=2, is_stable=True),
+    Scenario("regional", workloads.generate_regional, 2, 20, mirror_count=2, is_stable=True, fault_type=MirrorFaults),
     Scenario("ties", workloads.generate_ties, 3, 100),
-    Scenario("churn", workloads.generate_churn, 3, 30, mirror_count=1, exact_counts=True),
+    Scenario("churn", workloads.generate_churn, 3, 30, mirror_count=1, exact_counts=True, fault_type=MirrorFaults),
+    Scenario("slow-links", workloads.generate_few_keys, 2, 24, link_kbit=64, fault_type=BurstFaults),
+    Scenario("fast-links", workloads.generate_few_keys, 3, 24, link_kbit=1_000_000, fault_type=BurstFaults),
 ]
 
 
@@ -56,7 +62,7 @@ def run_phases(scenario: Scenario, cluster: Cluster, clients: Clients, history: 
     if scenario.is_stable:
         totals = read_site_totals(cluster)
         history.stable_message_count, history.stable_event_count = totals[0] - message_count, totals[1] - event_count
-    for name, inject_fault in Faults(cluster, clients, history, Random(seed)).list_faults():
+    for name, inject_fault in scenario.fault_type(cluster, clients, history, Random(seed)).list_faults():
         if time.monotonic() > deadline:
             print(f"{scenario.name}: not run before --duration ended: {name}", flush=True)
             continue
@@ -73,9 +79,11 @@ def run_phases(scenario: Scenario, cluster: Cluster, clients: Clients, history: 
 
 def run_scenario(scenario: Scenario, directory: Path, base_port: int, seed: int, duration: float) -> History:
     deadline = time.monotonic() + duration
-    history = History(scenario.k, [f"s{index + 1}" for index in range(scenario.site_count)], scenario.exact_counts)
+    sites = [f"s{index + 1}" for index in range(scenario.site_count)]
+    history = History(scenario.k, sites, scenario.exact_counts, scenario.link_kbit)
     arguments = [f"--sites={scenario.site_count}", "--coordinators=3", f"--k={scenario.k}", f"--base-port={base_port}"]
-    arguments += [f"--mirrors={scenario.mirror_count}"] + ["--exact-counts"] * scenario.exact_counts
+    arguments += [f"--mirrors={scenario.mirror_count}", f"--site-arg=--link-kbit={scenario.link_kbit}"]
+    arguments += ["--exact-counts"] * scenario.exact_counts
     cluster = Cluster(directory, arguments)
     try:
         cluster.load_nodes()

@@ -34,6 +34,11 @@ def generate_ties(random: Random, site_index: int, elapsed: float) -> list[bytes
     return KEYS[10:160] + extra_keys + random.choices(KEYS[160:], k=random.randint(0, 20))
 
 
+def generate_few_keys(random: Random, site_index: int, elapsed: float) -> list[bytes]:
+    """20 keys, so that a burst of new keys with small counts decides the rest of a longer ranking."""
+    return random.choices(KEYS[10:30], cum_weights=ZIPF_WEIGHTS[:20], k=random.randint(100, 200))
+
+
 def generate_churn(random: Random, site_index: int, elapsed: float) -> list[bytes]:
     """The popular keys change every 6 s and return after 60 s. Each batch also has single-use keys."""
     offset = int(elapsed / 6) % 10 * 37
