@@ -84,7 +84,8 @@ consecutive versions, with gzip up to 10, where the answers have long keys. With
    A site tracks at most 500,000 entries, as [Protocol](../docs/protocol.md#flat-traffic) says, so the workload was beyond a stated
    limit, and the bursts are now a quarter smaller. Operations advised raising the limit, which cannot help there, and was corrected.
 5. **Open: connected sites were marked unreachable in that state,** 7 times in 20 s for up to 0.9 s, at a load average of 16 to 44.
-   `blocked_reason` then read `unreachable_sites`. The cause was not found. To reproduce it, set `MAX_BURST_BYTES` to 16,000,000
+   `blocked_reason` then read `unreachable_sites`. The likely cause, not confirmed, is that `ReachabilityMonitor` allows a
+   report only 200 ms beyond its round trip while the ranking is unproved. To reproduce it, set `MAX_BURST_BYTES` to 16,000,000
    and run `--seed 70414 --scenario fast-links`.
 
 ## Review of changed fault tests
@@ -97,4 +98,4 @@ consecutive versions, with gzip up to 10, where the answers have long keys. With
 | The simulator skips for an only mirror that lost its disk | As strict; it has no second site process. It may also skip at a later plain restart of that mirror, which `restartOfAllMirrorsNeedsNoOperator` covers | In Mirrors |
 | `checks/promises` skipped if it saw `unverified` | As strict, but it checked nothing new. It now requires that state, and a constant watermark for 4 s | In Mirrors |
 | `rebuiltClusterKeepsGenerationsAndLostLogs` (8996bb7) | The old value, 2, was the bug. A lower bound replaced an equality; it is an equality again | None |
-| The simulator's 2 s for a link that is already retransmitting (9ed388f) | No safety check changed. The exempt links are fixed at the restart, and must end within the product's user timeout of 4 s | In [Simulator](../docs/simulator.md); within the 11 s of Guarantees |
+| The simulator's 2 s for a link that is already retransmitting (9ed388f) | No safety check changed. The exempt links are fixed at the restart, and must end within the product's user timeout of 4 s. The planted bug that omits the probes is still caught | In [Simulator](../docs/simulator.md); within the 11 s of Guarantees |
