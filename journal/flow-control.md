@@ -28,6 +28,12 @@ Two changes raise what the log takes. A batch that is followed by another is app
 A deferred verification is replicated state, since replicas must publish the same versions. A stale flag that falls due,
 an operator's command and a new site each end it.
 
+My first version had a bug there, which I found by rereading it after all runs had passed. The time at which the next flag
+falls due was not in the snapshot, since a needless refresh had been harmless. A replica that had just restored one
+therefore verified a batch that the others deferred, and could publish a version of its own. The scenario tests now
+repeat every commit on a replica restored from a snapshot, and compare the two states. The fault simulator has too few
+sites to defer anything.
+
 ## Result
 
 The three changes were measured together, and on larger machines: 8 cores a coordinator instead of 4, and 5 for 80 sites

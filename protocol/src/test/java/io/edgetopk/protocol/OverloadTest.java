@@ -25,6 +25,7 @@ class OverloadTest {
     @BeforeEach
     void addDistinctKeys() {
         cluster.logBytesPerMs = 540;
+        cluster.checksRestoredReplica = false; // Each snapshot would have 20 MB.
         Random random = new Random(1);
         byte[] bytes = new byte[RANDOM_BYTES_PER_KEY];
         for (TestSite site : cluster.sites) {

@@ -11,6 +11,7 @@ import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class TestCluster {
     BiPredicate<TestSite, Message> linkFailure = (site, message) -> false;
 
     int logBytesPerMs = Integer.MAX_VALUE;
+    boolean checksRestoredReplica = true;
 
     private final CoordinatorSettings settings;
     private final TreeMap<Long, Deque<Runnable>> events = new TreeMap<>();
@@ -116,7 +118,12 @@ final class TestCluster {
 
     /** Commits at once, and returns the error of an operator's command. */
     Optional<String> commit(byte[] command) {
-        handleCoordinatorOutput(coordinator.handleCommitted(new Stamp(term, nowMs, 1_000_000 + nowMs), command, nowMs));
+        Stamp stamp = new Stamp(term, nowMs, 1_000_000 + nowMs);
+        byte[] snapshot = checksRestoredReplica ? coordinator.createSnapshot() : null;
+        handleCoordinatorOutput(coordinator.handleCommitted(stamp, command, nowMs));
+        if (snapshot != null) {
+            checkRestoredReplica(snapshot, stamp, command);
+        }
         lastAnswer = checkAnswer(coordinator.getAnswer().orElse(lastAnswer), lastAnswer);
         lastReachableAnswer =
                 checkAnswer(coordinator.getReachableAnswer().orElse(lastReachableAnswer), lastReachableAnswer);
@@ -137,6 +144,16 @@ final class TestCluster {
                 }
             }
         }
+    }
+
+    /** A replica that has just restored a snapshot must reach the same state as one that has applied the whole log. */
+    private void checkRestoredReplica(byte[] snapshot, Stamp stamp, byte[] command) {
+        CoordinatorProtocol replica = new CoordinatorProtocol(settings);
+        replica.restoreSnapshot(snapshot);
+        replica.handleCommitted(stamp, command, nowMs);
+        assertThat(Arrays.equals(replica.createSnapshot(), coordinator.createSnapshot()))
+                .as("the restored replica equals the leader at nowMs=%d", nowMs)
+                .isTrue();
     }
 
     private void handleSiteOutput(TestSite site, Output output) {

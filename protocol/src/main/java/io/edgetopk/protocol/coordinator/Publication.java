@@ -49,10 +49,10 @@ final class Publication {
         return proof == null ? Long.MAX_VALUE : nextExpiryMs;
     }
 
-    void restore(@Nullable Proof restoredProof, @Nullable Answer restoredAnswer) {
+    void restore(Proof restoredProof, Answer restoredAnswer, long restoredExpiryMs) {
         proof = restoredProof;
         answer = restoredAnswer;
-        nextExpiryMs = Long.MIN_VALUE;
+        nextExpiryMs = restoredExpiryMs;
     }
 
     /** Takes the scope's ranking if it is proved. This is the only way in which a ranking or a watermark changes. */

@@ -144,6 +144,7 @@ final class SnapshotCodec {
             writer.writeLong(site.lagMs());
         });
         writer.writeList(answer.excludedSites(), writer::writeString);
+        writer.writeLong(publication.getNextExpiryMs());
     }
 
     private static void readPublication(BitReader reader, Publication publication) {
@@ -178,6 +179,6 @@ final class SnapshotCodec {
                         reader.readEnum(SiteState.class),
                         reader.readLong())),
                 reader.readList(reader::readString));
-        publication.restore(proof, answer);
+        publication.restore(proof, answer, reader.readLong());
     }
 }
