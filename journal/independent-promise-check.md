@@ -31,7 +31,7 @@ halving of the leader's rate, and the freshness of the other sites while one is 
 
 ## Runs
 
-Each run has four clusters, or six in the last two rows, on one shared machine with 32 cores. Delay is the largest age of an omitted event in a healthy
+Each run has four clusters, or six in the last three rows, on one shared machine with 32 cores. Delay is the largest age of an omitted event in a healthy
 interval. Failover is the time from a leader's kill or pause to a live answer with every earlier event.
 
 | Commit | Seed | Faults | Events | Answers | Load average | Safety | Timing misses | Delay | Failover | Messages per event |
@@ -42,6 +42,7 @@ interval. Failover is the time from a leader's kill or pause to a live answer wi
 | e8c48ad | 70411 | 74 | 12.1 M | 136,090 | 36-102 | No violation; finding 2 | 0 | 1.57 s | 1.04 s | 0.02-0.03% |
 | e8c48ad | 70412 | 104 | 21.3 M | 227,769 | 21-102 | No violation; finding 2 | 0 | 1.67 s | 1.04 s | 0.02-0.04% |
 | 975320d | 70415 | 106 | 21.5 M | 238,772 | 15-70 | No violation; finding 2 | 0 | 1.60 s | 1.63 s | 0.02-0.03% |
+| c01d4b2 | 70416 | 106 | 21.2 M | 248,913 | 10-46 | No violation; finding 2 | 0 | 1.54 s | 0.95 s | 0.02-0.03% |
 
 The first run reached its time limit before 18 of its 72 faults. The checker also plants errors (16, now 20) in each history, such as
 swapped ranks, an old version and a batch counted twice. It reported all of them in each cluster of the later runs.
@@ -76,7 +77,7 @@ Two of the new faults tested too little at first:
 - **The burst.** With the same keys at every site, the sites did not have to send them all (seed 70414). A guard now requires
   that half of the burst's bytes were sent, and each site gets its own keys.
 
-The peak rates over 2 s were 7,363 bytes/s on a link of 8,000, and 6.1 MB/s to the leader. Slow readers skipped up to 11
+The peak rates over 2 s were 7,748 bytes/s on a link of 8,000, and 7.6 MB/s to the leader. Slow readers skipped up to 11
 consecutive versions, with gzip up to 10, where the answers have long keys. With short keys, the buffers hold most of a 20 s stall.
 
 4. **`state_limit` below `--max-tracked-entries`.** With seed 70414, four bursts gave each of 3 sites 16,000 keys of 4,000 bytes,
