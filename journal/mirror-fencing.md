@@ -50,3 +50,7 @@ that hides its restart is now a planted bug.
 
 *Wrong guess:* that an operator is needed only if every mirror has lost its disk. In 3 of 2,500 seeds one mirror lost its disk
 and the other restarted before its first copy was complete. The site cannot tell that from two emptied disks, and rightly waits.
+
+Seed 309488 of the fault simulator stalled for another reason. A site's only mirror was rolled back behind a slow link, and the
+site found it `unverified` after the answer was live again, when the simulated operator had stopped looking. The site waited
+as documented. The operator now goes on checking the mirrors until the run ends; no deadline changed.

@@ -130,7 +130,16 @@ public final class Simulation {
             }
             return liveness.isLive();
         });
+        repairMirrorsPeriodically();
         world.scheduler.runFor(SETTLING_US);
+    }
+
+    /** A site can notice a mirror's lost disk after the answer is live, and then waits for the operator. */
+    private void repairMirrorsPeriodically() {
+        world.scheduler.schedule(OPERATOR_INTERVAL_US, () -> {
+            world.sites.forEach(SimulatedSite::repairMirrors);
+            repairMirrorsPeriodically();
+        });
     }
 
     private void resetLostSites() {

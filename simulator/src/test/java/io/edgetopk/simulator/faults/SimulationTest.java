@@ -23,7 +23,7 @@ final class SimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 309_488})
     void seedDeterminesTheRunAndTracingDoesNotChangeIt(long seed) {
         List<String> first = new ArrayList<>();
         List<String> second = new ArrayList<>();
