@@ -65,7 +65,8 @@ final class PeerMonitor {
                         .join());
     }
 
-    private CompletableFuture<ReplicaReport> probePeer(String id, String address) {
+    /** Returns the report of replica {@code id}, and fails if another one answers at {@code address}. */
+    CompletableFuture<ReplicaReport> probePeer(String id, String address) {
         return client.callPeer(address, PeerMethods.PROBE, settings.id(), settings.getMaxElectionTimeoutMs())
                 .thenApply(report -> {
                     if (!report.id().equals(id)) {

@@ -150,10 +150,15 @@ final class RaftNode implements Closeable {
                 .build()));
     }
 
-    /** Changes the membership by joint consensus if this replica leads. */
-    CompletableFuture<CommitResult> setMembers(Map<String, String> addresses) {
-        return submitRequest(() -> server.setConfigurationAsync(new SetConfigurationRequest(
-                clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), toPeers(addresses))));
+    /** Changes the membership if this replica leads and has the ids of {@code expected}. See {@link MembershipChange}. */
+    CompletableFuture<CommitResult> compareAndSetMembers(Map<String, String> expected, Map<String, String> addresses) {
+        SetConfigurationRequest.Arguments arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(toPeers(expected))
+                .setServersInNewConf(toPeers(addresses))
+                .build();
+        return submitRequest(() -> server.setConfigurationAsync(
+                new SetConfigurationRequest(clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), arguments)));
     }
 
     /** Returns whether this replica leads and {@code peerId} has answered an append within {@code maxAgeMs}. */

@@ -235,8 +235,8 @@ public final class Replica implements Closeable {
 
     private CompletableFuture<CommitResult> changeMembership(Membership membership) {
         LOG.info("Changing the replicas to {}", membership.addresses());
-        return Futures.limitDuration(
-                node.setMembers(membership.addresses()), MEMBERSHIP_TIMEOUT_MS, "the membership change");
+        var change = new MembershipChange(node, monitor, createReport(), membership.addresses());
+        return Futures.limitDuration(change.run(), MEMBERSHIP_TIMEOUT_MS, "the membership change");
     }
 
     private <Q> CompletableFuture<CommitResult> callLeader(

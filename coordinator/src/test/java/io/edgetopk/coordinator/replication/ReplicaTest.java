@@ -11,8 +11,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +38,7 @@ class ReplicaTest {
         CommitResult duplicate =
                 group.getReplica("a").submitCommand("first".getBytes(UTF_8)).get();
         assertThat(duplicate.refusal()).isEqualTo("duplicate first");
-        TestGroup.retryUntilSuccess(() -> findSnapshots("a").get(0));
+        TestGroup.retryUntilSuccess(() -> group.findSnapshots("a").get(0));
         group.writeValue("a", "second");
         group.stopReplica("a");
 
@@ -49,7 +47,7 @@ class ReplicaTest {
         assertThat(group.getStateMachine("a").isRestored).isTrue();
 
         group.stopReplica("a");
-        for (Path snapshot : findSnapshots("a")) {
+        for (Path snapshot : group.findSnapshots("a")) {
             Files.writeString(snapshot, "damaged");
         }
         assertThatThrownBy(() -> group.startReplica("a"))
@@ -121,75 +119,6 @@ class ReplicaTest {
     }
 
     @Test
-    void deadReplicaIsReplacedAfterTheLogWasPurged() throws Exception {
-        group.setSnapshotThresholdBytes(1 << 20);
-        group.startGroup("a", "b", "c");
-        group.stopReplica("c");
-        List<String> expected = writeSeveralSegments("a");
-
-        List<String> members = List.of("a", "b", "d");
-        group.setPeers(members);
-        group.startReplica("d");
-        TestGroup.retryUntilSuccess(() ->
-                group.getReplica("a").setMembers(group.getAddresses(members)).get());
-        assertThat(group.readValues("d")).isEqualTo(expected);
-        assertThat(group.getStateMachine("d").isRestored).isTrue();
-
-        group.stopReplica("d");
-        group.deleteDisk("d");
-        group.startReplica("d");
-        assertThat(group.readValues("d")).isEqualTo(expected);
-
-        group.stopReplica("a");
-        group.writeValue("d", "without a");
-        assertThat(group.readValues("b")).endsWith("without a");
-    }
-
-    /** The snapshot holds the old membership, without the new replica. */
-    @Test
-    void joiningReplicaSurvivesASilentLeaderAfterItsSnapshot() throws Exception {
-        group.setSnapshotThresholdBytes(1);
-        group.startGroup("a");
-        group.writeValue("a", "value");
-        TestGroup.retryUntilSuccess(() -> findSnapshots("a").get(0));
-        List<String> members = List.of("a", "b");
-        group.setPeers(members);
-        group.blockAppends("b");
-        group.startReplica("b");
-        await().atMost(TestGroup.TIMEOUT)
-                .until(() -> group.getReplica("b").createReport().fence() != null);
-
-        var change = group.getReplica("a").setMembers(group.getAddresses(members));
-        await().atMost(TestGroup.TIMEOUT).until(() -> group.getStateMachine("b").isRestored);
-        await().during(Duration.ofSeconds(3)).atMost(TestGroup.TIMEOUT).until(() -> !change.isDone());
-        group.healPartitions();
-
-        change.get();
-        assertThat(group.readValues("b")).containsExactly("value");
-    }
-
-    /** Of the two replicas that remain, only the joined one has the last entry, so only it can be elected. */
-    @Test
-    void joinedReplicaStandsForElection() throws Exception {
-        group.startGroup("a", "b");
-        String leader = group.awaitLeader();
-        String lagging = group.getOtherPeers(leader).get(0);
-        List<String> members = List.of("a", "b", "c");
-        group.setPeers(members);
-        group.startReplica("c");
-        TestGroup.retryUntilSuccess(() ->
-                group.getReplica(leader).setMembers(group.getAddresses(members)).get());
-        group.readValues("c");
-        group.blockAppends(lagging);
-        group.writeValue("c", "value");
-
-        group.stopReplica(leader);
-        group.healPartitions();
-
-        assertThat(group.readValues(lagging)).containsExactly("value");
-    }
-
-    @Test
     void peerWithSiteCertificateIsRefused() throws Exception {
         group.startGroup("a");
         String address = group.getAddresses(List.of("a")).get("a");
@@ -224,28 +153,6 @@ class ReplicaTest {
                     .isInstanceOf(IOException.class)
                     .hasMessageContaining(":" + port)
                     .hasStackTraceContaining("Address already in use");
-        }
-    }
-
-    /** Fills two log segments with refused duplicates, then writes enough entries for the purge to pass them. */
-    private List<String> writeSeveralSegments(String id) {
-        String large = "x".repeat(2 << 20);
-        var expected = new ArrayList<>(List.of(large));
-        for (int index = 0; index < 8; index++) {
-            group.writeValue(id, large);
-        }
-        for (int index = 0; index < 70; index++) {
-            expected.add("value" + index);
-            group.writeValue(id, "value" + index);
-        }
-        group.writeValue(id, large);
-        return expected;
-    }
-
-    private List<Path> findSnapshots(String id) throws IOException {
-        try (var files = Files.walk(group.getDataDirectory(id))) {
-            return files.filter(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+"))
-                    .toList();
         }
     }
 }

@@ -107,6 +107,13 @@ final class TestGroup implements AutoCloseable {
         return result;
     }
 
+    /** Starts {@code id} with {@code members} as its peers, and waits until its restart gate is open. */
+    void startJoiningReplica(String id, List<String> members) throws IOException {
+        setPeers(members);
+        startReplica(id);
+        await().atMost(TIMEOUT).until(() -> getReplica(id).createReport().fence() != null);
+    }
+
     /** Gives every replica a new port at its next start. */
     void forgetAddresses() {
         addresses.clear();
@@ -126,6 +133,13 @@ final class TestGroup implements AutoCloseable {
 
     Path getDataDirectory(String id) {
         return root.resolve(id);
+    }
+
+    List<Path> findSnapshots(String id) throws IOException {
+        try (var files = Files.walk(getDataDirectory(id))) {
+            return files.filter(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+"))
+                    .toList();
+        }
     }
 
     /** Copies the directory of a stopped replica. */
@@ -156,9 +170,17 @@ final class TestGroup implements AutoCloseable {
         blockedDirections.add(List.of(source, target));
     }
 
+    void unblockRequests(String source, String target) {
+        blockedDirections.remove(List.of(source, target));
+    }
+
     /** Fails the entries and heartbeats sent to {@code target}. Snapshots still arrive. */
     void blockAppends(String target) {
         appendBlockedIds.add(target);
+    }
+
+    void unblockAppends(String target) {
+        appendBlockedIds.remove(target);
     }
 
     void healPartitions() {

@@ -1,0 +1,227 @@
+package io.edgetopk.coordinator.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+    private TestGroup group;
+
+    @BeforeEach
+    void createGroup(@TempDir Path directory) throws IOException {
+        group = new TestGroup(directory);
+    }
+
+    @AfterEach
+    void closeGroup() throws IOException {
+        group.close();
+    }
+
+    @Test
+    void deadReplicaIsReplacedAfterTheLogWasPurged() throws Exception {
+        group.setSnapshotThresholdBytes(1 << 20);
+        group.startGroup("a", "b", "c");
+        group.stopReplica("c");
+        List<String> expected = writeSeveralSegments("a");
+
+        List<String> members = List.of("a", "b", "d");
+        group.setPeers(members);
+        group.startReplica("d");
+        TestGroup.retryUntilSuccess(() ->
+                group.getReplica("a").setMembers(group.getAddresses(members)).get());
+        assertThat(group.readValues("d")).isEqualTo(expected);
+        assertThat(group.getStateMachine("d").isRestored).isTrue();
+
+        group.stopReplica("d");
+        group.deleteDisk("d");
+        group.startReplica("d");
+        assertThat(group.readValues("d")).isEqualTo(expected);
+
+        group.stopReplica("a");
+        group.writeValue("d", "without a");
+        assertThat(group.readValues("b")).endsWith("without a");
+    }
+
+    /**
+     * The snapshot holds the old membership, without the new replica. The leader may count the replica as caught up from
+     * then on. It then loses its majority, and the request ends with an unknown outcome. Either way, the change must complete.
+     */
+    @Test
+    void joiningReplicaSurvivesASilentLeaderAfterItsSnapshot() throws Exception {
+        group.setSnapshotThresholdBytes(1);
+        group.startGroup("a");
+        group.writeValue("a", "value");
+        TestGroup.retryUntilSuccess(() -> group.findSnapshots("a").get(0));
+        List<String> members = List.of("a", "b");
+        group.blockAppends("b");
+        group.startJoiningReplica("b", members);
+
+        var change = group.getReplica("a").setMembers(group.getAddresses(members));
+        await().atMost(TestGroup.TIMEOUT).until(() -> group.getStateMachine("b").isRestored);
+        await().during(Duration.ofSeconds(3)).atMost(TestGroup.TIMEOUT).untilAsserted(() -> {
+            assertThat(group.getStateMachine("b").fatalErrors).isEmpty();
+            assertThat(getMemberships("b")).containsExactly(group.getAddresses(List.of("a")));
+            assertThat(change.isDone() && !change.isCompletedExceptionally()).isFalse();
+        });
+        group.healPartitions();
+
+        awaitMembership(members);
+        assertThat(group.readValues("b")).containsExactly("value");
+        assertThat(group.getStateMachine("b").fatalErrors).isEmpty();
+    }
+
+    /** Of the two replicas that remain, only the joined one has the last entry, so only it can be elected. */
+    @Test
+    void joinedReplicaStandsForElection() throws Exception {
+        group.startGroup("a", "b");
+        String leader = group.awaitLeader();
+        String lagging = group.getOtherPeers(leader).get(0);
+        List<String> members = List.of("a", "b", "c");
+        group.setPeers(members);
+        group.startReplica("c");
+        TestGroup.retryUntilSuccess(() ->
+                group.getReplica(leader).setMembers(group.getAddresses(members)).get());
+        group.readValues("c");
+        group.blockAppends(lagging);
+        group.writeValue("c", "value");
+
+        group.stopReplica(leader);
+        group.healPartitions();
+
+        assertThat(group.readValues(lagging)).containsExactly("value");
+    }
+
+    /**
+     * The leader and the new replica are a majority of the requested membership, and the other two are a majority of
+     * the old one. The leader is elected again while its change is uncommitted, and Ratis then drops the old membership.
+     */
+    @Test
+    void interruptedReplacementLosesNoWrite() throws Exception {
+        group.startGroup("a", "b", "c");
+        String leader = group.awaitLeader();
+        String kept = group.getOtherPeers(leader).get(0);
+        String removed = group.getOtherPeers(leader).get(1);
+        List<String> members = List.of(leader, kept, "d");
+        group.startJoiningReplica("d", members);
+        members.forEach(id -> group.partitionReplicas(id, removed));
+        long term = group.getReplica(leader).createReport().term();
+        group.blockAppends(kept);
+        var unused = group.getReplica(leader).setMembers(group.getAddresses(members));
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> group.getReplica("d").createReport().lastEntry().term() > term);
+
+        for (String id : List.of(leader, "d")) {
+            group.partitionReplicas(id, kept);
+        }
+        group.unblockAppends(kept);
+        group.unblockRequests(kept, removed);
+        group.unblockRequests(removed, kept);
+        group.writeValue(kept, "old majority");
+        assertThatThrownBy(group.getReplica(leader).submitCommand("new majority".getBytes(UTF_8))::get)
+                .hasCauseInstanceOf(UnavailableException.class);
+
+        group.healPartitions();
+        for (String id : List.of("a", "b", "c")) {
+            assertThat(group.readValues(id)).containsExactly("old majority");
+        }
+    }
+
+    @Test
+    void singleReplicaGrowsToThreeAndLeaves() throws Exception {
+        group.startGroup("a");
+        group.writeValue("a", "value");
+        List<String> members = List.of("b", "c", "d");
+        for (String id : members) {
+            group.startJoiningReplica(id, List.of("a", "b", "c", "d"));
+        }
+
+        CommitResult result =
+                group.getReplica("a").setMembers(group.getAddresses(members)).get();
+
+        assertThat(result.refusal()).isNull();
+        awaitMembership(members);
+        group.writeValue("d", "without a");
+        assertThat(group.readValues("b")).containsExactly("value", "without a");
+    }
+
+    @Test
+    void replicaOfAnotherGroupIsRefused() throws Exception {
+        group.startGroup("a");
+        group.startGroup("b");
+        group.setPeers(List.of("c", "d"));
+        group.startReplica("c");
+
+        for (String id : List.of("b", "c")) {
+            CommitResult result = group.getReplica("a")
+                    .setMembers(group.getAddresses(List.of("a", id)))
+                    .get();
+            assertThat(result.refusal()).startsWith("new replica " + id + " belongs to another group");
+        }
+        assertThat(getMemberships("a")).containsExactly(group.getAddresses(List.of("a")));
+    }
+
+    @Test
+    void noReplicaIsAddedIfOneDoesNotAnswer() throws Exception {
+        group.startGroup("a");
+        List<String> members = List.of("a", "b", "c");
+        group.startJoiningReplica("b", members);
+
+        CommitResult result =
+                group.getReplica("a").setMembers(group.getAddresses(members)).get();
+
+        assertThat(result.refusal()).startsWith("new replica c did not answer");
+        assertThat(getMemberships("a")).containsExactly(group.getAddresses(List.of("a")));
+    }
+
+    @Test
+    void stepsAddFirstAndRemoveUnreachableReplicasBeforeTheLeader() {
+        List<Map<String, String>> steps = MembershipChange.planSteps(
+                group.getAddresses(List.of("a", "b", "c", "d", "e")),
+                group.getAddresses(List.of("d", "f", "g")),
+                "a",
+                Set.of("b", "d"));
+
+        assertThat(steps)
+                .extracting(step -> String.join("", step.keySet()))
+                .containsExactly("abcdef", "abcdefg", "abdefg", "abdfg", "adfg", "dfg");
+    }
+
+    private List<Map<String, String>> getMemberships(String id) {
+        return group.getReplica(id).createReport().memberships();
+    }
+
+    private void awaitMembership(List<String> members) {
+        for (String id : members) {
+            await().atMost(TestGroup.TIMEOUT)
+                    .untilAsserted(() -> assertThat(getMemberships(id)).containsExactly(group.getAddresses(members)));
+        }
+    }
+
+    /** Fills two log segments with refused duplicates, then writes enough entries for the purge to pass them. */
+    private List<String> writeSeveralSegments(String id) {
+        String large = "x".repeat(2 << 20);
+        var expected = new ArrayList<>(List.of(large));
+        for (int index = 0; index < 8; index++) {
+            group.writeValue(id, large);
+        }
+        for (int index = 0; index < 70; index++) {
+            expected.add("value" + index);
+            group.writeValue(id, "value" + index);
+        }
+        group.writeValue(id, large);
+        return expected;
+    }
+}
