@@ -54,3 +54,8 @@ and the other restarted before its first copy was complete. The site cannot tell
 Seed 309488 of the fault simulator stalled for another reason. A site's only mirror was rolled back behind a slow link, and the
 site found it `unverified` after the answer was live again, when the simulated operator had stopped looking. The site waited
 as documented. The operator now goes on checking the mirrors until the run ends; no deadline changed.
+
+An independent review confirmed that, but found the new test weaker: after one disk loss the operator skipped every 4 s for
+good. A planted site that waited again after each skip failed 10 of 2,000 seeds, against 59 before. The operator now skips
+once for each lost disk, which restores the 59, and an ignored skip is a planted bug. A site that acknowledges without its
+mirror after a skip escapes the simulator in every version; `MirrorModelTest` catches it.

@@ -37,6 +37,9 @@ final class MirroredSite extends SimulatedSite {
     private @Nullable SiteStore store;
     private @Nullable StorageServer serverWithLostDisk;
 
+    /** The operator skips once for each loss of a mirror's disk, so that a site that waits without cause stalls the run. */
+    private boolean isSkipPermitted;
+
     MirroredSite(SiteNode node, World world, int mirrorCount) {
         super(node, world);
         network = world.cluster.getNetwork();
@@ -54,6 +57,7 @@ final class MirroredSite extends SimulatedSite {
                 mirrors.stream().map(mirror -> mirror.getNode().getId()).toList();
         var protocol = new PrimaryProtocol(getNode().getId(), addresses, disk, replica, random);
         latestProtocol = protocol;
+        isSkipPermitted = false;
         new Driver(process, protocol).start();
     }
 
@@ -83,6 +87,7 @@ final class MirroredSite extends SimulatedSite {
         if (serverWithLostDisk == null || identical) {
             serverWithLostDisk = server;
         }
+        isSkipPermitted |= server == serverWithLostDisk && server != this;
         return server == serverWithLostDisk;
     }
 
@@ -101,7 +106,9 @@ final class MirroredSite extends SimulatedSite {
         if (states.contains(MirrorList.State.CONFLICT)) {
             serverWithLostDisk.replaceDisk(new MemoryDisk());
             serverWithLostDisk.start();
-        } else if (states.equals(List.of(MirrorList.State.UNVERIFIED)) && mirrors.contains(serverWithLostDisk)) {
+            isSkipPermitted = serverWithLostDisk != this;
+        } else if (states.equals(List.of(MirrorList.State.UNVERIFIED)) && isSkipPermitted) {
+            isSkipPermitted = false;
             latestProtocol.skipBlockingMirrors();
         }
     }
