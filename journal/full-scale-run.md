@@ -62,5 +62,17 @@ three versions a tick instead of two, and each is verified and encoded.
 ## Readers
 
 10,000 reads/s and 1,000 streams each meet their targets alone. Together the p99 of the reads was 219 ms, with the
-replicas at one core of four. One VM received all 149 MB/s through a tunnel, so the client is the likely limit; I did not
-try a second one. At 4,000 sites, 10,000 reads/s are over 4 Gbit/s, and ran only on one machine (`many-readers.md`).
+replicas at one core of four. One VM received all 149 MB/s through a tunnel, so the client was the likely limit.
+At 4,000 sites, 10,000 reads/s are over 4 Gbit/s, and ran only on one machine (`many-readers.md`).
+
+Two later clusters at `a85bf98` alternated between one client VM and two, one for the reads and one for the streams:
+
+| p99 of the reads, ms | One VM | Two VMs |
+|---|---|---|
+| First cluster | 898, 946, 352 | 71, 28, 41 |
+| Second cluster | 174, 137, 117 | 30, 27, 33 |
+| There, p99 of a bare TCP connect from the reads' VM | 50, 25, 28 | 6, 6, 9 |
+
+So most of the tail is in the VM that receives the streams, and what remains is at the 30 ms target. I released the first
+cluster before its reader's history was copied, so its answers are unchecked. All 3,307 versions of the second were exact. Its
+delay was 1.31 s at most under the readers, but 9.1 s from empty, with 40 cold sites on each VM of 4 cores.
