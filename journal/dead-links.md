@@ -48,3 +48,13 @@ ran side by side.
 
 The pause came about 15 s after the links were opened, so neither column is the worst case. Most of what remains in the
 other rows is the user timeout, which was not lowered: at a round trip of 300 ms it allows only three retransmissions.
+
+## A leader that the site does not list
+
+With 400 real sites, `replicas set` replaced the leader, and the new replica won the election. No site listed it, and each
+was linked to all the replicas that it took for candidates, so all waited the 10 s: 13.1 s between fresh answers. Every
+failover to that replica would have cost as much until the last site was restarted with a new list.
+
+A `FollowerNotice` now names the leader once the follower knows it, at the cost of a second notice in each election. A site
+with no link to that replica relays after the usual 1.5 s. A flag for "another replica leads" would have been smaller, but
+fails if the old leader is paused: its link stays open and says nothing, so it remains a candidate.

@@ -104,7 +104,8 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
 
     @Override
     public void handleLeadershipChanged(Leadership leadership) {
-        submitStep(nowMs -> protocol.handleLeaderChanged(leadership.term(), leadership.isSelf(), nowMs));
+        submitStep(nowMs ->
+                protocol.handleLeaderChanged(leadership.term(), leadership.leaderId(), leadership.isSelf(), nowMs));
         environment.handleLeadershipChanged(leadership);
     }
 

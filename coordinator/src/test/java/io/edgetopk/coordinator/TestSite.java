@@ -51,7 +51,7 @@ final class TestSite implements LinkListener, SiteLog, AutoCloseable {
     @Override
     public void handleConnected(Link link) {
         links.put(link.getId(), link);
-        performOutput(protocol.handleConnected(link.getId(), link.isRelayed()));
+        performOutput(protocol.handleConnected(link.getId(), link.getPeer().id(), link.isRelayed()));
     }
 
     @Override

@@ -3,11 +3,13 @@ package io.edgetopk.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.site.SiteProtocol;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,8 +27,8 @@ final class LeaderSearchTest {
 
     @BeforeEach
     void connectToFollowers() {
-        site.handleConnected(FIRST_FOLLOWER, false);
-        site.handleConnected(SECOND_FOLLOWER, false);
+        site.handleConnected(FIRST_FOLLOWER, "c2", false);
+        site.handleConnected(SECOND_FOLLOWER, "c3", false);
     }
 
     @Test
@@ -77,8 +79,42 @@ final class LeaderSearchTest {
         assertRelayDelay(1500);
     }
 
+    @Test
+    void siteRelaysSoonToANamedLeaderThatItHasNoLinkTo() {
+        announceElection();
+        sendNotice(FIRST_FOLLOWER, 99, "c4");
+        sendNotice(SECOND_FOLLOWER, 98, "c3");
+        sendNotice(SECOND_FOLLOWER, 99, "");
+        assertRelayDelay(1500);
+    }
+
+    @Test
+    void siteWaitsForANamedLeaderThatItHasALinkTo() {
+        site.handleDisconnected(SECOND_FOLLOWER, START_MS);
+        sendNotice(FIRST_FOLLOWER, 98, "c4");
+        sendNotice(leaderLinkId, 99, "c2");
+        assertRelayDelay(10_000);
+    }
+
+    @Test
+    void followerNamesEachLeaderOnce() {
+        var cluster = new TestCluster(1, new CoordinatorSettings(2, false, 100_000));
+        List<Message> notices = new ArrayList<>();
+        for (String leaderId : Arrays.asList(null, "c4", null, "c4")) {
+            cluster.coordinator
+                    .handleLeaderChanged(99, leaderId, false, START_MS)
+                    .sends()
+                    .forEach(send -> notices.add(MessageCodec.decode(send.frame())));
+        }
+        assertThat(notices).containsExactly(new FollowerNotice(99, ""), new FollowerNotice(99, "c4"));
+    }
+
     private void announceElection() {
-        site.handleMessage(FIRST_FOLLOWER, MessageCodec.encode(new FollowerNotice(99)), START_MS);
+        sendNotice(FIRST_FOLLOWER, 99, "");
+    }
+
+    private void sendNotice(long linkId, long term, String leaderId) {
+        site.handleMessage(linkId, MessageCodec.encode(new FollowerNotice(term, leaderId)), START_MS);
     }
 
     private void assertRelayDelay(long expectedMs) {

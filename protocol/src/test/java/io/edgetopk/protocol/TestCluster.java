@@ -71,7 +71,7 @@ final class TestCluster {
         new ArrayList<>(links.values()).forEach(this::disconnect);
         term++;
         coordinator = new CoordinatorProtocol(settings);
-        handleCoordinatorOutput(coordinator.handleLeaderChanged(term, true, nowMs));
+        handleCoordinatorOutput(coordinator.handleLeaderChanged(term, "c1", true, nowMs));
         runFor(2 * COMMIT_MS);
     }
 
@@ -85,13 +85,13 @@ final class TestCluster {
         coordinator.restoreSnapshot(snapshot);
         assertThat(coordinator.getAnswer()).isEqualTo(answer);
         assertThat(coordinator.createSnapshot()).isEqualTo(snapshot);
-        handleCoordinatorOutput(coordinator.handleLeaderChanged(term, true, nowMs));
+        handleCoordinatorOutput(coordinator.handleLeaderChanged(term, "c1", true, nowMs));
         connected.forEach(this::connect);
     }
 
     /** Elects the same replica again. Its links stay open, and its uncommitted batch is lost. */
     void reelectLeader() {
-        handleCoordinatorOutput(coordinator.handleLeaderChanged(++term, true, nowMs));
+        handleCoordinatorOutput(coordinator.handleLeaderChanged(++term, "c1", true, nowMs));
     }
 
     void restart(TestSite site) {
@@ -104,7 +104,7 @@ final class TestCluster {
         long linkId = nextId++;
         links.put(linkId, site);
         handleCoordinatorOutput(coordinator.handleConnected(linkId, site.id, nowMs));
-        handleSiteOutput(site, site.protocol.handleConnected(linkId, /* relayed= */ false));
+        handleSiteOutput(site, site.protocol.handleConnected(linkId, "c1", /* relayed= */ false));
     }
 
     void disconnect(TestSite site) {

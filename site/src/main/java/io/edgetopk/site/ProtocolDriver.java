@@ -84,7 +84,7 @@ final class ProtocolDriver implements LinkListener {
     @Override
     public void handleConnected(Link link) {
         links.put(link.getId(), link);
-        handleOutput(protocol.handleConnected(link.getId(), link.isRelayed()));
+        handleOutput(protocol.handleConnected(link.getId(), link.getPeer().id(), link.isRelayed()));
     }
 
     @Override

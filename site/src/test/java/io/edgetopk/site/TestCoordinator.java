@@ -34,7 +34,7 @@ final class TestCoordinator implements LinkListener, AutoCloseable {
     /** Starts the leader, or a follower that relays to {@code leaderAddress}. */
     TestCoordinator(NodeCredentials credentials, Optional<InetSocketAddress> leaderAddress) throws IOException {
         commitCommand(Commands.initialize(7, List.of()));
-        handleOutput(protocol.handleLeaderChanged(TERM, leaderAddress.isEmpty(), SiteWriter.getNowMs()));
+        handleOutput(protocol.handleLeaderChanged(TERM, null, leaderAddress.isEmpty(), SiteWriter.getNowMs()));
         address = new LinkServer(loops, credentials, NodeRole.SITE, new LinkCounters(), this, () -> leaderAddress)
                 .listen(Addresses.parse("127.0.0.1:0"))
                 .getAddress();

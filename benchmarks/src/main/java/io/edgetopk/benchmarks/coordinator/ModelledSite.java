@@ -29,7 +29,7 @@ final class ModelledSite implements LinkListener {
     @Override
     public void handleConnected(Link link) {
         links.put(link.getId(), link);
-        performOutput(protocol.handleConnected(link.getId(), link.isRelayed()));
+        performOutput(protocol.handleConnected(link.getId(), link.getPeer().id(), link.isRelayed()));
     }
 
     @Override

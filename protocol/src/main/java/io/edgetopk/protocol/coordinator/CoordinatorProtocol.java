@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     private @Nullable ProposalQueue queue;
     private @Nullable String lastCommandError;
     private long knownTerm;
+    private String knownLeaderId = "";
 
     public CoordinatorProtocol(CoordinatorSettings settings) {
         this.settings = settings;
@@ -83,12 +85,14 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return leader == null ? Long.MAX_VALUE : leader.getNextDeadlineMs();
     }
 
-    /** Call when the known leader changes, and with {@code isSelf} false when this replica steps down. */
-    public Output handleLeaderChanged(long term, boolean isSelf, long nowMs) {
+    /** Call when the known leader changes. {@code leaderId} is null if there is none, as after this replica steps down. */
+    public Output handleLeaderChanged(long term, @Nullable String leaderId, boolean isSelf, long nowMs) {
         boolean wasLeader = leader != null;
-        if (term == knownTerm && isSelf == wasLeader) {
+        boolean isLeaderIdNew = leaderId != null && !leaderId.equals(knownLeaderId);
+        if (term == knownTerm && isSelf == wasLeader && !isLeaderIdNew) {
             return Output.create();
         }
+        knownLeaderId = Objects.requireNonNullElse(leaderId, "");
         knownTerm = term;
         leader = null;
         return runStep(nowMs, output -> {
@@ -96,7 +100,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
                 queue = new ProposalQueue(term, queue == null ? 0 : queue.getBatchNumber(), settings);
                 leader = new Leader(state, links, queue, nowMs);
             } else {
-                links.values().forEach(link -> link.send(new FollowerNotice(term), output));
+                links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));
             }
         });
     }
@@ -114,7 +118,8 @@ public final class CoordinatorProtocol implements LinkProtocol {
         Command command = CommandCodec.decode(commandBytes);
         ReplicatedState.Result result = state.apply(stamp, command);
         lastCommandError = result.error();
-        Output output = stamp.term() > knownTerm ? handleLeaderChanged(stamp.term(), false, nowMs) : Output.create();
+        Output output =
+                stamp.term() > knownTerm ? handleLeaderChanged(stamp.term(), null, false, nowMs) : Output.create();
         if (leader != null) {
             leader.handleCommitted(command, result, nowMs, output);
         }

@@ -90,8 +90,12 @@ public sealed interface Message {
      */
     record Resumed(long term, long sessionNumber, boolean logLost) implements Message {}
 
-    /** Replica to site: this replica does not lead {@code term}. */
-    record FollowerNotice(long term) implements Message {}
+    /**
+     * Replica to site: this replica does not lead {@code term}.
+     *
+     * @param leaderId the replica that does, or empty if none is known yet
+     */
+    record FollowerNotice(long term, String leaderId) implements Message {}
 
     /**
      * Site to replica: makes TCP detect a link that was dropped silently. A site probes its idle links in turn, and

@@ -73,6 +73,7 @@ public final class MessageCodec {
         } else if (message instanceof FollowerNotice notice) {
             writer.writeEnum(Type.FOLLOWER_NOTICE);
             writer.writeUnsigned(notice.term());
+            writer.writeString(notice.leaderId());
         } else if (message instanceof Resumed resumed) {
             writer.writeEnum(Type.RESUMED);
             writer.writeUnsigned(resumed.term());
@@ -104,7 +105,7 @@ public final class MessageCodec {
             case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class));
             case SCHEDULE -> readSchedule(reader);
             case RESUMED -> new Resumed(reader.readUnsigned(), reader.readUnsigned(), reader.readBoolean());
-            case FOLLOWER_NOTICE -> new FollowerNotice(reader.readUnsigned());
+            case FOLLOWER_NOTICE -> new FollowerNotice(reader.readUnsigned(), reader.readString());
             case RATE_LIMIT -> new RateLimit(reader.readInt("bytesPerSecond", 1, Integer.MAX_VALUE));
             case PROBE -> new Probe();
         };

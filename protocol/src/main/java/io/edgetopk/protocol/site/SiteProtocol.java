@@ -16,8 +16,10 @@ import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.site.SiteLog.Registration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -65,6 +67,7 @@ public final class SiteProtocol implements LinkProtocol {
     private final CertificateStream stream;
     private final Set<Long> linkIds = new LinkedHashSet<>();
     private final Set<Long> relayedLinkIds = new LinkedHashSet<>();
+    private final Map<Long, String> directReplicaIds = new HashMap<>();
 
     /** The last relayed link, and its term, in place of which the direct links were offered. */
     private long directLinksOfferedLinkId;
@@ -77,7 +80,10 @@ public final class SiteProtocol implements LinkProtocol {
     private long logCheckDeadlineMs;
     private long leaderMissingSinceMs;
     private boolean hasLostDirectLeaderLink;
-    private boolean hasNoticedElection;
+
+    /** The notice of the highest term since the last session began, with its leader once one has named it. */
+    private @Nullable FollowerNotice election;
+
     private long resumedTerm;
     private long nextProbeMs;
     private long nextIdleProbeMs;
@@ -94,12 +100,14 @@ public final class SiteProtocol implements LinkProtocol {
         nextIdleProbeMs = nowMs + IDLE_PROBE_INTERVAL_MS / 2;
     }
 
-    /** {@code relayed} is true if the link leads to the leader through a follower. */
-    public Output handleConnected(long linkId, boolean relayed) {
+    /** {@code relayed} is true if the link leads to {@code replicaId}, the leader, through a follower. */
+    public Output handleConnected(long linkId, String replicaId, boolean relayed) {
         Output output = Output.create();
         linkIds.add(linkId);
         if (relayed) {
             relayedLinkIds.add(linkId);
+        } else {
+            directReplicaIds.put(linkId, replicaId);
         }
         send(linkId, createHello(), output);
         return output;
@@ -198,16 +206,21 @@ public final class SiteProtocol implements LinkProtocol {
      * such a link is dead, the probes end it.
      */
     public boolean needsRelay(int replicaCount, long nowMs) {
-        boolean isLostLeaderReplaced = hasLostDirectLeaderLink && hasNoticedElection;
-        int candidateCount = replicaCount - (isLostLeaderReplaced ? 1 : 0);
-        boolean isLinkedToAllCandidates = linkIds.size() - relayedLinkIds.size() >= candidateCount;
         return leaderMissingSinceMs != NEVER
                 && nowMs - leaderMissingSinceMs
-                        >= (isLinkedToAllCandidates ? LINKED_LEADER_RELAY_DELAY_MS : RELAY_DELAY_MS);
+                        >= (isProbablyLinkedToLeader(replicaCount) ? LINKED_LEADER_RELAY_DELAY_MS : RELAY_DELAY_MS);
     }
 
     public OptionalLong getLeaderLinkId() {
         return leader == null ? OptionalLong.empty() : OptionalLong.of(leader.linkId());
+    }
+
+    private boolean isProbablyLinkedToLeader(int replicaCount) {
+        if (election != null && !election.leaderId().isEmpty()) {
+            return directReplicaIds.containsValue(election.leaderId());
+        }
+        boolean isLostLeaderReplaced = hasLostDirectLeaderLink && election != null;
+        return directReplicaIds.size() >= replicaCount - (isLostLeaderReplaced ? 1 : 0);
     }
 
     private void dispatch(long linkId, Message message, long nowMs, Output output) {
@@ -217,7 +230,7 @@ public final class SiteProtocol implements LinkProtocol {
         } else if (message instanceof Refusal received) {
             handleRefusal(linkId, received.reason(), nowMs);
         } else if (message instanceof FollowerNotice notice) {
-            handleFollowerNotice(linkId, notice.term(), nowMs);
+            handleFollowerNotice(linkId, notice, nowMs);
         } else if (message instanceof Probe) {
             sendProbes(output);
         } else if (!(message instanceof PlanUpdate || message instanceof Schedule || message instanceof RateLimit)) {
@@ -277,8 +290,14 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     /** Another replica's term only raises a doubt: the site keeps reporting until a new leader confirms it. */
-    private void handleFollowerNotice(long linkId, long term, long nowMs) {
-        hasNoticedElection |= term > resumedTerm;
+    private void handleFollowerNotice(long linkId, FollowerNotice notice, long nowMs) {
+        long term = notice.term();
+        if (term > (election == null ? resumedTerm : election.term())
+                || (election != null
+                        && term == election.term()
+                        && !notice.leaderId().isEmpty())) {
+            election = notice;
+        }
         if (leader != null && leader.linkId() == linkId && term >= leader.term()) {
             leader = null;
             searchForLeader(nowMs);
@@ -290,7 +309,7 @@ public final class SiteProtocol implements LinkProtocol {
     private void followLeader(Leader newLeader, long nowMs) {
         leader = newLeader;
         hasLostDirectLeaderLink = false;
-        hasNoticedElection = false;
+        election = null;
         logCheckDeadlineMs = NEVER;
         leaderMissingSinceMs = NEVER;
         scheduleProbes(nowMs);
@@ -310,6 +329,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void removeLink(long linkId, long nowMs) {
         linkIds.remove(linkId);
+        directReplicaIds.remove(linkId);
         boolean isDirect = !relayedLinkIds.remove(linkId);
         if (isDirect) {
             nextProbeMs = nowMs; // What has ended this link may have dropped the others silently.

@@ -61,7 +61,8 @@ final class CoordinatorDriver extends ProtocolDriver<CoordinatorProtocol> {
     private void changeLeader(long term, @Nullable CoordinatorNode leader) {
         believedTerm = term;
         believedLeader = leader;
-        callProtocol(nowMs -> protocol.handleLeaderChanged(term, leader == node, nowMs));
+        String leaderId = leader == null ? null : leader.getHost().getName();
+        callProtocol(nowMs -> protocol.handleLeaderChanged(term, leaderId, leader == node, nowMs));
     }
 
     ReplicatedLog.Snapshot createSnapshot() {

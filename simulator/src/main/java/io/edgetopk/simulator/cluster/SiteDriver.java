@@ -47,7 +47,8 @@ final class SiteDriver extends ProtocolDriver<SiteProtocol> {
         var client = new Network.Endpoint(process, socket -> {
             long linkId = allocateLinkId();
             var listener = attachSocket(linkId, socket, endHandler);
-            callProtocol(nowMs -> protocol.handleConnected(linkId, relay != null));
+            callProtocol(
+                    nowMs -> protocol.handleConnected(linkId, replica.getHost().getName(), relay != null));
             linkHandler.accept(linkId);
             return listener;
         });
