@@ -86,7 +86,7 @@ that the live file repeats.
 
 Afterwards seeds 0 to 899 and 1,000 to 1,899 passed in both modes, except 1,734: an empty rotated file was no longer watched
 once a finished archive had moved the horizon past it. With that fixed, seeds 1,700 to 2,449 passed, except 2,174, which
-is left. There an empty live file is deleted while the shipper is down, a copy reuses its inode, and the shipper starts
+was left until birth times were used (see below). There an empty live file is deleted while the shipper is down, a copy reuses its inode, and the shipper starts
 before the truncation but after a further write. The directory then looks exactly like a rename whose content the new
 file repeats, so one of the two has to be wrong. Whether a seed shows it depends on the file system's choice of inodes.
 
@@ -94,3 +94,58 @@ Real logrotate with `delaycompress`, every 0.7 s for 35 s, was exact in eight ru
 `copytruncate`, with `--follow` and with repeated `ship access.log*` (2.55 million lines, 409 rotations, 80 kills).
 The writer paused during each rotation, so these runs do not cover lines between a copy and its
 truncation.
+
+## Changed modification times
+
+A finished file was known only by a modification time below the horizon, so `touch` or a restore made it new. The model
+now touches one file or all, and replaces rotated files with copies, in three of four seeds. 13 of its first 30 seeds with
+`--follow` failed.
+
+| Option | Result |
+|---|---|
+| A set of finished contents in place of the horizon | Not built: it loses a generation that repeats a retained file |
+| A checksum of all of each file | Not built: free for gzip, but reading a plain generation stalls the live file at each rotation |
+| **Record each rotated file, and restore the time with which its content was first listed** | The resolver works as if nothing was touched. It also covers the files that the first run excluded |
+
+The identity is the size, a CRC-32 of the first KiB, and the CRC-32 of the gzip trailer or of a plain file's last MiB. A
+file is opened only when its metadata changes. It is read in full only if it exceeds 1 MiB, and has both been compressed
+(or decompressed) and got a later time.
+
+Equal content is not enough, because a rotation can delete a file and create an equal one. The inode with its birth time,
+or an unchanged modification time, settles it. Otherwise the content must be unique, the order of the names preserved, and
+the file not the only possible result of a rotation that the live file shows. What remains is ambiguous: a restore, and a
+deletion followed by an equal generation, leave the same directory. That is taken for a restore, as logs with timestamps
+never repeat. The horizon alone counted such a generation, so this is the cost of the change. For the same reason the model
+does not touch an empty live file; a scripted test does.
+
+| Assumption | Effect | Fix |
+|---|---|---|
+| Restoring times is enough | A file touched before its first listing moved the horizon past a copy that awaited its truncation, whose unread lines were lost. Found by reading | The checkpoint has the times of such copies |
+| Only an empty cursor can mistake a reused inode | A cursor that had consumed only a header continued in a restored older file (seed 3,276; 1 of 1,000) | The birth time is checked for every rotated file that is not open |
+| Birth times are always there | With them disabled, 5 of 300 seeds failed for the same cause | An older known file that had another inode is not a renamed file |
+
+Old and new code ran alternately, three times each, in a warm JVM with cached files and an in-process site:
+
+| Archives | State file | First start | Restart | Batch of one line, with its syncs |
+|---|---|---|---|---|
+| 14, before | 1.7 kB | 25 to 34 ms | 8 ms | 7.2 to 10.3 ms |
+| 14, after | 3.3 kB | 30 to 51 ms | 10 to 13 ms | 8.4 to 9.2 ms |
+| 1,000, before | 1.7 kB | 149 to 180 ms | 32 to 54 ms | 7.6 to 9.2 ms |
+| 1,000, after | 108 kB | 212 to 253 ms | 76 to 87 ms | 8.8 to 11.4 ms |
+
+Real logrotate with `delaycompress` made 100 rotations of 2,000 lines. `touch` of all files followed a third of them, and
+`cp` and `mv` of each rotated file another third; the follower restarted about 40 times. With rename, the old code counted
+206,000 lines in both runs and the new code 200,000. With `copytruncate`, both were exact in both runs.
+
+## Birth times
+
+Seed 2,174 was left because two histories seemed to give the same directory. They differ in the birth time: a renamed file
+keeps it, and a copy that reuses the inode has a later one. OpenJDK 17.0.15 reports it on ext4 and tmpfs. A JDK without
+support reports the modification time, so birth times are used only if they differ from it for some file of the log.
+The seed passes with them and fails without. Their resolution is a tick of the kernel's clock, 4 ms in these runs.
+
+The live file is not checked, since a false mismatch, as after a change of the JDK, would count all of it again. A rotated
+file is then still found as a copy. Waiting for the truncation was not built: after a real rename there is none, so the
+file would wait until the next rotation.
+
+With the final code, seeds 4,300 to 5,199 passed in both modes, and 5,200 to 5,799 passed with birth times disabled.

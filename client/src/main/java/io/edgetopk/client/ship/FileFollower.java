@@ -44,6 +44,8 @@ final class FileFollower implements Closeable {
     private @Nullable TrackedFile live;
     private @Nullable FileStatus lastEmptyLiveStatus;
     private List<FileStatus> undecidedFiles = List.of();
+    private List<Long> pendingCopyTimes = List.of();
+    private List<KnownFile> knownFiles = List.of();
     private boolean needsResolution = true;
 
     /** Looks up what runs without following have shipped. */
@@ -78,7 +80,8 @@ final class FileFollower implements Closeable {
                 .orElse(0);
         FileStatus status = listing.live();
         if (status == null) {
-            return new FollowCheckpoint(new Origin(horizonNs, 0, ""), horizonNs, false, List.of(), null);
+            return new FollowCheckpoint(
+                    new Origin(horizonNs, 0, ""), horizonNs, false, List.of(), List.of(), List.of(), null);
         }
         try (LogFile file = LogFile.open(status)) {
             return new FollowCheckpoint(
@@ -86,7 +89,13 @@ final class FileFollower implements Closeable {
                     horizonNs,
                     false,
                     List.of(),
-                    new Cursor(status.inode(), status.modifiedNs(), positionFinder.findShippedPosition(status)));
+                    List.of(),
+                    List.of(),
+                    new Cursor(
+                            status.inode(),
+                            status.createdNs(),
+                            status.modifiedNs(),
+                            positionFinder.findShippedPosition(status)));
         }
     }
 
@@ -227,16 +236,19 @@ final class FileFollower implements Closeable {
                 intactFiles.put(file.getCursor(), file);
             }
         }
-        RotationListing listing = RotationListing.read(path);
+        RotationListing currentListing = RotationListing.read(path);
         var nextFiles = new ArrayList<TrackedFile>();
-        try (LogFile liveFile = listing.live() == null ? null : LogFile.open(listing.live())) {
+        try (LogFile liveFile = currentListing.live() == null ? null : LogFile.open(currentListing.live())) {
             // The resolver reads the live file several times, so a truncation in between invalidates its result.
             ReadPosition liveEnd = liveFile == null ? ReadPosition.START : liveFile.sampleEnd();
+            KnownFileMatcher.Result matched = KnownFileMatcher.matchFiles(checkpoint, currentListing);
+            RotationListing listing = matched.listing();
             Resolution resolution = RotationResolver.resolve(checkpoint, listing, openFileSizes);
             openFiles(resolution, listing, intactFiles, nextFiles);
             boolean wasTruncated = liveFile != null && liveFile.compare(liveEnd) != LogFile.Match.FULL;
             if (!wasTruncated && listing.hasSameFiles(RotationListing.read(path))) {
                 applyResolution(resolution, listing, checkpoint, intactFiles, nextFiles);
+                knownFiles = matched.knownFiles();
             }
         } catch (NoSuchFileException e) {
             return false;
@@ -336,6 +348,8 @@ final class FileFollower implements Closeable {
         }
         lastEmptyLiveStatus = null;
         undecidedFiles = resolution.undecidedFiles();
+        pendingCopyTimes =
+                resolution.pendingCopies().stream().map(FileStatus::modifiedNs).toList();
         recovered = null;
         needsResolution = false;
     }
@@ -349,6 +363,8 @@ final class FileFollower implements Closeable {
                 origin,
                 horizonNs,
                 !undecidedFiles.isEmpty(),
+                pendingCopyTimes,
+                knownFiles,
                 rotated.stream().map(TrackedFile::getCursor).toList(),
                 live == null ? null : live.getCursor());
     }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param horizonNs a rotated file that has no cursor, and was not modified after this time, has nothing to ship
  * @param hasUndecidedFile whether an empty rotated file has no cursor, as it could be a copy in progress
+ * @param pendingCopyTimes the modification times of copies that await the truncation. The horizon does not cover them.
+ * @param knownFiles the rotated files in the directory that are not empty, oldest first
  * @param rotated oldest first
  * @param live the file at the path itself, or null if there was none
  */
@@ -15,14 +17,21 @@ record FollowCheckpoint(
         Origin origin,
         long horizonNs,
         boolean hasUndecidedFile,
+        List<Long> pendingCopyTimes,
+        List<KnownFile> knownFiles,
         List<Cursor> rotated,
         @Nullable Cursor live) {
+    /** Returns whether the rotated file {@code status} can have lines to ship, although it has no cursor. */
+    boolean canBeUnfinished(FileStatus status) {
+        return status.modifiedNs() > horizonNs || pendingCopyTimes.contains(status.modifiedNs());
+    }
+
     /**
      * The position in one file.
      *
      * @param startedNs the file's modification time when reading began. Older files are unlikely to be its copy.
      */
-    record Cursor(long inode, long startedNs, ReadPosition position) {}
+    record Cursor(long inode, long createdNs, long startedNs, ReadPosition position) {}
 
     /**
      * The log at the start of the first run, which excludes the files that had been rotated by then.

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
@@ -72,10 +73,31 @@ final class LogFile implements Closeable {
 
     /** A gzip file ends with the size of its content, modulo 2^32. */
     boolean isArchiveOfSize(long size) throws IOException {
-        ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        return isGzip
-                && channel.read(trailer, Math.max(0, getSize() - Integer.BYTES)) == Integer.BYTES
-                && trailer.getInt(0) == (int) size;
+        return isGzip && readTrailerSize() == (int) size;
+    }
+
+    int readTrailerSize() throws IOException {
+        return readIntBeforeEnd(Integer.BYTES);
+    }
+
+    /** Returns the CRC-32 of the content of a gzip file. */
+    int readTrailerChecksum() throws IOException {
+        return readIntBeforeEnd(2 * Integer.BYTES);
+    }
+
+    /** Returns the CRC-32 of the content in {@code [start, end)}, or of the part before its end or a corruption. */
+    int computeChecksum(long start, long end) throws IOException {
+        var checksum = new CRC32();
+        try {
+            InputStream content = new CheckedInputStream(openContent(start), checksum);
+            byte[] buffer = new byte[(int) Math.min(end - start, VERIFICATION_BUFFER_SIZE)];
+            for (long offset = start; offset < end; offset += buffer.length) {
+                content.readNBytes(buffer, 0, (int) Math.min(end - offset, buffer.length));
+            }
+        } catch (EOFException | ZipException e) {
+            // The follower reports a corrupt archive if it has to read it.
+        }
+        return (int) checksum.getValue();
     }
 
     /** Returns the offset in the raw file at which the latest read ended. Thread-safe. */
@@ -171,6 +193,12 @@ final class LogFile implements Closeable {
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    private int readIntBeforeEnd(int distance) throws IOException {
+        ByteBuffer value = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        channel.read(value, Math.max(0, getSize() - distance));
+        return value.getInt(0);
     }
 
     /** Returns fewer than {@code length} characters if the content ends, or is corrupt, before that. */

@@ -1,5 +1,6 @@
 package io.edgetopk.client.ship;
 
+import io.edgetopk.client.ship.FollowCheckpoint.Cursor;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param live the file at the path itself
  * @param rotated the files with names such as {@code access.log.2.gz} or {@code access.log-20270107}, oldest first
  * @param others all other files, one of which can be the log after a rename by hand
+ * @param hasBirthTimes whether a file of the log has a birth time that is not merely its modification time
  */
-record RotationListing(@Nullable FileStatus live, List<FileStatus> rotated, List<FileStatus> others) {
+record RotationListing(
+        @Nullable FileStatus live, List<FileStatus> rotated, List<FileStatus> others, boolean hasBirthTimes) {
     static RotationListing read(Path path) throws IOException {
         FileStatus live = FileStatus.read(path);
         var rotated = new ArrayList<FileStatus>();
@@ -36,12 +40,19 @@ record RotationListing(@Nullable FileStatus live, List<FileStatus> rotated, List
             throw e.getCause();
         }
         rotated.sort(Comparator.comparing(FileStatus::path, RotationNames.createAgeComparator(path)));
-        return new RotationListing(live, rotated, others);
+        boolean hasBirthTimes = Stream.concat(Stream.ofNullable(live), rotated.stream())
+                .anyMatch(status -> status.createdNs() != status.modifiedNs());
+        return new RotationListing(live, rotated, others, hasBirthTimes);
     }
 
     /** Returns whether both listings have the same inodes under the log's names, and the same empty ones. */
     boolean hasSameFiles(RotationListing other) {
         return describeFiles().equals(other.describeFiles());
+    }
+
+    /** Returns whether the birth time proves that {@code file} is not the file of {@code cursor}. */
+    boolean reusesInode(FileStatus file, Cursor cursor) {
+        return hasBirthTimes && file.createdNs() != cursor.createdNs();
     }
 
     private List<String> describeFiles() {

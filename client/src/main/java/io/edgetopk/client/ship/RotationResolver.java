@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  * identity, an inode can be reused, and two files can start alike, so the evidence is used in this order:
  *
  * <ol>
- *   <li>A renamed file: the same inode and the same fingerprint.
+ *   <li>A renamed file: the same inode, birth time and fingerprint.
  *   <li>A copy or an archive: the oldest rotated file with the fingerprint that is not older than the cursor. A file
  *       that the live file still contains in full is not a rotation: {@code copytruncate} has not truncated yet.
  *   <li>The live file, if it has the same inode and the same fingerprint.
  * </ol>
  *
  * <p>A rotated file that no cursor claims is new if it was modified after the horizon and its name is newer than the
- * names of the claimed files.
+ * names of the claimed files. The modification times are those that {@link KnownFileMatcher} has restored.
  */
 final class RotationResolver {
     /** The archive of a larger open file is identified by its first bytes and its size alone. */
@@ -54,8 +55,13 @@ final class RotationResolver {
      * @param claims in the order of the cursors
      * @param newFiles rotated files to read from the start, oldest first
      * @param undecidedFiles empty rotated files, each of which can become a copy of the live file or get late writes
+     * @param pendingCopies copies that the live file still contains
      */
-    record Resolution(List<Claim> claims, List<FileStatus> newFiles, List<FileStatus> undecidedFiles) {}
+    record Resolution(
+            List<Claim> claims,
+            List<FileStatus> newFiles,
+            List<FileStatus> undecidedFiles,
+            List<FileStatus> pendingCopies) {}
 
     private final FollowCheckpoint checkpoint;
     private final RotationListing listing;
@@ -63,6 +69,7 @@ final class RotationResolver {
     private final List<Cursor> cursors;
     private final IdentityHashMap<Cursor, Claim> claims = new IdentityHashMap<>();
     private final Set<FileStatus> claimedFiles = new HashSet<>();
+    private final List<FileStatus> pendingCopies = new ArrayList<>();
 
     /** Known once the cursors are resolved. Also true if there was no live file. */
     private boolean isPreviousLiveFileMissing;
@@ -96,11 +103,11 @@ final class RotationResolver {
             claimRenamedFile(cursor);
         }
         for (Cursor cursor : started) {
-            claimCopy(cursor, cursor.startedNs());
+            claimCopy(cursor, file -> file.modifiedNs() >= cursor.startedNs());
         }
         // A copy can be older than its cursor: reading began before the truncation, or logrotate backdated the archive.
         for (Cursor cursor : started) {
-            claimCopy(cursor, checkpoint.horizonNs() + 1);
+            claimCopy(cursor, checkpoint::canBeUnfinished);
         }
         for (Cursor cursor : cursors) {
             claimRenamedFile(cursor); // Now also the cursors that have no fingerprint, and match any content.
@@ -115,7 +122,7 @@ final class RotationResolver {
                 .filter(file -> file.size() == 0 && canBeCopyOfLiveFile(file))
                 .toList();
         newFiles.removeAll(undecidedFiles);
-        return new Resolution(orderedClaims, newFiles, undecidedFiles);
+        return new Resolution(orderedClaims, newFiles, undecidedFiles, pendingCopies);
     }
 
     private void claimRenamedFile(Cursor cursor) throws IOException {
@@ -137,13 +144,26 @@ final class RotationResolver {
             if (file.inode() != cursor.inode() || !canClaim(cursor, file)) {
                 continue;
             }
+            // The birth time is not checked for the live file: a false mismatch would count all of it again.
+            boolean trustsInode = file.equals(listing.live()) || openFileSizes.containsKey(cursor);
+            if (!trustsInode && (listing.reusesInode(file, cursor) || isCopyOfOlderFile(file, cursor))) {
+                continue;
+            }
             boolean isSameFile = cursor.position().hasContent()
                     ? LogFile.compare(file, cursor.position()) == Match.FULL
-                    : file.equals(listing.live()) || openFileSizes.containsKey(cursor) || !isCopyOfLiveFile(file);
+                    : trustsInode || !isCopyOfLiveFile(file);
             if (isSameFile) {
                 addClaim(cursor, file, Kind.SAME_FILE);
             }
         }
+    }
+
+    /** Detects a reused inode without birth times, if the content of {@code file} was listed with another inode. */
+    private boolean isCopyOfOlderFile(FileStatus file, Cursor cursor) {
+        return file.modifiedNs() < cursor.startedNs()
+                && checkpoint.knownFiles().stream()
+                        .anyMatch(known ->
+                                known.originalModifiedNs() == file.modifiedNs() && known.inode() != file.inode());
     }
 
     /** Returns whether {@code file} is a copy that {@code copytruncate} has made, and the live file still contains. */
@@ -165,13 +185,13 @@ final class RotationResolver {
                         || file.modifiedNs() > listing.live().modifiedNs());
     }
 
-    private void claimCopy(Cursor cursor, long minModifiedNs) throws IOException {
+    private void claimCopy(Cursor cursor, Predicate<FileStatus> isRecent) throws IOException {
         boolean isTruncatable = cursor.equals(checkpoint.live()) && isLiveInodeUnchanged();
         Long openSize = isTruncatable ? null : openFileSizes.get(cursor);
         FileStatus shorterCopy = null;
         for (FileStatus file : listing.rotated()) {
             if (!canClaim(cursor, file)
-                    || file.modifiedNs() < minModifiedNs
+                    || !isRecent.test(file)
                     || checkpoint.origin().excludesFile(file)
                     || isCopyOfLiveFile(file)) {
                 continue;
@@ -217,11 +237,11 @@ final class RotationResolver {
         var newFiles = new ArrayList<FileStatus>();
         for (FileStatus file :
                 listing.rotated().subList(firstNewIndex, listing.rotated().size())) {
-            boolean isRecent = file.modifiedNs() > checkpoint.horizonNs()
+            boolean isRecent = checkpoint.canBeUnfinished(file)
                     || unreadFileTimes.contains(file.modifiedNs())
                     || (checkpoint.hasUndecidedFile() && file.size() == 0);
-            if (isRecent && !claimedFiles.contains(file) && !isCopyOfLiveFile(file)) {
-                newFiles.add(file);
+            if (isRecent && !claimedFiles.contains(file)) {
+                (isCopyOfLiveFile(file) ? pendingCopies : newFiles).add(file);
             }
         }
         return newFiles;

@@ -213,11 +213,21 @@ public final class Shipper {
         for (Path livePath : RotationNames.listLivePaths(status.path())) {
             StateFile.Content<FollowCheckpoint> content =
                     states.getFollowState(livePath).load();
-            if (content != null && content.state().checkpoint().origin().includesFile(status, head)) {
+            if (content != null && isFollowedFile(content.state().checkpoint(), livePath, status, head)) {
                 return livePath;
             }
         }
         return null;
+    }
+
+    private static boolean isFollowedFile(FollowCheckpoint checkpoint, Path livePath, FileStatus status, String head)
+            throws IOException {
+        FileStatus original =
+                KnownFileMatcher.matchFiles(checkpoint, RotationListing.read(livePath)).listing().rotated().stream()
+                        .filter(file -> file.inode() == status.inode())
+                        .findFirst()
+                        .orElse(status);
+        return checkpoint.origin().includesFile(original, head);
     }
 
     private static InterruptedIOException convertInterrupt() {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param <C> the type of the checkpoint
  */
 final class StateFile<C> {
-    private static final byte[] HEADER = "edgetopk ship state, version 2\n".getBytes(UTF_8);
+    private static final byte[] HEADER = "edgetopk ship state, version 3\n".getBytes(UTF_8);
 
     private final Path path;
     private final String logId;
@@ -79,7 +79,7 @@ final class StateFile<C> {
         }
         int end = bytes.length - Integer.BYTES;
         if (!ByteArrays.startsWith(bytes, 0, end, HEADER)) {
-            throw new IOException(path + " is not a ship state file of version 2");
+            throw new IOException(path + " is not a ship state file of version 3");
         }
         var checksum = new CRC32C();
         checksum.update(bytes, 0, end);

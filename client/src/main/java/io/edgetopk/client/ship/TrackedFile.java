@@ -48,7 +48,7 @@ final class TrackedFile implements Closeable {
     }
 
     Cursor getCursor() {
-        return new Cursor(status.inode(), startedNs, reader.getPosition());
+        return new Cursor(status.inode(), status.createdNs(), startedNs, reader.getPosition());
     }
 
     long getSize() throws IOException {

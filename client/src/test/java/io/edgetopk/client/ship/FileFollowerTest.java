@@ -1,6 +1,7 @@
 package io.edgetopk.client.ship;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.FakeSite;
@@ -9,6 +10,7 @@ import io.edgetopk.client.format.WholeLineParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test calls {@link FileFollower#poll} itself, so it decides what happens between two polls. */
@@ -234,6 +237,178 @@ class FileFollowerTest {
         assertCounted("a\n");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void ignoresANewModificationTimeOfAFinishedArchive(boolean isDown, boolean isReplaced) throws IOException {
+        createFollower(Duration.ZERO);
+        log.append("a\n");
+        assertCounted("a\n");
+        log.rotateByRename();
+        log.compress(".1");
+        assertCounted("a\n");
+        stopIf(isDown);
+        if (isReplaced) {
+            log.replaceWithCopy(".1.gz");
+        } else {
+            log.touch(".1.gz");
+        }
+        log.append("b\n");
+        assertCounted("a\nb\n");
+    }
+
+    @Test
+    void ignoresATouchOfAllFiles() throws IOException {
+        log.append("old\n");
+        log.rotateByCopy();
+        assertCounted("");
+        log.touch(".1");
+        log.touch("");
+        assertCounted("");
+    }
+
+    /** Above 1 MiB, a plain file and its archive have different checksums. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1100})
+    void recognizesATouchedFileAfterCompressionAndDecompression(int lineCount) throws IOException {
+        String lines = LONG_HEADER.repeat(lineCount) + "old\n";
+        log.append(lines);
+        log.rotateByRename();
+        assertCounted("");
+        stopFollower();
+        log.touch(".1");
+        log.rotateByRename();
+        log.compress(".2");
+        assertCounted("");
+        stopFollower();
+        log.appendTo(".2", lines);
+        Files.delete(log.getPath(".2.gz"));
+        assertCounted("");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1100})
+    void doesNotTakeAGenerationOfEqualHeadAndSizeForATouchedFile(int lineCount) throws IOException {
+        String lines = LONG_HEADER.repeat(lineCount);
+        log.append(lines + "a\n");
+        log.rotateByRename();
+        assertCounted("");
+        stopFollower();
+        log.append(lines + "b\n");
+        log.rotateByRename();
+        log.compress(".1");
+        Files.delete(log.getPath(".2"));
+        log.rotateByRename();
+        assertCounted(lines + "b\n");
+    }
+
+    /** Each rotation deletes a file with the content of the new one, which can also get its inode. */
+    @ParameterizedTest
+    @CsvSource({"1, 1, false", "1, 1, true", "1, 2, false", "2, 1, true", "2, 2, false", "2, 2, true", "3, 2, true"})
+    void countsAGenerationThatRepeatsADeletedOne(int retainedCount, int rotationCount, boolean usesCopy)
+            throws Exception {
+        log.append("");
+        int expectedCount = 0;
+        for (int run = 0; run < 5; run++) {
+            assertCounted("same\n".repeat(expectedCount));
+            stopFollower();
+            waitForClockTick();
+            for (int rotation = 0; rotation < rotationCount; rotation++) {
+                Files.deleteIfExists(log.getPath("." + retainedCount + ".gz"));
+                log.append("same\n");
+                if (usesCopy) {
+                    log.rotateByCopy();
+                } else {
+                    log.rotateByRename();
+                }
+                log.compress(".1");
+            }
+            expectedCount += Math.min(retainedCount, rotationCount);
+        }
+    }
+
+    @Test
+    void countsAGenerationThatRepeatsADeletedOneAfterARetainedOne() throws Exception {
+        for (String line : List.of("a\n", "b\n")) {
+            log.append(line);
+            log.rotateByCopy();
+        }
+        assertCounted("");
+        waitForClockTick();
+        Files.delete(log.getPath(".2"));
+        log.append("a\n");
+        log.rotateByCopy();
+        log.append("c\n");
+        assertCounted("a\nc\n");
+    }
+
+    /** The touched archive moves the horizon past the copy, before all of the live file is read. */
+    @Test
+    void readsACopyThatIsOlderThanATouchedArchive() throws IOException {
+        log.append("");
+        assertCounted("");
+        stopFollower();
+        log.append("a\n");
+        log.rotateByCopy();
+        log.compress(".1");
+        String lines = LONG_HEADER.repeat(4000);
+        log.append(lines);
+        log.copyToRotatedFile();
+        log.touch(".2.gz");
+        log.touch("");
+        for (int i = 0; i < 3; i++) {
+            follower.poll();
+        }
+        log.truncate();
+        assertCounted("a\n" + lines);
+    }
+
+    @Test
+    void doesNotCountACopyTwiceThatReusesTheInodeOfAnEmptyLiveFile() throws Exception {
+        log.append("");
+        assertCounted("");
+        stopFollower();
+        waitForClockTick();
+        long inode = FileStatus.read(log.getPath("")).inode();
+        Path deleted = Files.move(log.getPath(""), log.getPath(".deleted"));
+        log.append("a\n");
+        Files.delete(deleted);
+        createFileWithInode(".1", inode);
+        log.appendTo(".1", "a\n");
+        log.append("b\n");
+        assertCounted("a\nb\n");
+        log.truncate();
+        assertCounted("a\nb\n");
+    }
+
+    /** Only the birth time of the rotated file differs from the previous test. */
+    @Test
+    void countsARenamedUnreadFileThatTheLiveFileRepeats() throws IOException {
+        log.append("");
+        assertCounted("");
+        stopFollower();
+        log.append("a\n");
+        log.rotateByRename();
+        log.append("a\nb\n");
+        assertCounted("a\na\nb\n");
+    }
+
+    @Test
+    void doesNotContinueInAnOlderFileThatReusesTheInodeAndStartsAlike() throws Exception {
+        log.append("header\nold\n");
+        log.rotateByRename();
+        log.append("header\n");
+        assertCounted("header\n");
+        stopFollower();
+        waitForClockTick();
+        long inode = FileStatus.read(log.getPath("")).inode();
+        log.append("a\n");
+        log.rotateByRename();
+        log.compress(".1");
+        createFileWithInode(".2", inode);
+        log.appendTo(".2", "header\nold\n");
+        assertCounted("header\na\n");
+    }
+
     @Test
     void recognizesTheArchiveOfALargeOpenFile() throws IOException {
         String lines = LONG_HEADER.repeat(1100);
@@ -363,6 +538,23 @@ class FileFollowerTest {
         }
         rotator.get();
         assertCounted(expected.toString());
+    }
+
+    /** Skips the test unless the file system reuses the free {@code inode}, as ext4 does. */
+    private void createFileWithInode(String suffix, long inode) throws IOException {
+        for (int i = 0; i < 1000; i++) {
+            Path candidate = Files.createFile(log.getPath(".unused" + i));
+            if (FileStatus.read(candidate).inode() == inode) {
+                Files.move(candidate, log.getPath(suffix), StandardCopyOption.ATOMIC_MOVE);
+                return;
+            }
+        }
+        abort("the file system did not reuse inode " + inode);
+    }
+
+    /** Birth times come from the kernel's coarse clock. */
+    private static void waitForClockTick() throws InterruptedException {
+        Thread.sleep(25);
     }
 
     private void stopIf(boolean isDown) throws IOException {

@@ -132,6 +132,21 @@ class RotatedFileShippingTest {
     }
 
     @Test
+    void shipsATouchedFileThatFollowingExcluded() throws IOException {
+        log.append("old\n");
+        log.rotateByRename();
+        log.append("a\n");
+        follower.pollUntilIdle();
+        follower.close();
+        log.touch(".1");
+        follower.pollUntilIdle();
+        follower.close();
+        assertThat(site.getKeys()).containsExactly("a");
+        shipFile(".1");
+        assertThat(site.getKeys()).containsExactly("a", "old");
+    }
+
+    @Test
     void followsFromWhereARunWithoutFollowingStopped() throws IOException {
         log.append("old\n");
         log.rotateByRename();

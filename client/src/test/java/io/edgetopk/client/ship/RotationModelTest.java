@@ -24,8 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Seeded histories of writes, renames, copytruncate, compression, deletion and crashes. In the end the site must have
- * each written line as often as it was written. {@code -DfirstSeed=M -Dseeds=N} runs other seeds.
+ * Seeded histories of writes, renames, copytruncate, compression, deletion, changed modification times and crashes. In
+ * the end the site must have each written line as often as it was written. {@code -DfirstSeed=M -Dseeds=N} runs other
+ * seeds.
  */
 @Timeout(60)
 class RotationModelTest {
@@ -48,6 +49,12 @@ class RotationModelTest {
     private final StringBuilder expected = new StringBuilder();
     private final StringBuilder history = new StringBuilder();
     private Random random;
+
+    /** Separate from {@link #random}, so that the other actions of a seed do not depend on it. */
+    private Random touchRandom;
+
+    private int touchPercent;
+    private boolean canWriteLate;
     private TestLog log;
     private Shipper shipper;
     private boolean usesCopy;
@@ -90,6 +97,7 @@ class RotationModelTest {
                 }
                 default -> pollFollower();
             }
+            touchRandomFiles();
             recordStep(step, action);
         }
         follower.pollUntilIdle();
@@ -113,6 +121,7 @@ class RotationModelTest {
                 }
                 default -> shipRandomFile();
             }
+            touchRandomFiles();
             recordStep(step, action);
         }
         if (random.nextBoolean()) {
@@ -125,6 +134,8 @@ class RotationModelTest {
 
     private void createModel(int seed) throws IOException {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
+        touchRandom = new Random(~seed * 0x9E3779B97F4A7C15L);
+        touchPercent = List.of(0, 10, 30, 60).get(touchRandom.nextInt(4));
         Duration rotationWait = random.nextBoolean() ? Duration.ZERO : Duration.ofHours(1);
         usesCopy = random.nextBoolean();
         compressedSuffix = List.of(".1", ".2", ".none").get(random.nextInt(3));
@@ -154,7 +165,7 @@ class RotationModelTest {
     }
 
     private void appendLateLine(int index) throws IOException {
-        if (!usesCopy && Files.exists(log.getPath(".1"))) {
+        if (canWriteLate && Files.exists(log.getPath(".1"))) {
             log.appendTo(".1", "late " + index + "\n");
             expected.append("late ").append(index).append('\n');
         }
@@ -169,17 +180,39 @@ class RotationModelTest {
     private void rotateLog(Step concurrentStep) throws IOException {
         if (usesCopy) {
             log.copyToRotatedFile();
+            touchRandomFiles();
             if (random.nextBoolean()) {
                 concurrentStep.run();
             }
             log.truncate();
         } else {
             log.rotateByRename();
+            canWriteLate = true;
         }
         if (random.nextBoolean()) {
             concurrentStep.run();
         }
         log.compress(compressedSuffix);
+    }
+
+    /** Changes the modification time of one file or of all, in random order, and replaces some with copies. */
+    private void touchRandomFiles() throws IOException {
+        if (touchRandom.nextInt(100) >= touchPercent) {
+            return;
+        }
+        var files = new ArrayList<>(log.listFiles());
+        Collections.shuffle(files, touchRandom);
+        for (Path file : files.subList(0, touchRandom.nextInt(4) == 0 ? files.size() : 1)) {
+            String suffix = file.toString().substring(log.getPath("").toString().length());
+            if (!suffix.isEmpty() && touchRandom.nextInt(3) == 0) {
+                log.replaceWithCopy(suffix);
+                canWriteLate &= !suffix.equals(".1"); // The writer's descriptor refers to the replaced inode.
+                history.append("replaced access.log").append(suffix).append('\n');
+            } else if (!suffix.isEmpty() || Files.size(file) > 0) { // An empty live file would look truncated.
+                log.touch(suffix);
+                history.append("touched access.log").append(suffix).append('\n');
+            }
+        }
     }
 
     /** Frees inodes for reuse. The caller has shipped every line. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -109,6 +110,13 @@ final class TestLog {
         }
         clock = clock.plusSeconds(1);
         Files.setLastModifiedTime(getPath(suffix), FileTime.from(clock));
+    }
+
+    /** Replaces the file with a copy that has another inode and a new modification time. */
+    void replaceWithCopy(String suffix) throws IOException {
+        Path copy = Files.copy(getPath(suffix), path.resolveSibling("copy"));
+        Files.move(copy, getPath(suffix), StandardCopyOption.ATOMIC_MOVE);
+        touch(suffix);
     }
 
     private void shiftRotatedFiles() throws IOException {
