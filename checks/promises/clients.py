@@ -99,14 +99,17 @@ class Clients:
         for producer in self.producers:
             self.start_thread(producer.run_loop, self.stop_event)
         for index, node in enumerate(cluster.coordinators):
-            # The short timeout keeps a recent request queued at a paused replica; the long one keeps an early request.
-            self.start_thread(self.poll_answers, node, "topk", 0.7)
-            self.start_thread(self.poll_answers, node, "topk", 15.0)
-            self.start_thread(self.poll_answers, node, "reachable", 1.5)
+            self.start_pollers(node)
             self.start_thread(self.read_streams, cluster.coordinators, index, index > 0, 0.0)
         self.start_thread(self.read_streams, cluster.coordinators, 0, False, 12.0)
         self.start_thread(self.read_streams, cluster.coordinators, 1, True, 12.0)
         self.start_thread(self.sample_load)
+
+    def start_pollers(self, node: Node) -> None:
+        # The short timeout keeps a recent request queued at a paused replica; the long one keeps an early request.
+        self.start_thread(self.poll_answers, node, "topk", 0.7)
+        self.start_thread(self.poll_answers, node, "topk", 15.0)
+        self.start_thread(self.poll_answers, node, "reachable", 1.5)
 
     def start_thread(self, target: Callable[..., None], *arguments: object) -> None:
         def run_target() -> None:
@@ -128,7 +131,7 @@ class Clients:
         connection = open_connection(node.url, timeout)
         path = "/v1/topk" if resource == "topk" else "/v1/topk/reachable"
         encodings = itertools.cycle(["identity", "gzip"])
-        while not self.stop_event.wait(0.04):
+        while not self.stop_event.wait(0.04) and not node.is_removed:
             start_time = time.monotonic()
             status, body = send_request(connection, path, headers={"Accept-Encoding": next(encodings)})
             self.record_read(f"{node.id}/{resource}/{timeout}", resource, start_time, status, body)

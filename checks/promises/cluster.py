@@ -33,6 +33,7 @@ class Node:
     command: list[str]
     process: subprocess.Popen[bytes] | None = None
     paused: bool = False
+    is_removed: bool = False
 
     def is_running(self) -> bool:
         return self.process.poll() is None if self.process else Path(f"/proc/{self.pid}").exists()

@@ -13,6 +13,7 @@ from clients import Clients
 from cluster import Cluster, wait_until
 from faults import Faults, drain_producers
 from history import Finding, History, Interval
+from membership_faults import MembershipFaults
 from mirror_faults import MirrorFaults
 
 RECOVERY_SECONDS = 3.0  # Two ticks, from the moment at which every node is ready.
@@ -38,6 +39,7 @@ SCENARIOS = [
     Scenario("churn", workloads.generate_churn, 3, 30, mirror_count=1, exact_counts=True, fault_type=MirrorFaults),
     Scenario("slow-links", workloads.generate_few_keys, 2, 24, link_kbit=64, fault_type=BurstFaults),
     Scenario("fast-links", workloads.generate_few_keys, 3, 24, link_kbit=1_000_000, fault_type=BurstFaults),
+    Scenario("membership", workloads.generate_churn, 2, 30, fault_type=MembershipFaults),
 ]
 
 
