@@ -25,13 +25,15 @@ receive while real processes fail, and compares that with a brute-force count.
 | Mirrors | Nothing is saved through an `unverified` mirror; a replaced process acknowledges nothing | `unverified`, `fencing` |
 | Operations, Protocol | Both ends of a link keep to `--link-kbit`, and the sites together to the leader's 8 MB/s | `link-rate`, `leader-rate` |
 | F3 | A site or the leader fails while a burst of new keys is being resolved | The rules of P2 and P3 |
+| Operations, Replication | `replicas set` replaces a dead follower, a live one or the leader. After a failure at any step, the same command completes it. Sites report with their old options | `membership`, `recovery`, and the rules of P1 to P4 |
+| Replication | A change with a silent or foreign new replica, or with no reachable majority, is refused with no effect | `membership` |
 
-Not checked: partitions, power loss, full disks, clock steps, membership changes, source offsets, JSON ingest, tokens, the
+Not checked: partitions, power loss, full disks, clock steps, changes of the number of replicas, source offsets, JSON ingest, tokens, the
 halving of the leader's rate, and the freshness of the other sites while one is down. The clusters have 2 to 4 sites, at a few thousand events/s each.
 
 ## Runs
 
-Each run has four clusters, or six in the last three rows, on one shared machine with 32 cores. Delay is the largest age of an omitted event in a healthy
+Each run has four clusters, six from seed 70412 and seven from seed 80102, on one shared machine with 32 cores. Delay is the largest age of an omitted event in a healthy
 interval. Failover is the time from a leader's kill or pause to a live answer with every earlier event.
 
 | Commit | Seed | Faults | Events | Answers | Load average | Safety | Timing misses | Delay | Failover | Messages per event |
@@ -43,8 +45,10 @@ interval. Failover is the time from a leader's kill or pause to a live answer wi
 | e8c48ad | 70412 | 104 | 21.3 M | 227,769 | 21-102 | No violation; finding 2 | 0 | 1.67 s | 1.04 s | 0.02-0.04% |
 | 975320d | 70415 | 106 | 21.5 M | 238,772 | 15-70 | No violation; finding 2 | 0 | 1.60 s | 1.63 s | 0.02-0.03% |
 | c01d4b2 | 70416 | 106 | 21.2 M | 248,913 | 10-46 | No violation; finding 2 | 0 | 1.54 s | 0.95 s | 0.02-0.03% |
+| a85bf98 | 80102 | 114 | 24.7 M | 257,282 | 28-92 | No violation; finding 2. **Liveness failed**: findings 6 and 7 | 0 | 1.78 s | 1.43 s | 0.03-0.05% |
 
-The first run reached its time limit before 18 of its 72 faults. The checker also plants errors (16, now 20) in each history, such as
+The first run reached its time limit before 18 of its 72 faults. Seed 80102 was confined to 14 cores, and its two failures left 14 faults
+unrun. The checker also plants errors (16, now 20) in each history, such as
 swapped ranks, an old version and a batch counted twice. It reported all of them in each cluster of the later runs.
 
 ## Findings
@@ -89,6 +93,19 @@ consecutive versions, with gzip up to 10, where the answers have long keys. With
    report only 200 ms beyond its round trip while the ranking is unproved. To reproduce it, set `MAX_BURST_BYTES` to 16,000,000
    and run `--seed 70414 --scenario fast-links`.
 
+## Membership changes
+
+The `membership` scenario was written with knowledge of the source, but uses only the documented commands. It has 22 faults.
+
+6. **Open: the group stops if the new replica is killed while it replaces a dead one.** The addition makes four members, of which
+   one is dead, so an election needs the new one. Ratis lets a restarted replica vote only if its log shows it as a member,
+   in both halves of a joint membership. `force-recovery` succeeds, but no leader is elected. The fault failed with seeds 80102, 80103
+   and 80104. With 80104 it was moved to the end, and the other 21 passed: 3.1 M events, 77,859 answers, no safety violation.
+   The first form of the scenario drew the moment of each failure from the seed, and missed this one (80101). Each fault now names its moment.
+7. **Open: `state_limit` in the third burst of `fast-links`** (80102, `burst, kill site`). The answer stayed blocked for 56 s, until
+   the check's timeout, and sites were marked unreachable as in finding 5. The bursts held 27,000 keys, but the coordinator tracked
+   38,265 entries. Probably a site's share also holds other sites' watched keys, which `MAX_BURST_BYTES` does not allow for; not confirmed.
+
 ## Review of changed fault tests
 
 | Change | Safety | Availability that it gave up |
@@ -100,3 +117,4 @@ consecutive versions, with gzip up to 10, where the answers have long keys. With
 | `checks/promises` skipped if it saw `unverified` | As strict, but it checked nothing new. It now requires that state, and a constant watermark for 4 s | In Mirrors |
 | `rebuiltClusterKeepsGenerationsAndLostLogs` (8996bb7) | The old value, 2, was the bug. A lower bound replaced an equality; it is an equality again | None |
 | The simulator's 2 s for a link that is already retransmitting (9ed388f) | No safety check changed. The exempt links are fixed at the restart, and must end within the product's user timeout of 4 s. The planted bug that omits the probes is still caught | In [Simulator](../docs/simulator.md); within the 11 s of Guarantees |
+| `joiningReplicaSurvivesASilentLeaderAfterItsSnapshot` (a85bf98) | As strict about the new replica: it fails 3 of 3 runs with `JoinGuard` disabled. The old form needed a leader of two to keep leading without its follower | The request may end with an unknown outcome. Its success after the heal is no longer asserted |
