@@ -15,7 +15,7 @@ For a replacement of C by D, that allows this:
 2. A loses its majority, and is elected again with B's vote. It appends {A, B, D} and commits that with D alone.
 3. B and C, which know only {A, B, C}, elect a leader too.
 
-`MembershipTest.interruptedReplacementLosesNoWrite` does this, and both sides acknowledged a write in 16 of 16 runs. In
+A test does this (now `replacementLeavesOneMajority`), and both sides acknowledged a write in 16 of 16 runs. In
 production, two leaders would have published different content under one version. The simulator runs no Ratis, and no process
 test injected a fault during a replacement.
 
@@ -40,6 +40,32 @@ Ratis had refused a request in which half or more of the replicas were new. Sing
 now grow to three with one command. It had also stopped three new replicas that formed their own group from being added, but
 never one. The leader now probes each new replica first, and refuses one with another origin or with no current member among its peers.
 
+## What the first version missed
+
+It added first and removed last. An independent review then reproduced four faults, of which I had introduced the first.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| No leader, for good, if the new replica restarts while it replaces a dead one | Four members, one dead, need the new one's vote. Ratis starts a replica that its own log does not fully include in a state that refuses votes | Unreachable replicas leave first. And such a replica is started as a voter |
+| A restored replica loses a write after an interrupted removal | The new leader's first entry makes the uncommitted membership look stable, so the fence did not ask the removed replica | A report includes the old half of any uncommitted joint entry |
+| The same after an interrupted growth from two | The other member had only voted, and knew nothing of the third | Two members give no fence unless a log has an entry of their highest term |
+| No leader, for good, if the leader alone holds its own removal from a group of two; none until a restart if a follower holds its removal | Ratis closes a candidate that is no member | The leader transfers its leadership first. A non-member does not stand, and so stays to vote |
+
+Starting as a voter calls a private method of Ratis by reflection. A made-up heartbeat would also end that state, but would name
+a false leader, and the true one of that term would be refused. `replicaThatRestartsDuringItsAdditionVotes` guards the call
+against an upgrade of Ratis.
+
+Repeating the new tests showed two more. In 1 of 4 runs nobody was elected for 60 s: the new replica could not win, since the
+followers did not know it, but each of its pre-votes reset the timer of the old leader, who could. It now defers to an old
+member whose log is as long. In 2 of 24 the transfer failed, because the leader appended a commit marker after it had told the
+successor to stand; the transfer is now repeated.
+
+The review also found my first test flaky on overloaded cores: the leader could step down before it had appended the change.
+The tests now cut the appends at the joint entry itself, and use an election timeout of 1 s.
+
+Left: after the interrupted growth and the restore, the write is safe on the third replica, but the other two refuse to vote for
+a stranger. That group needs a rebuild, which loses no event.
+
 ## The test that failed
 
 It was wrong. It required the request to stay pending for 3 s and then succeed, while the new replica got a snapshot but no
@@ -49,4 +75,4 @@ In a warm JVM, a commit just after the snapshot postponed that check beyond the 
 
 The replacement keeps the faults and the 3 s. It asserts that the new replica stays alive with the old membership, that the
 request does not succeed meanwhile, and that the change completes after the heal without being sent again. It passed 16 of 16
-runs in a cold JVM and 16 of 16 in a warm one, and failed 8 of 8 with `JoinGuard` disabled.
+runs in a cold JVM and 16 of 16 in a warm one, and failed 8 of 8 with the guard against its candidacy disabled.

@@ -39,8 +39,7 @@ together picked overlapping free ports, since a port stays free until its node b
 A later CI run, at a load average above 100, failed in the replica replacement. The new replica had installed the leader's
 snapshot, whose membership did not include it yet. It then exited, and Ratis closes a candidate that is no member. A test that
 withholds heartbeats at that point reproduced the exit. A joining replica now starts no election until its own log makes it a
-member (`JoinGuard`). Not covered: a member that returns with an empty disk and receives a snapshot from before it joined could
-still exit in this way, and would need a restart.
+member (`CandidacyGuard`). [Changing the membership](membership-change.md) has the later findings.
 
 With every suite, `mvn verify` passed in 25 minutes on 2 cores that other jobs shared. The partition, disk-loss and mirror suites
 were 10 of those minutes, so they now run with `-Psystem`, as in CI. Crashes and pauses stay in the default run.

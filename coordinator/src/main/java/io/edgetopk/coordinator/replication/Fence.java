@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.replication;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,9 +25,15 @@ public record Fence(long term, LogPosition lastEntry) {
      */
     static Optional<Fence> derive(ReplicaReport self, Collection<ReplicaReport> peers, boolean mayOmitPeers) {
         Fence fence = cover(self, peers);
-        boolean isProved = findNewest(self, peers).memberships().stream()
-                .allMatch(membership -> includesAllMembers(membership.keySet(), self, peers)
-                        || (mayOmitPeers && intersectsEveryQuorum(membership.keySet(), peers, fence.term())));
+        List<Map<String, String>> memberships = findNewest(self, peers).memberships();
+        // A group of two can grow to three in a term that one member only voted in, and then commit without that
+        // member.
+        boolean mayHaveUnknownMember =
+                memberships.size() == 1 && memberships.get(0).size() == 2 && fence.lastEntry.term() < fence.term;
+        boolean isProved = !mayHaveUnknownMember
+                && memberships.stream()
+                        .allMatch(membership -> includesAllMembers(membership.keySet(), self, peers)
+                                || (mayOmitPeers && intersectsEveryQuorum(membership.keySet(), peers, fence.term())));
         return isProved ? Optional.of(fence) : Optional.empty();
     }
 

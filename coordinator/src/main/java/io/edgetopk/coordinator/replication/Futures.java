@@ -5,11 +5,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Operations that {@link CompletableFuture} lacks. */
 public final class Futures {
+    private static final long RETRY_INTERVAL_MS = 100;
     private static final Logger LOG = LoggerFactory.getLogger(Futures.class);
 
     private Futures() {}
@@ -37,6 +39,18 @@ public final class Futures {
                 .exceptionallyCompose(error -> error instanceof TimeoutException
                         ? failAsUnavailable(operation + " did not complete within " + timeoutMs + " ms")
                         : CompletableFuture.failedFuture(error));
+    }
+
+    /** Repeats {@code operation} after each failure, until {@code timeoutMs} has passed. */
+    static <T> CompletableFuture<T> retryOnFailure(Supplier<CompletableFuture<T>> operation, long timeoutMs) {
+        long deadlineMs = MonotonicClock.getNowMs() + timeoutMs;
+        return operation
+                .get()
+                .exceptionallyComposeAsync(
+                        error -> MonotonicClock.getNowMs() < deadlineMs
+                                ? retryOnFailure(operation, deadlineMs - MonotonicClock.getNowMs())
+                                : CompletableFuture.failedFuture(error),
+                        CompletableFuture.delayedExecutor(RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS));
     }
 
     static <T> CompletableFuture<T> failAsUnavailable(String message) {

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Takes the group, on its leader, to a requested membership by adding or removing one replica at a time.
@@ -22,14 +24,14 @@ final class MembershipChange {
     /** How long an added replica may take to answer a probe, since its process may still be starting. */
     private static final long START_TIMEOUT_MS = 15_000;
 
-    private static final long PROBE_INTERVAL_MS = 100;
+    /** How long the successor of a leader that leaves may take to be elected and to accept the request. */
+    private static final long SUCCESSOR_TIMEOUT_MS = 15_000;
 
     private final RaftNode node;
     private final PeerMonitor monitor;
     private final ReplicaReport leader;
     private final Map<String, String> current;
     private final Map<String, String> requested;
-    private final long startDeadlineMs = MonotonicClock.getNowMs() + START_TIMEOUT_MS;
 
     MembershipChange(RaftNode node, PeerMonitor monitor, ReplicaReport leader, Map<String, String> requested) {
         this.node = node;
@@ -39,8 +41,12 @@ final class MembershipChange {
         this.requested = requested;
     }
 
-    /** A refusal changes nothing. A failure can leave any step in place, and the same request then continues from it. */
-    CompletableFuture<CommitResult> run() {
+    /**
+     * A refusal changes nothing. A failure can leave any step in place, and the same request then continues from it.
+     *
+     * @param sendToLeader requests a membership from whichever replica leads
+     */
+    CompletableFuture<CommitResult> run(Function<Map<String, String>, CompletableFuture<CommitResult>> sendToLeader) {
         CompletableFuture<Optional<String>> refusal = CompletableFuture.completedFuture(Optional.empty());
         for (Map.Entry<String, String> replica : requested.entrySet()) {
             if (!current.containsKey(replica.getKey())) {
@@ -51,31 +57,50 @@ final class MembershipChange {
         }
         return refusal.thenCompose(reason -> reason.isPresent()
                 ? CompletableFuture.completedFuture(CommitResult.refuse(reason.get()))
-                : commitSteps());
+                : commitSteps()
+                        .thenCompose(result -> requested.containsKey(leader.id())
+                                ? CompletableFuture.completedFuture(result)
+                                : leaveGroup(() -> sendToLeader.apply(requested))));
     }
 
     /**
-     * Returns the memberships that follow {@code current}. Additions come first and unreachable replicas leave before
-     * reachable ones, so each has a reachable majority if {@code requested} has. The leader leaves last, and then stops.
+     * Returns the memberships that follow {@code current}, all with the leader. Unreachable replicas leave first, so that
+     * no step depends on a new replica, and the others last, so that none tolerates fewer failures than it has to.
      */
     static List<Map<String, String>> planSteps(
             Map<String, String> current, Map<String, String> requested, String leaderId, Set<String> reachableIds) {
+        Map<Boolean, List<String>> removedIdsByReachability = current.keySet().stream()
+                .filter(id -> !requested.containsKey(id) && !id.equals(leaderId))
+                .collect(Collectors.partitioningBy(reachableIds::contains));
+        var changedIds = new ArrayList<>(removedIdsByReachability.getOrDefault(false, List.of()));
+        requested.keySet().stream().filter(id -> !current.containsKey(id)).forEach(changedIds::add);
+        changedIds.addAll(removedIdsByReachability.getOrDefault(true, List.of()));
+
         var steps = new ArrayList<Map<String, String>>();
         var members = new TreeMap<>(current);
-        new TreeMap<>(requested).forEach((id, address) -> {
-            if (members.put(id, address) == null) {
-                steps.add(new TreeMap<>(members));
-            }
-        });
-        List<String> removedIds = members.keySet().stream()
-                .filter(id -> !requested.containsKey(id))
-                .sorted(Comparator.<String, Boolean>comparing(leaderId::equals).thenComparing(reachableIds::contains))
-                .toList();
-        for (String id : removedIds) {
-            members.remove(id);
+        for (String id : changedIds) {
+            members.compute(id, (key, address) -> requested.get(id));
             steps.add(new TreeMap<>(members));
         }
         return steps;
+    }
+
+    /**
+     * Lets a successor remove this replica. If a leader alone held its own removal, it could not be elected again, and
+     * would refuse its vote to the others. The sites have links to an old member, so one of those is preferred.
+     */
+    private CompletableFuture<CommitResult> leaveGroup(Supplier<CompletableFuture<CommitResult>> sendRequest) {
+        Set<String> reachableIds = monitor.getReports().keySet();
+        String successorId = Collections.max(
+                requested.keySet(),
+                Comparator.<String, Boolean>comparing(id -> !current.containsKey(id) || reachableIds.contains(id))
+                        .thenComparing(current::containsKey));
+        // A transfer fails if the leader appends a commit marker after it has told the successor to stand.
+        return Futures.retryOnFailure(
+                () -> node.getLeadership().isSelf()
+                        ? node.transferLeadership(successorId).thenCompose(ignored -> sendRequest.get())
+                        : sendRequest.get(),
+                SUCCESSOR_TIMEOUT_MS);
     }
 
     private CompletableFuture<CommitResult> commitSteps() {
@@ -93,16 +118,10 @@ final class MembershipChange {
 
     /** Returns why the replica cannot be added, or empty. */
     private CompletableFuture<Optional<String>> checkAddedReplica(String id, String address) {
-        return monitor.probePeer(id, address)
+        return Futures.retryOnFailure(() -> monitor.probePeer(id, address), START_TIMEOUT_MS)
                 .thenApply(this::describeForeignGroup)
-                .exceptionallyCompose(error -> MonotonicClock.getNowMs() < startDeadlineMs
-                        ? CompletableFuture.runAsync(
-                                        () -> {},
-                                        CompletableFuture.delayedExecutor(PROBE_INTERVAL_MS, TimeUnit.MILLISECONDS))
-                                .thenCompose(ignored -> checkAddedReplica(id, address))
-                        : CompletableFuture.completedFuture(Optional.of("new replica " + id + " did not answer within "
-                                + START_TIMEOUT_MS + " ms: "
-                                + Futures.unwrapError(error).getMessage())));
+                .exceptionally(error -> Optional.of("new replica " + id + " did not answer within " + START_TIMEOUT_MS
+                        + " ms: " + Futures.unwrapError(error).getMessage()));
     }
 
     /** Raft would take the logs of two groups for one wherever their terms and indexes coincide. */

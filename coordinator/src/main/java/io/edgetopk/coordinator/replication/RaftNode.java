@@ -2,6 +2,8 @@ package io.edgetopk.coordinator.replication;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -13,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -25,6 +29,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
@@ -34,6 +39,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
@@ -44,6 +50,7 @@ final class RaftNode implements Closeable {
     /** How long the leader waits for a replica that is being added. */
     static final int STAGING_TIMEOUT_MS = 20_000;
 
+    private static final int TRANSFER_TIMEOUT_MS = 3_000;
     private static final int SNAPSHOT_TIMEOUT_MS = 60_000;
     private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
     private static final RaftGroupId GROUP_ID =
@@ -58,6 +65,8 @@ final class RaftNode implements Closeable {
     /** Ratis blocks a submitter until the entry is appended. One thread also keeps the stamps in log order. */
     private final ExecutorService submitter =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("raft-submit"));
+
+    private boolean areElectionsPaused;
 
     RaftNode(
             ReplicaSettings settings,
@@ -83,6 +92,9 @@ final class RaftNode implements Closeable {
 
     void start() throws IOException {
         server.start();
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+            startAsVoter();
+        }
     }
 
     boolean isAlive() {
@@ -116,12 +128,19 @@ final class RaftNode implements Closeable {
         return stateMachine.getLastAppliedTermIndex().getIndex();
     }
 
-    /** Returns the current membership, followed by the previous one during a change. */
+    /**
+     * Returns the current membership, followed by the previous one during a change. A new leader's first entry drops the
+     * previous one from Ratis's view, although it can still elect and commit, so the uncommitted entries are searched too.
+     */
     List<Map<String, String>> getMemberships() {
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
         RaftConfiguration configuration = division.getRaftConf();
+        Collection<RaftPeer> previous = configuration.getPreviousPeers();
+        for (long index = configuration.getLogEntryIndex(); previous.isEmpty() && index > commitIndex; index--) {
+            previous = readPreviousPeers(index);
+        }
         Map<String, String> current = toAddresses(configuration.getCurrentPeers());
-        Map<String, String> previous = toAddresses(configuration.getPreviousPeers());
-        return previous.isEmpty() ? List.of(current) : List.of(current, previous);
+        return previous.isEmpty() ? List.of(current) : List.of(current, toAddresses(previous));
     }
 
     CompletableFuture<Void> awaitApplied(long logIndex) {
@@ -161,6 +180,17 @@ final class RaftNode implements Closeable {
                 new SetConfigurationRequest(clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), arguments)));
     }
 
+    /** Completes when {@code peerId} leads instead of this replica. Commands are refused meanwhile. */
+    CompletableFuture<CommitResult> transferLeadership(String peerId) {
+        return submitRequest(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                GROUP_ID,
+                CallId.getAndIncrement(),
+                RaftPeerId.valueOf(peerId),
+                TRANSFER_TIMEOUT_MS)));
+    }
+
     /** Returns whether this replica leads and {@code peerId} has answered an append within {@code maxAgeMs}. */
     boolean isReplicatingTo(String peerId, long maxAgeMs) {
         return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
@@ -169,12 +199,16 @@ final class RaftNode implements Closeable {
     }
 
     /** Sets whether this replica starts no election when the leader is silent. Blocks. */
-    void setElectionsPaused(boolean isPaused) {
+    synchronized void setElectionsPaused(boolean isPaused) {
+        if (isPaused == areElectionsPaused) {
+            return;
+        }
         long callId = CallId.getAndIncrement();
         LeaderElectionManagementRequest request = isPaused
                 ? LeaderElectionManagementRequest.newPause(clientId, server.getId(), GROUP_ID, callId)
                 : LeaderElectionManagementRequest.newResume(clientId, server.getId(), GROUP_ID, callId);
         submitRequest(() -> server.leaderElectionManagementAsync(request)).join();
+        areElectionsPaused = isPaused;
     }
 
     /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
@@ -205,6 +239,36 @@ final class RaftNode implements Closeable {
     public void close() throws IOException {
         submitter.shutdown();
         server.close();
+    }
+
+    /**
+     * Ratis leaves a replica that restarts during its addition or removal in a state that refuses votes until a leader
+     * contacts it. If the election needs that vote, none ever does. Ratis has no public way to end that state.
+     */
+    private void startAsVoter() {
+        // The division's lock holds back the election timer until the elections are paused.
+        synchronized (division) {
+            try {
+                Method startAsPeer = division.getClass().getDeclaredMethod("startAsPeer", RaftPeerRole.class);
+                startAsPeer.setAccessible(true);
+                startAsPeer.invoke(division, RaftPeerRole.FOLLOWER);
+            } catch (ReflectiveOperationException e) {
+                throw new LinkageError("cannot call startAsPeer of " + division.getClass(), e);
+            }
+            setElectionsPaused(true);
+        }
+    }
+
+    /** Returns the old half of the joint membership at {@code logIndex}, or nothing for any other entry. */
+    private List<RaftPeer> readPreviousPeers(long logIndex) {
+        try {
+            LogEntryProto entry = division.getRaftLog().get(logIndex);
+            return entry == null
+                    ? List.of()
+                    : ProtoUtils.toRaftPeers(entry.getConfigurationEntry().getOldPeersList());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the Raft log at logIndex=" + logIndex, e);
+        }
     }
 
     private void requestSnapshot() {

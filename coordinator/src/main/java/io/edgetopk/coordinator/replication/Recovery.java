@@ -105,7 +105,9 @@ final class Recovery {
                 Fence.findNewest(self, peers.values()).collectMembers().keySet());
         missingIds.removeAll(peers.keySet());
         missingIds.remove(self.id());
-        return "has started and waits for the term and log position of replicas " + missingIds;
+        return missingIds.isEmpty()
+                ? "finds no log of the latest term, which a third replica may have if one was being added"
+                : "has started and waits for the term and log position of replicas " + missingIds;
     }
 
     private void installFence(Fence fence) {

@@ -54,7 +54,7 @@ public final class Replica implements Closeable {
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
     private final Recovery recovery;
     private final RaftNode node;
-    private final JoinGuard joinGuard;
+    private final CandidacyGuard candidacyGuard;
     private final PeerMonitor monitor;
     private final ReadIndex readIndex;
     private final Set<Consumer<Throwable>> readCancellers = ConcurrentHashMap.newKeySet();
@@ -95,7 +95,7 @@ public final class Replica implements Closeable {
                 stateMachine,
                 () -> leadershipThread.execute(this::refreshLeadership),
                 (builder, types) -> addServices(builder, interceptors));
-        joinGuard = new JoinGuard(node);
+        candidacyGuard = new CandidacyGuard(node, settings.id());
         monitor = new PeerMonitor(settings, node, client, blockingExecutor);
         readIndex = new ReadIndex(settings, node, gate, client);
     }
@@ -236,7 +236,7 @@ public final class Replica implements Closeable {
     private CompletableFuture<CommitResult> changeMembership(Membership membership) {
         LOG.info("Changing the replicas to {}", membership.addresses());
         var change = new MembershipChange(node, monitor, createReport(), membership.addresses());
-        return Futures.limitDuration(change.run(), MEMBERSHIP_TIMEOUT_MS, "the membership change");
+        return Futures.limitDuration(change.run(this::setMembers), MEMBERSHIP_TIMEOUT_MS, "the membership change");
     }
 
     private <Q> CompletableFuture<CommitResult> callLeader(
@@ -261,10 +261,18 @@ public final class Replica implements Closeable {
     /** Returns why no request can be sent to a leader. */
     private Optional<String> findNoLeaderReason(Leadership current) {
         return recovery.getWaitReason()
+                .or(() -> isLeaving() ? Optional.of("is being removed from the group") : Optional.empty())
                 .or(() -> current.leaderId() == null
                         ? Optional.of("knows no leader in term " + current.term())
                         : Optional.empty())
                 .map(reason -> "replica " + settings.id() + " " + reason);
+    }
+
+    /** The joint membership is the last entry that a removed replica receives, so this stays true for it. */
+    private boolean isLeaving() {
+        List<Map<String, String>> memberships = node.getMemberships();
+        return !memberships.get(0).containsKey(settings.id())
+                && memberships.get(memberships.size() - 1).containsKey(settings.id());
     }
 
     private CompletableFuture<Long> commitBarrier() {
@@ -293,7 +301,7 @@ public final class Replica implements Closeable {
                     new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed"));
             return;
         }
-        joinGuard.resumeIfJoined(settings.id());
+        candidacyGuard.updateElections();
         Leadership current = node.getLeadership();
         Leadership previous = leadership;
         if (current.equals(previous)) {
@@ -315,7 +323,7 @@ public final class Replica implements Closeable {
             long startMs = MonotonicClock.getNowMs();
             Map<String, ReplicaReport> reports = monitor.probePeers(collectAddresses());
             ReplicaReport self = createReport();
-            joinGuard.pauseIfJoining(self, reports.values());
+            candidacyGuard.handleReports(self, reports.values());
             recovery.handleReports(self, reports, startMs);
             if (!recovery.isRecovered()) {
                 // The entry also starts the catch-up: an idle Ratis leader does not repair a shortened log.

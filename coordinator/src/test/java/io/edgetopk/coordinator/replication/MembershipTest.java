@@ -1,6 +1,5 @@
 package io.edgetopk.coordinator.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -104,41 +103,6 @@ class MembershipTest {
         assertThat(group.readValues(lagging)).containsExactly("value");
     }
 
-    /**
-     * The leader and the new replica are a majority of the requested membership, and the other two are a majority of
-     * the old one. The leader is elected again while its change is uncommitted, and Ratis then drops the old membership.
-     */
-    @Test
-    void interruptedReplacementLosesNoWrite() throws Exception {
-        group.startGroup("a", "b", "c");
-        String leader = group.awaitLeader();
-        String kept = group.getOtherPeers(leader).get(0);
-        String removed = group.getOtherPeers(leader).get(1);
-        List<String> members = List.of(leader, kept, "d");
-        group.startJoiningReplica("d", members);
-        members.forEach(id -> group.partitionReplicas(id, removed));
-        long term = group.getReplica(leader).createReport().term();
-        group.blockAppends(kept);
-        var unused = group.getReplica(leader).setMembers(group.getAddresses(members));
-        await().atMost(TestGroup.TIMEOUT)
-                .until(() -> group.getReplica("d").createReport().lastEntry().term() > term);
-
-        for (String id : List.of(leader, "d")) {
-            group.partitionReplicas(id, kept);
-        }
-        group.unblockAppends(kept);
-        group.unblockRequests(kept, removed);
-        group.unblockRequests(removed, kept);
-        group.writeValue(kept, "old majority");
-        assertThatThrownBy(group.getReplica(leader).submitCommand("new majority".getBytes(UTF_8))::get)
-                .hasCauseInstanceOf(UnavailableException.class);
-
-        group.healPartitions();
-        for (String id : List.of("a", "b", "c")) {
-            assertThat(group.readValues(id)).containsExactly("old majority");
-        }
-    }
-
     @Test
     void singleReplicaGrowsToThreeAndLeaves() throws Exception {
         group.startGroup("a");
@@ -153,6 +117,7 @@ class MembershipTest {
 
         assertThat(result.refusal()).isNull();
         awaitMembership(members);
+        assertThatThrownBy(() -> group.confirmCurrent("a")).hasCauseInstanceOf(UnavailableException.class);
         group.writeValue("d", "without a");
         assertThat(group.readValues("b")).containsExactly("value", "without a");
     }
@@ -187,7 +152,7 @@ class MembershipTest {
     }
 
     @Test
-    void stepsAddFirstAndRemoveUnreachableReplicasBeforeTheLeader() {
+    void stepsRemoveUnreachableReplicasFirstAndKeepTheLeader() {
         List<Map<String, String>> steps = MembershipChange.planSteps(
                 group.getAddresses(List.of("a", "b", "c", "d", "e")),
                 group.getAddresses(List.of("d", "f", "g")),
@@ -196,7 +161,7 @@ class MembershipTest {
 
         assertThat(steps)
                 .extracting(step -> String.join("", step.keySet()))
-                .containsExactly("abcdef", "abcdefg", "abdefg", "abdfg", "adfg", "dfg");
+                .containsExactly("abde", "abd", "abdf", "abdfg", "adfg");
     }
 
     private List<Map<String, String>> getMemberships(String id) {

@@ -46,6 +46,8 @@ final class TestGroup implements AutoCloseable {
     private final Map<String, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
     private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Set<String> appendBlockedIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> changeBlockedIds = ConcurrentHashMap.newKeySet();
+    private int electionTimeoutMs = ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS;
     private long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
     private List<String> peerIds = List.of();
 
@@ -56,6 +58,10 @@ final class TestGroup implements AutoCloseable {
 
     void setSnapshotThresholdBytes(long thresholdBytes) {
         snapshotThresholdBytes = thresholdBytes;
+    }
+
+    void setElectionTimeoutMs(int timeoutMs) {
+        electionTimeoutMs = timeoutMs;
     }
 
     /** Sets the peers that replicas are started with from now on. */
@@ -95,7 +101,7 @@ final class TestGroup implements AutoCloseable {
                 getDataDirectory(id),
                 Addresses.parse(peers.get(id)),
                 peers,
-                ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS,
+                electionTimeoutMs,
                 snapshotThresholdBytes,
                 credentials.createKeyManager(),
                 credentials.createTrustManager(NodeRole.COORDINATOR));
@@ -170,8 +176,8 @@ final class TestGroup implements AutoCloseable {
         blockedDirections.add(List.of(source, target));
     }
 
-    void unblockRequests(String source, String target) {
-        blockedDirections.remove(List.of(source, target));
+    void reconnectReplicas(String first, String second) {
+        blockedDirections.removeAll(Set.of(List.of(first, second), List.of(second, first)));
     }
 
     /** Fails the entries and heartbeats sent to {@code target}. Snapshots still arrive. */
@@ -179,11 +185,17 @@ final class TestGroup implements AutoCloseable {
         appendBlockedIds.add(target);
     }
 
+    /** Calls {@link #blockAppends} when an uncommitted joint membership is sent to {@code target}, which does not receive it. */
+    void blockAppendsAtChange(String target) {
+        changeBlockedIds.add(target);
+    }
+
     void unblockAppends(String target) {
         appendBlockedIds.remove(target);
     }
 
     void healPartitions() {
+        changeBlockedIds.clear();
         appendBlockedIds.clear();
         blockedDirections.clear();
     }
@@ -253,6 +265,9 @@ final class TestGroup implements AutoCloseable {
 
                 @Override
                 public void onMessage(Q request) {
+                    if (containsUncommittedChange(request) && changeBlockedIds.remove(targetId)) {
+                        blockAppends(targetId);
+                    }
                     boolean isBlockedAppend =
                             request instanceof AppendEntriesRequestProto && appendBlockedIds.contains(targetId);
                     if (!isDropped && (isBlockedAppend || blockedDirections.contains(direction))) {
@@ -270,6 +285,13 @@ final class TestGroup implements AutoCloseable {
                     }
                 }
             };
+        }
+
+        private static boolean containsUncommittedChange(Object request) {
+            return request instanceof AppendEntriesRequestProto append
+                    && append.getEntriesList().stream()
+                            .anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0
+                                    && entry.getIndex() > append.getLeaderCommit());
         }
 
         private static String getCallerId(ServerCall<?, ?> call) {

@@ -1,0 +1,53 @@
+package io.edgetopk.coordinator.replication;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica from standing for election while its log's membership lacks it, because Ratis closes such a
+ * candidate. The group can need its vote: it may be joining, or its removal may never commit.
+ */
+final class CandidacyGuard {
+    private final RaftNode node;
+    private final String selfId;
+
+    /** While the replica joins, the end of a peer's log whose membership lacks it. */
+    private @Nullable LogPosition excludedAt;
+
+    /** Whether a peer that was a member before this replica's addition has a log at least as up-to-date. */
+    private boolean hasBetterCandidate;
+
+    CandidacyGuard(RaftNode node, String selfId) {
+        this.node = node;
+        this.selfId = selfId;
+    }
+
+    /** Call it before the restart gate opens, which is when the old membership can arrive. */
+    synchronized void handleReports(ReplicaReport self, Collection<ReplicaReport> peers) {
+        Map<String, String> previous = self.memberships().get(self.memberships().size() - 1);
+        hasBetterCandidate = peers.stream()
+                .anyMatch(peer ->
+                        previous.containsKey(peer.id()) && peer.lastEntry().compareTo(self.lastEntry()) >= 0);
+        ReplicaReport newest = Fence.findNewest(self, peers);
+        if (excludedAt == null
+                && !self.isRecovered()
+                && !newest.collectMembers().containsKey(selfId)) {
+            excludedAt = newest.lastEntry();
+            updateElections();
+        }
+    }
+
+    /** An empty log has the configured peers as its membership, so the log must have passed the exclusion too. */
+    synchronized void updateElections() {
+        List<Map<String, String>> memberships = node.getMemberships();
+        boolean isMember = memberships.get(0).containsKey(selfId);
+        if (excludedAt != null && isMember && node.getLastEntry().compareTo(excludedAt) > 0) {
+            excludedAt = null;
+        }
+        // Members that lack the addition refuse this replica, while each pre-vote resets the timers of the others.
+        boolean isBeingAdded = !memberships.get(memberships.size() - 1).containsKey(selfId);
+        node.setElectionsPaused(!isMember || excludedAt != null || (isBeingAdded && hasBetterCandidate));
+    }
+}
