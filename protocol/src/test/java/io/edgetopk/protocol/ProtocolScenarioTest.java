@@ -290,6 +290,74 @@ class ProtocolScenarioTest {
     }
 
     @Test
+    void siteWithLargeCertificateHasLongerToReport() {
+        TestCluster limited = new TestCluster(1, new CoordinatorSettings(2, false, 150_000));
+        limited.checksRestoredReplica = false;
+        TestSite site = limited.sites.get(0);
+        addTiedKeys(site, 2500, 8000);
+        limited.runFor(90_000);
+        assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
+
+        site.delayMs = 1150; // Stands for the time that the site takes to check 19 MB of keys.
+        for (int step = 0; step < 60; step++) {
+            limited.runFor(50);
+            assertThat(limited.getAnswer().sites()).allMatch(Answer.Site::reachable);
+        }
+        limited.disconnect(site);
+        limited.runFor(3000);
+        assertThat(limited.getAnswer().sites()).noneMatch(Answer.Site::reachable);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void stateLimitIsNotBlamedOnLostSites(int lostCount) {
+        TestCluster limited = new TestCluster(3, new CoordinatorSettings(2, false, 600));
+        limited.sites.forEach(site -> addTiedKeys(site, 1000, 20));
+        limited.runFor(10_000);
+        limited.sites.subList(0, lostCount).forEach(limited::disconnect);
+        limited.runFor(5000);
+        assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
+        assertThat(limited.getAnswer().blockedBy()).containsExactly("s0", "s1", "s2");
+    }
+
+    @Test
+    void tiesAboveBordersOfFullSitesAreNotBlamedOnLostSite() {
+        TestCluster limited = new TestCluster(3, new CoordinatorSettings(2, false, 600));
+        for (TestSite site : limited.sites) {
+            addTiedKeys(site, 1000, 20);
+            for (int index = 0; index < 150; index++) {
+                site.add("tied-" + index + site.id, 4);
+            }
+        }
+        limited.runFor(10_000);
+        assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
+        limited.disconnect(limited.sites.get(2));
+        for (int step = 0; step < 50; step++) {
+            limited.runFor(100);
+            assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
+        }
+    }
+
+    @Test
+    void lostSiteIsBlamedIfItsReturnUnblocksFullSites() {
+        TestCluster limited = new TestCluster(3, new CoordinatorSettings(2, false, 600));
+        TestSite lost = limited.sites.get(2);
+        Map.of("a", 3000L, "b", 2000L, "c", 5L).forEach(lost::add);
+        limited.runFor(3000);
+        limited.disconnect(lost);
+        limited.sites.subList(0, 2).forEach(site -> addTiedKeys(site, 1000, 20));
+        limited.sites.get(0).add("c", 1900);
+        limited.runFor(10_000);
+        assertThat(limited.coordinator.getReachableAnswer().orElseThrow().blockedReason())
+                .isEqualTo(BlockedReason.STATE_LIMIT);
+        assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.UNREACHABLE_SITES);
+
+        limited.connect(lost);
+        limited.runFor(3000);
+        assertCurrentRanking(limited, "a", "b");
+    }
+
+    @Test
     void abandonsFlatCutOnceLaterCutIsProvable() {
         for (int index = 0; index < 40_000; index++) {
             first.add(new UUID(index, new Random(index).nextLong()).toString(), 1);
@@ -330,6 +398,13 @@ class ProtocolScenarioTest {
 
     private void addEverywhere(Map<String, Long> counts) {
         cluster.sites.forEach(site -> counts.forEach(site::add));
+    }
+
+    /** Adds one event each for {@code keyCount} keys that no other site has. */
+    private static void addTiedKeys(TestSite site, int keyCount, int paddingLength) {
+        for (int index = 0; index < keyCount; index++) {
+            site.add(site.id + "-" + index + "x".repeat(paddingLength), 1);
+        }
     }
 
     private static void assertCurrentRanking(TestCluster tested, String... expectedKeys) {

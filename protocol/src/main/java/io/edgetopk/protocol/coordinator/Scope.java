@@ -29,12 +29,28 @@ record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
         List<SiteRecord> full = imprecise.stream()
                 .filter(site -> site.certificate.fills(siteCapacity))
                 .toList();
-        if (!unreachable.isEmpty()) {
+        if (!unreachable.isEmpty() && !isBlockedByBordersOf(full)) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
         }
         return full.isEmpty()
                 ? new Blockage(BlockedReason.RESOLVING, getIds(imprecise))
                 : new Blockage(BlockedReason.STATE_LIMIT, getIds(full));
+    }
+
+    /**
+     * Returns true if the borders that the capacity forces on {@code fullSites} leave rank k open by themselves, so
+     * that the return of no site can help. A tie of tracked keys is different for a full site that is unreachable: it
+     * has not been asked for those keys yet.
+     */
+    private boolean isBlockedByBordersOf(List<SiteRecord> fullSites) {
+        long borderSum = fullSites.stream()
+                .filter(site -> site.reachable || !verdict.borderProved())
+                .mapToLong(site -> site.certificate.raisedBorder())
+                .sum();
+        List<Verdict.Bounds> candidates = verdict.candidates();
+        long nextEstimate =
+                candidates.size() > verdict.k() ? candidates.get(verdict.k()).estimate() : 0;
+        return borderSum > 0 && borderSum >= verdict.getKthEstimate() - nextEstimate;
     }
 
     /** Returns true if the certificate leaves open a count that the proof needs. */

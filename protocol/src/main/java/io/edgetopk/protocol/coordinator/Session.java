@@ -108,6 +108,10 @@ final class Session {
         return heardAtMs;
     }
 
+    int getCertificateWeight() {
+        return committed.getWeight();
+    }
+
     OptionalLong getRoundTripMs() {
         return roundTrip.getEstimateMs();
     }
