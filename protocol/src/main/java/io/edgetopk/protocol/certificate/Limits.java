@@ -10,8 +10,7 @@ import io.edgetopk.protocol.Key;
  * @param holdCut true if the site must keep its cut until a later plan releases it
  */
 public record Limits(long borderShare, int capacity, boolean holdCut) {
-    private static final int BYTES_PER_WEIGHT = 128;
-
+    public static final int BYTES_PER_WEIGHT = 128;
     public static final int MAX_CAPACITY = 500_000;
     public static final int MAX_KEY_WEIGHT = 1 + Key.MAX_LENGTH / BYTES_PER_WEIGHT;
     public static final Limits NONE = new Limits(0, 0, false);

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Which keys a site tracks at a cut: the watch list, and then the largest keys above the border for as long as the
@@ -52,7 +53,8 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
         List<KeyCount> added = new ArrayList<>();
         long raisedBorder = 0;
         long remainingBytes = byteBudget;
-        for (KeyCount candidate : cut.findLargest(border, (int) (entries.size() + maxAddedCount + 1))) {
+        int limit = (int) (entries.size() + maxAddedCount + 1);
+        for (KeyCount candidate : findCandidates(draft, indexes.keySet(), cut, limit, byteBudget)) {
             Integer index = indexes.get(candidate.key());
             if (index != null) {
                 counts[index] = candidate.count();
@@ -89,5 +91,28 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
             }
         }
         return new EntrySelection(counts, retained, added, raisedBorder);
+    }
+
+    /**
+     * Returns the {@code limit} largest keys above the border, or fewer if they include a new key that is beyond {@code
+     * byteBudget}. The cut copies each result, and a budget for 260,000 short keys is one for 260 of 4,000 bytes.
+     */
+    private static List<KeyCount> findCandidates(
+            Certificate draft, Set<Key> trackedKeys, Cut cut, int limit, long byteBudget) {
+        long sufficientBytes = Math.max(0, byteBudget) + Key.MAX_LENGTH + BYTES_PER_ADDED_COUNT;
+        int meanWeight = trackedKeys.isEmpty() ? 1 : draft.getWeight() / trackedKeys.size();
+        long bytesPerKey = (meanWeight - 1L) * Limits.BYTES_PER_WEIGHT + BYTES_PER_ADDED_COUNT;
+        long estimatedLimit = trackedKeys.size() + 2 * sufficientBytes / bytesPerKey;
+        if (estimatedLimit < limit) {
+            List<KeyCount> candidates = cut.findLargest(draft.getPlannedBorder(), (int) estimatedLimit);
+            long newBytes = candidates.stream()
+                    .filter(candidate -> !trackedKeys.contains(candidate.key()))
+                    .mapToLong(candidate -> candidate.key().getLength() + BYTES_PER_ADDED_COUNT)
+                    .sum();
+            if (candidates.size() < estimatedLimit || newBytes >= sufficientBytes) {
+                return candidates;
+            }
+        }
+        return cut.findLargest(draft.getPlannedBorder(), limit);
     }
 }
