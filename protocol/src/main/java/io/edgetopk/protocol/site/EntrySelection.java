@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +104,9 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
         int meanWeight = trackedKeys.isEmpty() ? 1 : draft.getWeight() / trackedKeys.size();
         long bytesPerKey = (meanWeight - 1L) * Limits.BYTES_PER_WEIGHT + BYTES_PER_ADDED_COUNT;
         long estimatedLimit = trackedKeys.size() + 2 * sufficientBytes / bytesPerKey;
-        if (estimatedLimit < limit) {
+        if (meanWeight > 1
+                && estimatedLimit < limit
+                && estimatedLimit * meanWeight < draft.limits().capacity()) {
             List<KeyCount> candidates = cut.findLargest(draft.getPlannedBorder(), (int) estimatedLimit);
             long newBytes = candidates.stream()
                     .filter(candidate -> !trackedKeys.contains(candidate.key()))
@@ -113,6 +116,17 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
                 return candidates;
             }
         }
-        return cut.findLargest(draft.getPlannedBorder(), limit);
+        List<KeyCount> candidates = cut.findLargest(draft.getPlannedBorder(), limit);
+        return meanWeight > 1 ? sortTrackedTiesFirst(candidates, trackedKeys) : candidates;
+    }
+
+    /** The cut's order of ties depends on the limit, and a tie that displaced a tracked key would be sent for nothing. */
+    private static List<KeyCount> sortTrackedTiesFirst(List<KeyCount> candidates, Set<Key> trackedKeys) {
+        List<KeyCount> sorted = new ArrayList<>();
+        List<KeyCount> untracked = new ArrayList<>();
+        candidates.forEach(candidate -> (trackedKeys.contains(candidate.key()) ? sorted : untracked).add(candidate));
+        sorted.addAll(untracked);
+        sorted.sort(Comparator.comparingLong(KeyCount::count).reversed());
+        return sorted;
     }
 }

@@ -42,6 +42,18 @@ class EntrySelectionTest {
         assertThat(certificate.getBorder()).isZero();
     }
 
+    @Test
+    void tieDoesNotDisplaceTrackedLongKey() {
+        certificate = certificate.adopt(List.of(new Plan(true, new Limits(0, 32, false), List.of(), List.of())));
+        counts.put(Key.of("z".repeat(4000)), 1L);
+        applyReport();
+        addKeys(5, 4000);
+        applyReport();
+        assertThat(certificate.entries())
+                .extracting(entry -> entry.key().toString().charAt(0))
+                .containsExactly('z');
+    }
+
     private void addKeys(int keyCount, int keyLength) {
         for (int index = 0; index < keyCount; index++) {
             counts.put(Key.of(String.format("%04d", index) + "x".repeat(keyLength - 4)), 1L);
