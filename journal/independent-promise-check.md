@@ -88,10 +88,8 @@ consecutive versions, with gzip up to 10, where the answers have long keys. With
    which weigh 512,000 entries. The answer stayed blocked until the check's timeout, a `recovery` finding; no answer was wrong.
    A site tracks at most 500,000 entries, as [Protocol](../docs/protocol.md#flat-traffic) says, so the workload was beyond a stated
    limit, and the bursts are now a quarter smaller. Operations advised raising the limit, which cannot help there, and was corrected.
-5. **Open: connected sites were marked unreachable in that state,** 7 times in 20 s for up to 0.9 s, at a load average of 16 to 44.
-   `blocked_reason` then read `unreachable_sites`. The likely cause, not confirmed, is that `ReachabilityMonitor` allows a
-   report only 200 ms beyond its round trip while the ranking is unproved. To reproduce it, set `MAX_BURST_BYTES` to 16,000,000
-   and run `--seed 70414 --scenario fast-links`.
+5. **Connected sites were marked unreachable in that state,** 7 times in 20 s for up to 0.9 s, at a load average of 16 to 44.
+   `blocked_reason` then read `unreachable_sites`. [State limit](state-limit.md) has the cause, the fix and what remains.
 
 ## Membership changes
 

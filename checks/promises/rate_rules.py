@@ -11,6 +11,10 @@ LINK_BURST_BYTES = 3 * 1500  # One packet on the link to each replica.
 MIN_WINDOW_SECONDS = 2.0
 
 
+def compute_leader_budget(seconds: float) -> float:
+    return LEADER_BYTES_PER_SECOND * (seconds + TICK_SECONDS)
+
+
 def list_windows(series: list[list[WanSample]]) -> Iterator[tuple[float, int, int]]:
     """Yields the seconds, bytes sent and bytes received between each two rounds of samples, summed over `series`."""
     for first, last in itertools.combinations(zip(*series), 2):
@@ -37,5 +41,5 @@ def check_rates(history: History) -> Iterator[Finding]:
             if max(sent, received) > 125 * history.link_kbit * seconds + LINK_BURST_BYTES:
                 yield Finding("safety", "link-rate", f"{site} sent {sent} and received {received} bytes in {seconds:.2f} s")
     for seconds, sent, _ in list_windows(list(history.wan_samples.values())):
-        if sent > LEADER_BYTES_PER_SECOND * (seconds + TICK_SECONDS):
+        if sent > compute_leader_budget(seconds):
             yield Finding("safety", "leader-rate", f"the sites sent {sent} bytes in {seconds:.2f} s")

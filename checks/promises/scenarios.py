@@ -8,7 +8,7 @@ from random import Random
 
 import workloads
 from api import get_json
-from burst_faults import BurstFaults
+from burst_faults import BurstFaults, LeaderRateFaults, StateLimitFaults
 from clients import Clients
 from cluster import Cluster, wait_until
 from faults import Faults, drain_producers
@@ -40,6 +40,8 @@ SCENARIOS = [
     Scenario("slow-links", workloads.generate_few_keys, 2, 24, link_kbit=64, fault_type=BurstFaults),
     Scenario("fast-links", workloads.generate_few_keys, 3, 24, link_kbit=1_000_000, fault_type=BurstFaults),
     Scenario("membership", workloads.generate_churn, 2, 30, fault_type=MembershipFaults),
+    Scenario("many-links", workloads.generate_few_keys, 10, 24, link_kbit=1_000_000, fault_type=LeaderRateFaults),
+    Scenario("state-limit", workloads.generate_few_keys, 3, 24, link_kbit=1_000_000, fault_type=StateLimitFaults),
 ]
 
 
