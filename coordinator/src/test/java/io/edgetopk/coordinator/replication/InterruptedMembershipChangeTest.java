@@ -136,7 +136,8 @@ class InterruptedMembershipChangeTest {
         group.blockAppendsAtChange("b");
         interruptChangeUntilReelection(members);
         group.stopReplica("b");
-        waitUntil(() -> !getReport("a").isLeader());
+        // That outlasts the leader's wait for a majority. While it still sends appends, one would make b a voter.
+        assertContinuously(() -> !getReport("a").isLeader());
 
         group.healPartitions();
         group.startReplica("b");
