@@ -46,6 +46,19 @@ Two other options were not built. Giving `state_limit` precedence whenever a sit
 unblock the answer (`lostSiteIsBlamedIfItsReturnUnblocksFullSites`). Pacing reports by weight at 80 a millisecond would allow a full site
 one cut in 6 s.
 
+## A block that outlived its cause
+
+Once, `fast-links` stayed at `state_limit` although each site's 9,000 keys fitted. The same seed passed when repeated, so the
+case was rebuilt in the deterministic test cluster. My first guess, that the watch list grew in small steps while keys trickled
+in, reproduced nothing in 24 variants. The sites' byte counters then showed that one site had received the whole list at once.
+
+That site was unreachable while it was still sending keys, so its raised border left thousands of ties open. The planner asked
+for their exact counts, although the other sites had borders of 0 and were exact already. At its return the site got that watch
+list first, had no room for its own keys, and kept its border for good. 18 of 24 timings ended so.
+
+The planner now asks for no further exact counts while every reachable border is 0. All 24 timings then end `live`, with at most
+85 watched keys instead of 12,067. Dropping the watch list of a full site was not built: beyond the limit it would be sent again and again.
+
 ## What remains
 
 - A site that is short of CPU can still be flagged unreachable in the first seconds of a burst, while its certificate is small.

@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -355,6 +356,34 @@ class ProtocolScenarioTest {
         limited.connect(lost);
         limited.runFor(3000);
         assertCurrentRanking(limited, "a", "b");
+    }
+
+    /** A site has room for its own 9,000 keys, but not for those of the others too. */
+    @Test
+    void siteThatIsLostWhileItSendsTiedKeysKeepsItsCapacity() {
+        TestCluster tested = new TestCluster(3, new CoordinatorSettings(2, false, 3 * 13_000));
+        tested.checksRestoredReplica = false;
+        Random random = new Random(1);
+        byte[] key = new byte[60];
+        for (int count = 1; count <= 3; count++) {
+            for (TestSite site : tested.sites) {
+                for (int index = 0; index < 3000; index++) {
+                    random.nextBytes(key);
+                    site.add(HexFormat.of().formatHex(key), count);
+                }
+            }
+            tested.runFor(10_000);
+        }
+        TestSite lost = tested.sites.get(2);
+        tested.restart(lost);
+        tested.runFor(12_000);
+        tested.disconnect(lost);
+        tested.runFor(5000);
+        assertThat(tested.getAnswer().blockedReason()).isEqualTo(BlockedReason.UNREACHABLE_SITES);
+
+        tested.connect(lost);
+        tested.runFor(30_000);
+        assertThat(tested.getAnswer().status()).isEqualTo(Status.LIVE);
     }
 
     @Test

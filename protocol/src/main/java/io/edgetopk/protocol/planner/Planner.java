@@ -60,6 +60,11 @@ public final class Planner {
                 .mapToObj(index -> new Projection(verdicts.get(index), trends, /* includeLost= */ index > 0))
                 .toList();
         Set<Key> exactKeys = findExactKeys(verdicts, situation.exactCounts());
+        if (situation.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
+            // Every unwatched count is exact already. Watching more would only take a lost site's capacity at its
+            // return.
+            exactKeys.retainAll(targets.watchList().keySet());
+        }
 
         boolean roundNeeded = !situation.isProved() && !exactKeys.stream().allMatch(this::isExact);
         boolean planNeeded = !limits.equals(targets.limits())
