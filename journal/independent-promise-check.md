@@ -95,12 +95,12 @@ consecutive versions, with gzip up to 10, where the answers have long keys. With
 
 The `membership` scenario was written with knowledge of the source, but uses only the documented commands. It has 22 faults.
 
-6. **Open: the group stops if the new replica is killed while it replaces a dead one.** The addition makes four members, of which
+6. **The group stopped if the new replica was killed while it replaced a dead one** ([fixed](membership-change.md)). The addition makes four members, of which
    one is dead, so an election needs the new one. Ratis lets a restarted replica vote only if its log shows it as a member,
    in both halves of a joint membership. `force-recovery` succeeds, but no leader is elected. The fault failed with seeds 80102, 80103
    and 80104. With 80104 it was moved to the end, and the other 21 passed: 3.1 M events, 77,859 answers, no safety violation.
    The first form of the scenario drew the moment of each failure from the seed, and missed this one (80101). Each fault now names its moment.
-7. **Open: `state_limit` in the third burst of `fast-links`** (80102, `burst, kill site`). The answer stayed blocked for 56 s, until
+7. **`state_limit` in the third burst of `fast-links`** (80102, `burst, kill site`; [fixed](state-limit.md#a-block-that-outlived-its-cause)). The answer stayed blocked for 56 s, until
    the check's timeout, and sites were marked unreachable as in finding 5. The bursts held 27,000 keys, but the coordinator tracked
    38,265 entries. Probably a site's share also holds other sites' watched keys, which `MAX_BURST_BYTES` does not allow for; not confirmed.
 

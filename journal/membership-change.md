@@ -53,14 +53,19 @@ It added first and removed last. An independent review then reproduced four faul
 
 Starting as a voter calls a private method of Ratis by reflection. A made-up heartbeat would also end that state, but would name
 a false leader, and the true one of that term would be refused. `replicaThatRestartsDuringItsAdditionVotes` guards the call
-against an upgrade of Ratis.
+against an upgrade of Ratis. At first that test passed without the call, because the leader had not stepped down yet.
 
 Repeating the new tests showed two more. In 1 of 4 runs nobody was elected for 60 s: the new replica could not win, since the
 followers did not know it, but each of its pre-votes reset the timer of the old leader, who could. It now defers to an old
 member whose log is as long. In 2 of 24 the transfer failed, because the leader appended a commit marker after it had told the
 successor to stand; the transfer is now repeated.
 
-The review also found my first test flaky on overloaded cores: the leader could step down before it had appended the change.
+A second review showed that this deferral could itself stop the group, in 11 of 19 runs with a leader that went silent. A
+Ratis replica whose timer expires during a pause stays a candidate without an election, also after the resume. I had seen that
+and judged the window too narrow, because the tests' partitions fail a probe at once, and a silent leader takes 1 s. A resume
+now makes it a follower again, by a second private method (`ElectionSwitch`); with that, 0 of 34 runs stalled.
+
+The first review also found my first test flaky on overloaded cores: the leader could step down before it had appended the change.
 The tests now cut the appends at the joint entry itself, and use an election timeout of 1 s.
 
 Left: after the interrupted growth and the restore, the write is safe on the third replica, but the other two refuse to vote for

@@ -3,7 +3,6 @@ package io.edgetopk.coordinator.replication;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -16,7 +15,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -39,7 +37,6 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.apache.ratis.util.ExitUtils;
-import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
@@ -61,12 +58,11 @@ final class RaftNode implements Closeable {
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final ElectionSwitch electionSwitch;
 
     /** Ratis blocks a submitter until the entry is appended. One thread also keeps the stamps in log order. */
     private final ExecutorService submitter =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("raft-submit"));
-
-    private boolean areElectionsPaused;
 
     RaftNode(
             ReplicaSettings settings,
@@ -88,13 +84,12 @@ final class RaftNode implements Closeable {
                 .setStateMachine(stateMachine)
                 .build();
         division = server.getDivision(GROUP_ID);
+        electionSwitch = new ElectionSwitch(division, this::submitElectionPause);
     }
 
     void start() throws IOException {
         server.start();
-        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
-            startAsVoter();
-        }
+        electionSwitch.finishStart();
     }
 
     boolean isAlive() {
@@ -199,16 +194,8 @@ final class RaftNode implements Closeable {
     }
 
     /** Sets whether this replica starts no election when the leader is silent. Blocks. */
-    synchronized void setElectionsPaused(boolean isPaused) {
-        if (isPaused == areElectionsPaused) {
-            return;
-        }
-        long callId = CallId.getAndIncrement();
-        LeaderElectionManagementRequest request = isPaused
-                ? LeaderElectionManagementRequest.newPause(clientId, server.getId(), GROUP_ID, callId)
-                : LeaderElectionManagementRequest.newResume(clientId, server.getId(), GROUP_ID, callId);
-        submitRequest(() -> server.leaderElectionManagementAsync(request)).join();
-        areElectionsPaused = isPaused;
+    void setElectionsPaused(boolean isPaused) {
+        electionSwitch.setPaused(isPaused);
     }
 
     /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
@@ -241,22 +228,12 @@ final class RaftNode implements Closeable {
         server.close();
     }
 
-    /**
-     * Ratis leaves a replica that restarts during its addition or removal in a state that refuses votes until a leader
-     * contacts it. If the election needs that vote, none ever does. Ratis has no public way to end that state.
-     */
-    private void startAsVoter() {
-        // The division's lock holds back the election timer until the elections are paused.
-        synchronized (division) {
-            try {
-                Method startAsPeer = division.getClass().getDeclaredMethod("startAsPeer", RaftPeerRole.class);
-                startAsPeer.setAccessible(true);
-                startAsPeer.invoke(division, RaftPeerRole.FOLLOWER);
-            } catch (ReflectiveOperationException e) {
-                throw new LinkageError("cannot call startAsPeer of " + division.getClass(), e);
-            }
-            setElectionsPaused(true);
-        }
+    private void submitElectionPause(boolean isPaused) {
+        long callId = CallId.getAndIncrement();
+        LeaderElectionManagementRequest request = isPaused
+                ? LeaderElectionManagementRequest.newPause(clientId, server.getId(), GROUP_ID, callId)
+                : LeaderElectionManagementRequest.newResume(clientId, server.getId(), GROUP_ID, callId);
+        submitRequest(() -> server.leaderElectionManagementAsync(request)).join();
     }
 
     /** Returns the old half of the joint membership at {@code logIndex}, or nothing for any other entry. */

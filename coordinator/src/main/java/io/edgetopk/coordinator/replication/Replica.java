@@ -115,11 +115,11 @@ public final class Replica implements Closeable {
                 node.awaitReplay(),
                 ignored -> {
                     replay.complete(null);
-                    probeThread.execute(this::runProbeRound);
+                    probeThread.execute(() -> runOrFail(this::runProbeRound));
                 },
                 stateMachine::handleFatalError);
         var unused = leadershipThread.scheduleWithFixedDelay(
-                this::refreshLeadership, 0, LEADERSHIP_POLL_MS, TimeUnit.MILLISECONDS);
+                () -> runOrFail(this::refreshLeadership), 0, LEADERSHIP_POLL_MS, TimeUnit.MILLISECONDS);
     }
 
     public Leadership getLeadership() {
@@ -319,20 +319,25 @@ public final class Replica implements Closeable {
     }
 
     private void runProbeRound() {
+        long startMs = MonotonicClock.getNowMs();
+        Map<String, ReplicaReport> reports = monitor.probePeers(collectAddresses());
+        ReplicaReport self = createReport();
+        candidacyGuard.handleReports(self, reports.values());
+        recovery.handleReports(self, reports, startMs);
+        if (!recovery.isRecovered()) {
+            // The entry also starts the catch-up: an idle Ratis leader does not repair a shortened log.
+            Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("Not caught up", error));
+        }
+        boolean isSettled = recovery.isRecovered() && leadership.leaderId() != null;
+        long delayMs = isSettled ? PROBE_INTERVAL_MS : RECOVERY_PROBE_INTERVAL_MS;
+        var unused = probeThread.schedule(() -> runOrFail(this::runProbeRound), delayMs, TimeUnit.MILLISECONDS);
+    }
+
+    /** An executor would swallow the exception and end the periodic task. */
+    private void runOrFail(Runnable task) {
         try {
-            long startMs = MonotonicClock.getNowMs();
-            Map<String, ReplicaReport> reports = monitor.probePeers(collectAddresses());
-            ReplicaReport self = createReport();
-            candidacyGuard.handleReports(self, reports.values());
-            recovery.handleReports(self, reports, startMs);
-            if (!recovery.isRecovered()) {
-                // The entry also starts the catch-up: an idle Ratis leader does not repair a shortened log.
-                Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("Not caught up", error));
-            }
-            boolean isSettled = recovery.isRecovered() && leadership.leaderId() != null;
-            long delayMs = isSettled ? PROBE_INTERVAL_MS : RECOVERY_PROBE_INTERVAL_MS;
-            var unused = probeThread.schedule(this::runProbeRound, delayMs, TimeUnit.MILLISECONDS);
-        } catch (RuntimeException e) {
+            task.run();
+        } catch (RuntimeException | LinkageError e) {
             if (!isClosed) {
                 stateMachine.handleFatalError(e);
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -174,6 +175,21 @@ class InterruptedMembershipChangeTest {
         group.startReplica(leader);
         group.writeValue(kept, "value");
         assertThat(group.readValues(leader)).containsExactly("value");
+    }
+
+    @Test
+    void replicaStandsAfterItsTimerExpiredDuringAPause() throws Exception {
+        group.setPeers(List.of("a"));
+        ReplicaSettings settings = group.createSettings("a", NodeRole.COORDINATOR);
+        try (var node = new RaftNode(
+                settings, settings.dataDirectory(), new ListStateMachine(), () -> {}, (builder, types) -> builder)) {
+            node.start();
+            node.setElectionsPaused(true);
+            assertContinuously(() -> !node.getLeadership().isSelf());
+
+            node.setElectionsPaused(false);
+            waitUntil(() -> node.getLeadership().isSelf());
+        }
     }
 
     private void startGroup(String... ids) throws IOException {
