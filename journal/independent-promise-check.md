@@ -2,7 +2,8 @@
 
 The product's tests and its oracle were written with the code, and can share its misreadings. `checks/promises` was
 written from the documented promises, without reading the source or the tests. It records what HTTP clients send and
-receive while real processes fail, and compares that with a brute-force count.
+receive while real processes fail, and compares that with a brute-force count. The later scenarios `membership`, `many-links` and
+`state-limit` were written with knowledge of the source.
 
 ## Promises
 
@@ -27,13 +28,17 @@ receive while real processes fail, and compares that with a brute-force count.
 | F3 | A site or the leader fails while a burst of new keys is being resolved | The rules of P2 and P3 |
 | Operations, Replication | `replicas set` replaces a dead follower, a live one or the leader. After a failure at any step, the same command completes it. Sites report with their old options | `membership`, `recovery`, and the rules of P1 to P4 |
 | Replication | A change with a silent or foreign new replica, or with no reachable majority, is refused with no effect | `membership` |
+| P4, Protocol | Beyond a site's capacity the reason stays `state_limit`, across restarts, and no running site is flagged unreachable. Events that separate the top k end it | `state-limit`, `recovery` |
 
 Not checked: partitions, power loss, full disks, clock steps, changes of the number of replicas, source offsets, JSON ingest, tokens, the
-halving of the leader's rate, and the freshness of the other sites while one is down. The clusters have 2 to 4 sites, at a few thousand events/s each.
+halving of the leader's rate, and the freshness of the other sites while one is down. Also not checked: groups of 1 or 5 replicas, corrupt
+files, a change of `--k` or of the limits by a rolling restart, a site added later, a replica's disk from another cluster, `force-recovery`,
+the 503 of a removed replica, a rebuild after an interrupted membership change, and the failover time during a burst or such a change.
+`idle-stale` is nearly vacuous (finding 9). The clusters have 2 to 4 sites, and `many-links` 10, at a few thousand events/s each.
 
 ## Runs
 
-Each run has four clusters, six from seed 70412 and seven from seed 80102, on one shared machine with 32 cores. Delay is the largest age of an omitted event in a healthy
+Each run has four clusters, six from seed 70412, seven from seed 80102 and nine from seed 90217, on one shared machine with 32 cores. Delay is the largest age of an omitted event in a healthy
 interval. Failover is the time from a leader's kill or pause to a live answer with every earlier event.
 
 | Commit | Seed | Faults | Events | Answers | Load average | Safety | Timing misses | Delay | Failover | Messages per event |
@@ -46,9 +51,10 @@ interval. Failover is the time from a leader's kill or pause to a live answer wi
 | 975320d | 70415 | 106 | 21.5 M | 238,772 | 15-70 | No violation; finding 2 | 0 | 1.60 s | 1.63 s | 0.02-0.03% |
 | c01d4b2 | 70416 | 106 | 21.2 M | 248,913 | 10-46 | No violation; finding 2 | 0 | 1.54 s | 0.95 s | 0.02-0.03% |
 | a85bf98 | 80102 | 114 | 24.7 M | 257,282 | 28-92 | No violation; finding 2. **Liveness failed**: findings 6 and 7 | 0 | 1.78 s | 1.43 s | 0.03-0.05% |
+| fda2467 | 90217 | 130 | 27.7 M | 368,709 | 5-81 | No violation; finding 2 | **71 reads**: finding 8 | **4.56 s**; 1.70 s without `many-links` | 0.88 s | 0.02-0.04% |
 
 The first run reached its time limit before 18 of its 72 faults. Seed 80102 was confined to 14 cores, and its two failures left 14 faults
-unrun. The checker also plants errors (16, now 20) in each history, such as
+unrun. Seed 90217 ran every fault (`--duration 1800`), and ended with exit code 3. The checker also plants errors (16, now 20) in each history, such as
 swapped ranks, an old version and a batch counted twice. It reported all of them in each cluster of the later runs.
 
 ## Findings
@@ -102,7 +108,28 @@ The `membership` scenario was written with knowledge of the source, but uses onl
    The first form of the scenario drew the moment of each failure from the seed, and missed this one (80101). Each fault now names its moment.
 7. **`state_limit` in the third burst of `fast-links`** (80102, `burst, kill site`; [fixed](state-limit.md#a-block-that-outlived-its-cause)). The answer stayed blocked for 56 s, until
    the check's timeout, and sites were marked unreachable as in finding 5. The bursts held 27,000 keys, but the coordinator tracked
-   38,265 entries. Probably a site's share also holds other sites' watched keys, which `MAX_BURST_BYTES` does not allow for; not confirmed.
+   38,265 entries: a returning site's share was filled with other sites' watched keys.
+
+Neither recurred with seed 90217, in which all 22 faults of `membership` and all 4 of `fast-links` passed.
+
+## Many tied keys
+
+8. **Open: with 60,000 tied keys at rank k, answers stay late after the burst is resolved** (`many-links`, 90217). The answer was first live
+   again 31 s after the burst began. In the healthy interval 23 s later, 71 reads omitted events of 3.6 to 4.6 s, at a load average of 74.
+   The status alternated between `live` and `degraded` until the cluster stopped, also with no events arriving. Every answer was exact,
+   and every late site was flagged stale.
+
+   The machine's load is not the cause. One more run of that scenario alone, with the same seed and a profiler on the leader for 10 s, had
+   57 such reads of up to 2.70 s at a load average of 6, after the profile had ended. The leader's `protocol` thread took 90% of a core.
+   Of its 755 samples, 419 were in `verifyScopes` and 328 in `Planner.update`. `Verifier.verify` keeps every tie as a candidate and sorts all
+   of them for each batch, which alone took 279 samples. In the first run the leader also wrote two snapshots of 241 MB within 7 s at rest,
+   since the time spent on entries triggers them. [Guarantees](../docs/guarantees.md) names flat traffic as an exception to the 2 s, but only
+   as `blocked` while keys are sent.
+9. **Open: `idle-stale` missed this.** It reads only the final answer, which is taken just after a wait for a live one. All 153 polls of
+   the healthy interval at rest in `many-links` were `degraded`; in the other eight clusters all were `live`. The rule should cover that interval.
+
+No rule bounds a needless stale flag under load either. After `pause site` in `skewed` and `regional`, the site was still flagged stale and
+unreachable from 3 to 4.5 s after it was ready again, although its omitted events were at most 1.54 s old. The cause was not investigated.
 
 ## Review of changed fault tests
 
