@@ -59,6 +59,13 @@ list first, had no room for its own keys, and kept its border for good. 18 of 24
 The planner now asks for no further exact counts while every reachable border is 0. All 24 timings then end `live`, with at most
 85 watched keys instead of 12,067. Dropping the watch list of a full site was not built: beyond the limit it would be sent again and again.
 
+## Many ties at rank k
+
+With 60,000 ties, `many-links` had answers up to 4.6 s late long after its burst. The leader's thread took 90% of a core, and 37% of
+that sorted the ties by key in each verification. Only the first k need that order, so the others are now sorted by count alone.
+With the first form of that change, the same seed's largest delay alone on the machine was 1.13 s, against 2.70 s before; one run each.
+The planner still builds a trend for every tie after each batch.
+
 ## What remains
 
 - A site that is short of CPU can still be flagged unreachable in the first seconds of a burst, while its certificate is small.

@@ -4,15 +4,17 @@ import static java.lang.Math.addExact;
 import static java.lang.Math.subtractExact;
 
 import io.edgetopk.protocol.Key;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Proves a ranking from one certificate per site. Nothing is published except what this class proves.
@@ -21,8 +23,9 @@ import java.util.Set;
  * of plans and ticks.
  */
 public final class Verifier {
-    private static final Comparator<Total> BY_ESTIMATE =
-            Comparator.<Total>comparingLong(total -> total.estimate).reversed().thenComparing(total -> total.key);
+    private static final Comparator<Total> BY_ESTIMATE_ONLY =
+            Comparator.<Total>comparingLong(total -> total.estimate).reversed();
+    private static final Comparator<Total> BY_ESTIMATE = BY_ESTIMATE_ONLY.thenComparing(total -> total.key);
     private static final Comparator<Total> BY_LOWER_BOUND =
             Comparator.<Total>comparingLong(total -> total.lower).reversed();
 
@@ -71,21 +74,22 @@ public final class Verifier {
      */
     public Verdict verify(int k, boolean requireExactCounts) {
         // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
-        List<Total> leaders = findFirst(k, BY_ESTIMATE);
+        List<Total> leaders = findFirst(totals.values(), k, BY_ESTIMATE);
         if (borderSum > 0 && (leaders.size() < k || borderSum >= leaders.get(k - 1).estimate)) {
             return new Verdict(k, toBounds(leaders), /* borderProved= */ false, Set.of(), totals.size());
         }
 
         // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked. It remains a
         // candidate only if it is near enough to interest the planner.
-        long threshold = leaders.size() < k ? 0 : findFirst(k, BY_LOWER_BOUND).get(k - 1).lower;
-        List<Total> candidates = new ArrayList<>();
-        for (Total total : totals.values()) {
-            if (getUpperBound(total) >= Math.max(1, threshold) || total.estimate > threshold / 4) {
-                candidates.add(total);
-            }
-        }
-        candidates.sort(BY_ESTIMATE);
+        long threshold = leaders.size() < k
+                ? 0
+                : findFirst(totals.values(), k, BY_LOWER_BOUND).get(k - 1).lower;
+        List<Total> candidates = sortCandidates(
+                totals.values().stream()
+                        .filter(total ->
+                                getUpperBound(total) >= Math.max(1, threshold) || total.estimate > threshold / 4)
+                        .toList(),
+                k);
 
         Set<Key> unproved = new LinkedHashSet<>();
         for (int index = 0; index < candidates.size(); index++) {
@@ -108,9 +112,9 @@ public final class Verifier {
     }
 
     /** Returns the first {@code count} totals in {@code order}. There can be millions, so the others are not sorted. */
-    private List<Total> findFirst(int count, Comparator<Total> order) {
+    private static List<Total> findFirst(Collection<Total> totals, int count, Comparator<Total> order) {
         Queue<Total> first = new PriorityQueue<>(order.reversed());
-        for (Total total : totals.values()) {
+        for (Total total : totals) {
             if (first.size() < count) {
                 first.add(total);
             } else if (order.compare(total, first.element()) < 0) {
@@ -119,6 +123,14 @@ public final class Verifier {
             }
         }
         return first.stream().sorted(order).toList();
+    }
+
+    /** Each key below rank k is compared with the k-th only, so their ties, which can be many, stay unordered. */
+    private static List<Total> sortCandidates(List<Total> candidates, int k) {
+        List<Total> ranked = findFirst(candidates, k, BY_ESTIMATE);
+        Set<Total> rankedSet = new HashSet<>(ranked);
+        Stream<Total> others = candidates.stream().filter(total -> !rankedSet.contains(total));
+        return Stream.concat(ranked.stream(), others.sorted(BY_ESTIMATE_ONLY)).toList();
     }
 
     private List<Verdict.Bounds> toBounds(List<Total> selected) {
