@@ -58,3 +58,6 @@ failover to that replica would have cost as much until the last site was restart
 A `FollowerNotice` now names the leader once the follower knows it, at the cost of a second notice in each election. A site
 with no link to that replica relays after the usual 1.5 s. A flag for "another replica leads" would have been smaller, but
 fails if the old leader is paused: its link stays open and says nothing, so it remains a candidate.
+
+With two sites on one machine, each without one of the followers in its list, the answer was live again 1.7, 1.8 and 1.7 s after
+the leader's kill, one site through a relay. At 400 sites it was not measured again: there the new replica won none of three elections.

@@ -76,3 +76,8 @@ Two later clusters at `a85bf98` alternated between one client VM and two, one fo
 So most of the tail is in the VM that receives the streams, and what remains is at the 30 ms target. I released the first
 cluster before its reader's history was copied, so its answers are unchecked. All 3,307 versions of the second were exact. Its
 delay was 1.31 s at most under the readers, but 9.1 s from empty, with 40 cold sites on each VM of 4 cores.
+
+## After the membership and planner fixes
+
+`fda2467` ran for six minutes at full load, to check the changes since the long run; [Performance](../docs/performance.md) has the
+figures. The coordinators averaged 0.15 to 0.25 core and had at most 595 MB. The start from empty still misses, at 3.84 s.
