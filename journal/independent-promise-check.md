@@ -34,7 +34,7 @@ Not checked: partitions, power loss, full disks, clock steps, changes of the num
 halving of the leader's rate, and the freshness of the other sites while one is down. Also not checked: groups of 1 or 5 replicas, corrupt
 files, a change of `--k` or of the limits by a rolling restart, a site added later, a replica's disk from another cluster, `force-recovery`,
 the 503 of a removed replica, a rebuild after an interrupted membership change, and the failover time during a burst or such a change.
-`idle-stale` is nearly vacuous (finding 9). The clusters have 2 to 4 sites, and `many-links` 10, at a few thousand events/s each.
+The clusters have 2 to 4 sites, and `many-links` 10, at a few thousand events/s each.
 
 ## Runs
 
@@ -52,9 +52,10 @@ interval. Failover is the time from a leader's kill or pause to a live answer wi
 | c01d4b2 | 70416 | 106 | 21.2 M | 248,913 | 10-46 | No violation; finding 2 | 0 | 1.54 s | 0.95 s | 0.02-0.03% |
 | a85bf98 | 80102 | 114 | 24.7 M | 257,282 | 28-92 | No violation; finding 2. **Liveness failed**: findings 6 and 7 | 0 | 1.78 s | 1.43 s | 0.03-0.05% |
 | fda2467 | 90217 | 130 | 27.7 M | 368,709 | 5-81 | No violation; finding 2 | **71 reads**: finding 8 | **4.56 s**; 1.70 s without `many-links` | 0.88 s | 0.02-0.04% |
+| 1050c88 | 90217 | 130 | 27.9 M | 369,026 | 8-78 | No violation; finding 2 | **59 reads** by the stricter `idle-stale`: findings 8 and 9 | 1.79 s | 1.18 s | 0.02-0.03% |
 
 The first run reached its time limit before 18 of its 72 faults. Seed 80102 was confined to 14 cores, and its two failures left 14 faults
-unrun. Seed 90217 ran every fault (`--duration 1800`), and ended with exit code 3. The checker also plants errors (16, now 20) in each history, such as
+unrun. Both runs of seed 90217 ran every fault (`--duration 1800`), and ended with exit code 3. The checker also plants errors (16, now 20) in each history, such as
 swapped ranks, an old version and a batch counted twice. It reported all of them in each cluster of the later runs.
 
 ## Findings
@@ -114,19 +115,24 @@ Neither recurred with seed 90217, in which all 22 faults of `membership` and all
 
 ## Many tied keys
 
-8. **Open: with 60,000 tied keys at rank k, answers stay late after the burst is resolved** (`many-links`, 90217). The answer was first live
+8. **Partly fixed: with 60,000 tied keys at rank k, answers stayed late after the burst was resolved** (`many-links`, fda2467). The answer was first live
    again 31 s after the burst began. In the healthy interval 23 s later, 71 reads omitted events of 3.6 to 4.6 s, at a load average of 74.
    The status alternated between `live` and `degraded` until the cluster stopped, also with no events arriving. Every answer was exact,
    and every late site was flagged stale.
 
    The machine's load is not the cause. One more run of that scenario alone, with the same seed and a profiler on the leader for 10 s, had
    57 such reads of up to 2.70 s at a load average of 6, after the profile had ended. The leader's `protocol` thread took 90% of a core.
-   Of its 755 samples, 419 were in `verifyScopes` and 328 in `Planner.update`. `Verifier.verify` keeps every tie as a candidate and sorts all
+   Of its 755 samples, 419 were in `verifyScopes` and 328 in `Planner.update`. `Verifier.verify` kept every tie as a candidate and sorted all
    of them for each batch, which alone took 279 samples. In the first run the leader also wrote two snapshots of 241 MB within 7 s at rest,
    since the time spent on entries triggers them. [Guarantees](../docs/guarantees.md) names flat traffic as an exception to the 2 s, but only
    as `blocked` while keys are sent.
-9. **Open: `idle-stale` missed this.** It reads only the final answer, which is taken just after a wait for a live one. All 153 polls of
-   the healthy interval at rest in `many-links` were `degraded`; in the other eight clusters all were `live`. The rule should cover that interval.
+
+   The ties below rank k are [no longer sorted by key](state-limit.md#many-ties-at-rank-k). In one run at 1050c88, no read missed the 2 s:
+   the largest delay was 1.79 s. **Still open:** at rest, 35 of 162 polls were `degraded`, at a load average of 73. They omitted no event,
+   but flagged reachable sites stale. The other eight clusters had no such read. That run was not profiled.
+9. **Fixed: `idle-stale` missed this.** It read only the final answer, which is taken just after a wait for a live one. It now also covers
+   the polls and fast streams of the last healthy interval, at rest. It reports 244 reads in the `many-links` history of fda2467, where
+   every poll of that interval was `degraded`, and 59 at 1050c88. No planted error covers this rule.
 
 No rule bounds a needless stale flag under load either. After `pause site` in `skewed` and `regional`, the site was still flagged stale and
 unreachable from 3 to 4.5 s after it was ready again, although its omitted events were at most 1.54 s old. The cause was not investigated.

@@ -203,6 +203,20 @@ def check_timing(history: History, logs: Logs) -> Findings:
             yield Finding("timing", "failover", f"{delay:.2f} s {describe_time(history, time)}")
 
 
+def check_idle_reads(history: History) -> Findings:
+    """No site is stale in the last interval, which is healthy and at rest if the run has a `final_answer`.
+
+    Slow streams are exempt, since they may deliver versions from before the interval.
+    """
+    interval = history.intervals[-1]
+    for read in history.reads:
+        time = read.end_time if read.resource == "stream" else read.start_time
+        if read.answer and read.resource != "slow-stream" and interval.start_time <= time <= interval.end_time:
+            if stale_sites := [site["id"] for site in read.answer["sites"] if site["stale"]]:
+                evidence = f"{read.reader} version {read.answer['version']}: {stale_sites}"
+                yield Finding("timing", "idle-stale", f"{evidence} {describe_time(history, time)}")
+
+
 def check_totals(history: History, logs: Logs) -> Findings:
     if history.stable_message_count > MAX_MESSAGE_SHARE * history.stable_event_count:
         evidence = f"{history.stable_message_count} messages for {history.stable_event_count} events"
@@ -216,6 +230,7 @@ def check_totals(history: History, logs: Logs) -> Findings:
             yield Finding("safety", "final-watermark", f"{site}, expected watermark {expected}")
         if site["stale"]:
             yield Finding("timing", "idle-stale", str(site))
+    yield from check_idle_reads(history)
 
 
 def check_history(history: History) -> list[Finding]:
