@@ -87,3 +87,8 @@ The rule `leader-rate` could not fire in `fast-links`, whose sites send 20.6 MB 
 
 The unchanged product is near the threshold because each site may start with a burst of 1 MiB: 10.5 MB of the 12 MB that the rule
 allows beyond the rate. With more than 11 sites the rule would need a larger allowance.
+
+## At rest with many ties
+
+After the change to the sort, the whole check had no late answer, but two versions of `many-links` flagged idle sites stale at a lag of
+2,009 and 2,018 ms. The project's test suite shared the machine with that run, so its load cannot be told from the planner's work.
