@@ -107,10 +107,15 @@ final class MirroredSite extends SimulatedSite {
             serverWithLostDisk.replaceDisk(new MemoryDisk());
             serverWithLostDisk.start();
             isSkipPermitted = serverWithLostDisk != this;
-        } else if (states.equals(List.of(MirrorList.State.UNVERIFIED)) && isSkipPermitted) {
+        } else if (states.equals(List.of(MirrorList.State.UNVERIFIED)) && isSkipPermitted && !hasBrokenConnection()) {
             isSkipPermitted = false;
             latestProtocol.skipBlockingMirrors();
         }
+    }
+
+    /** A skip holds for the mirror process that the site last reached, which may have ended behind such a connection. */
+    private boolean hasBrokenConnection() {
+        return lanHost.getSockets().stream().anyMatch(Socket::isBroken);
     }
 
     /** Connects one process's protocol to the mirrors and to a timer. */
