@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongBiFunction;
 
 /**
  * Sites and one leader on a virtual clock, for scripted scenarios. Every answer is checked by brute force. A failover
@@ -30,7 +31,7 @@ final class TestCluster {
     private static final long COMMIT_MS = 10;
 
     /** A message that crossed a link. */
-    record Sent(TestSite site, Message message, int byteCount) {}
+    record Sent(TestSite site, Message message, int byteCount, long timeMs) {}
 
     final List<TestSite> sites = new ArrayList<>();
     final List<Sent> sent = new ArrayList<>();
@@ -38,6 +39,9 @@ final class TestCluster {
 
     /** Stops a link for good at the first message to the site that matches. */
     BiPredicate<TestSite, Message> linkFailure = (site, message) -> false;
+
+    /** Delays a message to the site, without delaying those after it. */
+    ToLongBiFunction<TestSite, Message> extraDelayMs = (site, message) -> 0;
 
     int logBytesPerMs = Integer.MAX_VALUE;
     boolean checksRestoredReplica = true;
@@ -110,7 +114,7 @@ final class TestCluster {
     void disconnect(TestSite site) {
         for (long linkId : List.copyOf(links.keySet())) {
             if (links.remove(linkId, site)) {
-                site.protocol.handleDisconnected(linkId, nowMs);
+                site.protocol.handleDisconnected(linkId, site.readClockMs(nowMs));
                 handleCoordinatorOutput(coordinator.handleDisconnected(linkId, nowMs));
             }
         }
@@ -139,8 +143,8 @@ final class TestCluster {
                 handleCoordinatorOutput(coordinator.handleTimer(nowMs));
             }
             for (TestSite site : sites) {
-                if (site.protocol.getNextDeadlineMs() <= nowMs) {
-                    handleSiteOutput(site, site.protocol.handleTimer(nowMs));
+                if (site.protocol.getNextDeadlineMs() <= site.readClockMs(nowMs)) {
+                    handleSiteOutput(site, site.protocol.handleTimer(site.readClockMs(nowMs)));
                 }
             }
         }
@@ -159,9 +163,10 @@ final class TestCluster {
     private void handleSiteOutput(TestSite site, Output output) {
         assertThat(output.closes()).isEmpty();
         for (Output.Send send : output.sends()) {
-            sent.add(new Sent(site, MessageCodec.decode(send.frame()), send.frame().length));
+            sent.add(new Sent(site, MessageCodec.decode(send.frame()), send.frame().length, nowMs));
             deliver(
                     send.linkId(),
+                    0,
                     () -> handleCoordinatorOutput(coordinator.handleMessage(send.linkId(), send.frame(), nowMs)));
         }
     }
@@ -172,17 +177,20 @@ final class TestCluster {
             Message message = MessageCodec.decode(send.frame());
             if (site != null && linkFailure.test(site, message)) {
                 links.remove(send.linkId());
-                site.protocol.handleDisconnected(send.linkId(), nowMs);
+                site.protocol.handleDisconnected(send.linkId(), site.readClockMs(nowMs));
             } else if (site != null) {
-                sent.add(new Sent(site, message, send.frame().length));
+                sent.add(new Sent(site, message, send.frame().length, nowMs));
                 deliver(
                         send.linkId(),
-                        () -> handleSiteOutput(site, site.protocol.handleMessage(send.linkId(), send.frame(), nowMs)));
+                        extraDelayMs.applyAsLong(site, message),
+                        () -> handleSiteOutput(
+                                site,
+                                site.protocol.handleMessage(send.linkId(), send.frame(), site.readClockMs(nowMs))));
             }
         }
         for (Output.Close close : output.closes()) {
             assertThat(close.reason()).doesNotContain("malformed", "invalid");
-            deliver(close.linkId(), () -> {
+            deliver(close.linkId(), 0, () -> {
                 TestSite site = links.get(close.linkId());
                 disconnect(site);
                 connect(site);
@@ -198,9 +206,9 @@ final class TestCluster {
         }
     }
 
-    private void deliver(long linkId, Runnable delivery) {
+    private void deliver(long linkId, long extraMs, Runnable delivery) {
         if (links.containsKey(linkId)) {
-            schedule(links.get(linkId).delayMs, () -> {
+            schedule(links.get(linkId).delayMs + extraMs, () -> {
                 if (links.containsKey(linkId)) {
                     delivery.run();
                 }

@@ -22,6 +22,7 @@ final class TestSite implements SiteLog {
     long logId;
     long incarnationId;
     long delayMs = 40;
+    long clockOffsetMs;
     Registration registration;
     SiteProtocol protocol;
 
@@ -33,7 +34,11 @@ final class TestSite implements SiteLog {
     void start(long newIncarnationId, long nowMs) {
         endedIncarnations.put(incarnationId, getWatermark());
         incarnationId = newIncarnationId;
-        protocol = new SiteProtocol(new SiteSettings(id, 32_000), this, nowMs);
+        protocol = new SiteProtocol(new SiteSettings(id, 32_000), this, readClockMs(nowMs));
+    }
+
+    long readClockMs(long clusterTimeMs) {
+        return clusterTimeMs + clockOffsetMs;
     }
 
     void add(String key, long count) {

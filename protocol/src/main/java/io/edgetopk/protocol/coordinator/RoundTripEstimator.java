@@ -26,7 +26,7 @@ final class RoundTripEstimator {
 
     /**
      * A schedule that arrived late, as it does at a site that is starting, looks like a long round trip. So an estimate
-     * that shortens the tick is measured again, at growing intervals.
+     * that shortens the tick is measured again, at intervals that grow until the age changes by much.
      */
     private int retrySampleCount = WINDOW;
 
@@ -50,8 +50,14 @@ final class RoundTripEstimator {
                         || (baselineMs > MAX_PLAUSIBLE_MS && sampleCount >= IMPLAUSIBLE_RETRY_SAMPLES));
     }
 
+    /** A site's clock that gains makes its reports look younger. */
+    long getMaxClockGainMs() {
+        return MAX_DRIFT_MS + Math.max(0, baselineMs - getWindowMinimum());
+    }
+
     void handleScheduleSent() {
-        retrySampleCount = baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS
+        boolean isSteady = Math.abs(getWindowMinimum() - baselineMs) <= TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS;
+        retrySampleCount = isSteady && baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS
                 ? Math.min(3 * retrySampleCount, MAX_RETRY_SAMPLES)
                 : WINDOW;
         // The next report may have left before the schedule arrived. The minimum of the window tolerates it.

@@ -88,7 +88,7 @@ final class Session {
                         streamId,
                         sequence,
                         CertificateCodec.computeDigest(committed),
-                        schedule.createMessage(nowMs)),
+                        schedule.createMessage(/* maxRewindMs= */ 0, nowMs)),
                 output);
     }
 
@@ -169,8 +169,8 @@ final class Session {
     void sendScheduleIfNeeded(TickSchedule schedule, long nowMs, Output output) {
         if (tickMs != schedule.getTickMs() || roundTrip.needsSchedule()) {
             tickMs = schedule.getTickMs();
+            link.send(schedule.createMessage(roundTrip.getMaxClockGainMs(), nowMs), output);
             roundTrip.handleScheduleSent();
-            link.send(schedule.createMessage(nowMs), output);
         }
     }
 

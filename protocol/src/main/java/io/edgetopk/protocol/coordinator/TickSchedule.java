@@ -85,8 +85,8 @@ final class TickSchedule {
         commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
     }
 
-    Schedule createMessage(long nowMs) {
-        return new Schedule(nowMs, getNextTickMs(), tickMs);
+    Schedule createMessage(long maxRewindMs, long nowMs) {
+        return new Schedule(nowMs, getNextTickMs(), tickMs, maxRewindMs);
     }
 
     private boolean canGrowWithin(double availableMs) {

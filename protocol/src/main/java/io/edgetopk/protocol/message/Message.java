@@ -54,8 +54,11 @@ public sealed interface Message {
     /**
      * Leader to site: when to seal cuts, on the leader's monotonic clock. The site adds its own elapsed time to
      * {@code leaderTimeMs}, which gives a lower bound on that clock.
+     *
+     * @param maxRewindMs the most that the site's clock can have gained since the previous schedule. If this one would
+     *     set the bound back further, it was delayed
      */
-    record Schedule(long leaderTimeMs, long nextTickMs, int tickMs) implements Message {}
+    record Schedule(long leaderTimeMs, long nextTickMs, int tickMs, long maxRewindMs) implements Message {}
 
     /** Leader to site: the leader can take reports at this rate, which may be below that of the link. */
     record RateLimit(int bytesPerSecond) implements Message {}

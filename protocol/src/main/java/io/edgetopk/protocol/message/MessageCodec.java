@@ -163,11 +163,13 @@ public final class MessageCodec {
         writer.writeLong(schedule.leaderTimeMs());
         writer.writeSigned(schedule.nextTickMs() - schedule.leaderTimeMs(), 10);
         writer.writeUnsigned(schedule.tickMs());
+        writer.writeUnsigned(schedule.maxRewindMs());
     }
 
     private static Schedule readSchedule(BitReader reader) {
         long leaderTimeMs = reader.readLong();
         long delayMs = checkRange("tick delay", reader.readSigned(10), -60_000, 60_000);
-        return new Schedule(leaderTimeMs, leaderTimeMs + delayMs, reader.readInt("tickMs", 10, 60_000));
+        return new Schedule(
+                leaderTimeMs, leaderTimeMs + delayMs, reader.readInt("tickMs", 10, 60_000), reader.readUnsigned());
     }
 }

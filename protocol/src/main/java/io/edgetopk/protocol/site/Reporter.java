@@ -40,13 +40,14 @@ final class Reporter {
         this.stream = stream;
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
         pacer = new LinkPacer(settings.linkBytesPerSecond(), nowMs);
+        leaderClockOffsetMs = schedule.leaderTimeMs() - nowMs;
         nextTickMs = schedule.nextTickMs();
         handleSchedule(schedule, nowMs);
     }
 
     /** A tick that was due before the schedule's first one still takes place. */
     void handleSchedule(Schedule schedule, long nowMs) {
-        leaderClockOffsetMs = schedule.leaderTimeMs() - nowMs;
+        leaderClockOffsetMs = Math.max(schedule.leaderTimeMs() - nowMs, leaderClockOffsetMs - schedule.maxRewindMs());
         tickMs = schedule.tickMs();
         boolean tickPending = nextTickMs <= schedule.leaderTimeMs();
         nextTickMs = tickPending ? schedule.nextTickMs() - tickMs : schedule.nextTickMs();
