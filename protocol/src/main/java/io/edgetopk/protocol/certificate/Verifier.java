@@ -74,7 +74,7 @@ public final class Verifier {
      */
     public Verdict verify(int k, boolean requireExactCounts) {
         // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
-        List<Total> leaders = findFirst(totals.values(), k, BY_ESTIMATE);
+        List<Total> leaders = findFirst(totals.values(), k, BY_ESTIMATE_ONLY);
         if (borderSum > 0 && (leaders.size() < k || borderSum >= leaders.get(k - 1).estimate)) {
             return new Verdict(k, toBounds(leaders), /* borderProved= */ false, Set.of(), totals.size());
         }

@@ -36,6 +36,9 @@ final class Leader {
     /** With this many updates a site uncommitted, the log has stalled, and sites that report are disconnected. */
     private static final int MAX_QUEUED_UPDATES_PER_SITE = 32;
 
+    /** Late reports postpone the planner until this long after its last run. */
+    private static final long MAX_PLANNER_INTERVAL_MS = 2500;
+
     private final ReplicatedState state;
     private final Map<Long, SiteLink> links;
     private final ProposalQueue queue;
@@ -60,6 +63,7 @@ final class Leader {
     /** The planner runs in the step after a commit, so that the driver can publish the answer first. */
     private boolean plannerDue;
 
+    private long plannedAtMs = Long.MIN_VALUE;
     private long roundCount;
     private long planCount;
 
@@ -171,7 +175,17 @@ final class Leader {
             }
         }
         // Within a round, the planner runs when the replies are committed or overdue.
-        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs) && !state.verificationDeferred;
+        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs)
+                && !state.verificationDeferred
+                && !canPostponePlanner(nowMs);
+    }
+
+    /** While both rankings are proved no plan is urgent, so the rest of the tick's reports are published first. */
+    private boolean canPostponePlanner(long nowMs) {
+        return batchTimer.hasPendingReports(queue.size() > 0)
+                && nowMs < plannedAtMs + MAX_PLANNER_INTERVAL_MS
+                && state.getAllScope().verdict().isProved()
+                && state.getReachableScope().verdict().isProved();
     }
 
     /** The caller runs this after each event. */
@@ -199,6 +213,7 @@ final class Leader {
     }
 
     private void runPlanner(long nowMs, Output output) {
+        plannedAtMs = nowMs;
         Situation situation = createSituation(nowMs);
         Planner.Decision decision = planner.update(situation);
         PlanBuilder updated = new PlanBuilder(decision.targets());
@@ -247,7 +262,7 @@ final class Leader {
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
                 .ifPresent(schedule::adaptTo);
-        flowController.handleTick(queue.hasBacklog());
+        flowController.handleTick(queue.getBacklogMs(nowMs));
         for (Session session : sessions.values()) {
             session.sendScheduleIfNeeded(schedule, nowMs, output);
             session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
