@@ -49,6 +49,19 @@ class SiteClockTest {
         assertThat(measureReportOffsetMs()).isBetween(-45L, 0L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {40, 150})
+    void fastSlewLeavesAtMostOneRoundTripOfError(int delayMs) {
+        cluster.sites.forEach(slowSite -> slowSite.delayMs = delayMs);
+        cluster.runFor(30_000);
+        for (int step = 0; step < 5000; step++) {
+            site.clockOffsetMs++;
+            cluster.runFor(12);
+        }
+        cluster.runFor(60_000);
+        assertThat(measureReportOffsetMs()).isBetween(-2L * delayMs - 40, 0L);
+    }
+
     /** Returns how much later than {@code referenceSite} the site sends the report of one tick. */
     private long measureReportOffsetMs() {
         cluster.runFor(3000);

@@ -22,6 +22,7 @@ final class RoundTripEstimator {
     private final long[] samples = new long[WINDOW];
     private int sampleCount;
     private long baselineMs;
+    private long previousBaselineMs;
     private OptionalLong estimateMs = OptionalLong.empty();
 
     /**
@@ -33,6 +34,7 @@ final class RoundTripEstimator {
     void addSample(long reportAgeMs) {
         samples[sampleCount++ % WINDOW] = reportAgeMs;
         if (sampleCount == WINDOW) {
+            previousBaselineMs = baselineMs;
             baselineMs = getWindowMinimum();
             estimateMs =
                     baselineMs > MAX_PLAUSIBLE_MS ? OptionalLong.empty() : OptionalLong.of(Math.max(0, baselineMs));
@@ -46,13 +48,13 @@ final class RoundTripEstimator {
     boolean needsSchedule() {
         return sampleCount >= WINDOW
                 && ((baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS && sampleCount >= retrySampleCount)
-                        || Math.abs(getWindowMinimum() - baselineMs) > MAX_DRIFT_MS
+                        || getObservedGainMs() > MAX_DRIFT_MS
+                        || getWindowMinimum() - baselineMs > MAX_DRIFT_MS
                         || (baselineMs > MAX_PLAUSIBLE_MS && sampleCount >= IMPLAUSIBLE_RETRY_SAMPLES));
     }
 
-    /** A site's clock that gains makes its reports look younger. */
-    long getMaxClockGainMs() {
-        return MAX_DRIFT_MS + Math.max(0, baselineMs - getWindowMinimum());
+    long getMaxRewindMs() {
+        return MAX_DRIFT_MS + Math.max(0, getObservedGainMs());
     }
 
     void handleScheduleSent() {
@@ -62,6 +64,14 @@ final class RoundTripEstimator {
                 : WINDOW;
         // The next report may have left before the schedule arrived. The minimum of the window tolerates it.
         sampleCount = 0;
+    }
+
+    /**
+     * A site's clock that gains makes its reports look younger. A gain before the baseline was measured is part of it,
+     * and shows only against the previous baseline, or as a negative age.
+     */
+    private long getObservedGainMs() {
+        return Math.max(0, Math.max(baselineMs, previousBaselineMs)) - getWindowMinimum();
     }
 
     private long getWindowMinimum() {

@@ -169,7 +169,7 @@ final class Session {
     void sendScheduleIfNeeded(TickSchedule schedule, long nowMs, Output output) {
         if (tickMs != schedule.getTickMs() || roundTrip.needsSchedule()) {
             tickMs = schedule.getTickMs();
-            link.send(schedule.createMessage(roundTrip.getMaxClockGainMs(), nowMs), output);
+            link.send(schedule.createMessage(roundTrip.getMaxRewindMs(), nowMs), output);
             roundTrip.handleScheduleSent();
         }
     }

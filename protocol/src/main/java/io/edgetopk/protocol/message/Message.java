@@ -55,8 +55,8 @@ public sealed interface Message {
      * Leader to site: when to seal cuts, on the leader's monotonic clock. The site adds its own elapsed time to
      * {@code leaderTimeMs}, which gives a lower bound on that clock.
      *
-     * @param maxRewindMs the most that the site's clock can have gained since the previous schedule. If this one would
-     *     set the bound back further, it was delayed
+     * @param maxRewindMs the gain of the site's clock that the leader has observed, with a tolerance. A schedule that
+     *     would set the bound back further is taken to be delayed
      */
     record Schedule(long leaderTimeMs, long nextTickMs, int tickMs, long maxRewindMs) implements Message {}
 
