@@ -36,9 +36,6 @@ final class Leader {
     /** With this many updates a site uncommitted, the log has stalled, and sites that report are disconnected. */
     private static final int MAX_QUEUED_UPDATES_PER_SITE = 32;
 
-    /** Late reports postpone the planner until this long after its last run. */
-    private static final long MAX_PLANNER_INTERVAL_MS = 2500;
-
     private final ReplicatedState state;
     private final Map<Long, SiteLink> links;
     private final ProposalQueue queue;
@@ -180,10 +177,10 @@ final class Leader {
                 && !canPostponePlanner(nowMs);
     }
 
-    /** While both rankings are proved no plan is urgent, so the rest of the tick's reports are published first. */
+    /** While both rankings are proved the planner need run only once a tick, so late reports are published first. */
     private boolean canPostponePlanner(long nowMs) {
         return batchTimer.hasPendingReports(queue.size() > 0)
-                && nowMs < plannedAtMs + MAX_PLANNER_INTERVAL_MS
+                && nowMs < plannedAtMs + schedule.getTickMs()
                 && state.getAllScope().verdict().isProved()
                 && state.getReachableScope().verdict().isProved();
     }
