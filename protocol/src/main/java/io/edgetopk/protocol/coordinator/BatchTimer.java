@@ -54,11 +54,7 @@ final class BatchTimer {
 
     /** Returns true while a round's replies are neither all committed nor overdue. */
     boolean isRoundOpen(boolean hasQueuedUpdates, long nowMs) {
-        return nowMs < roundDeadlineMs && hasPendingReports(hasQueuedUpdates);
-    }
-
-    boolean hasPendingReports(boolean hasQueuedUpdates) {
-        return !awaitedSites.isEmpty() || hasQueuedUpdates;
+        return nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || hasQueuedUpdates);
     }
 
     void handleAwaitedReport(String siteId, long nowMs) {

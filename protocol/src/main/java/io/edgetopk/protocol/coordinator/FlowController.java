@@ -9,14 +9,11 @@ final class FlowController {
     private static final double MIN_BYTES_PER_SECOND = MAX_BYTES_PER_SECOND / 16;
     private static final double GROWTH_PER_TICK = 1.2;
 
-    /** Large reports that arrive together form a shorter backlog than this even if the log is mostly idle. */
-    private static final long MAX_BACKLOG_MS = 500;
-
     private double bytesPerSecond = MAX_BYTES_PER_SECOND;
 
-    /** {@code backlogMs} is how long the updates have exceeded a batch without a break. */
-    void handleTick(long backlogMs) {
-        bytesPerSecond = backlogMs > MAX_BACKLOG_MS
+    /** {@code hasBacklog} is true if the reports of the tick that has ended are still queued. */
+    void handleTick(boolean hasBacklog) {
+        bytesPerSecond = hasBacklog
                 ? Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond / 2)
                 : Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * GROWTH_PER_TICK);
     }

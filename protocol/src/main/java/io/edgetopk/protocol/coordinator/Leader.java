@@ -60,7 +60,6 @@ final class Leader {
     /** The planner runs in the step after a commit, so that the driver can publish the answer first. */
     private boolean plannerDue;
 
-    private long plannedAtMs = Long.MIN_VALUE;
     private long roundCount;
     private long planCount;
 
@@ -172,17 +171,7 @@ final class Leader {
             }
         }
         // Within a round, the planner runs when the replies are committed or overdue.
-        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs)
-                && !state.verificationDeferred
-                && !canPostponePlanner(nowMs);
-    }
-
-    /** While both rankings are proved the planner need run only once a tick, so late reports are published first. */
-    private boolean canPostponePlanner(long nowMs) {
-        return batchTimer.hasPendingReports(queue.size() > 0)
-                && nowMs < plannedAtMs + schedule.getTickMs()
-                && state.getAllScope().verdict().isProved()
-                && state.getReachableScope().verdict().isProved();
+        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs) && !state.verificationDeferred;
     }
 
     /** The caller runs this after each event. */
@@ -210,7 +199,6 @@ final class Leader {
     }
 
     private void runPlanner(long nowMs, Output output) {
-        plannedAtMs = nowMs;
         Situation situation = createSituation(nowMs);
         Planner.Decision decision = planner.update(situation);
         PlanBuilder updated = new PlanBuilder(decision.targets());
@@ -259,7 +247,7 @@ final class Leader {
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
                 .ifPresent(schedule::adaptTo);
-        flowController.handleTick(queue.getBacklogMs(nowMs));
+        flowController.handleTick(queue.hasBacklog());
         for (Session session : sessions.values()) {
             session.sendScheduleIfNeeded(schedule, nowMs, output);
             session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);

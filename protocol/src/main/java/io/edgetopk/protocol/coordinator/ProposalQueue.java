@@ -21,7 +21,7 @@ final class ProposalQueue {
     private final CoordinatorSettings settings;
     private final Deque<Update> updates = new ArrayDeque<>();
     private long batchNumber;
-    private long backlogStartMs = Long.MAX_VALUE;
+    private boolean backlog;
     private long deferUntilMs = Long.MAX_VALUE;
     private @Nullable Batch inFlight;
     private long retryAtMs = Long.MAX_VALUE;
@@ -48,9 +48,9 @@ final class ProposalQueue {
         return inFlight != null;
     }
 
-    /** Returns for how long no batch has had room for all updates, or 0 if the last one had. */
-    long getBacklogMs(long nowMs) {
-        return nowMs - Math.min(backlogStartMs, nowMs);
+    /** Returns true if the last batch had no room for all updates. */
+    boolean hasBacklog() {
+        return backlog;
     }
 
     long getRetryAtMs() {
@@ -64,8 +64,7 @@ final class ProposalQueue {
             byteCount += CommandCodec.getEncodedLength(updates.getFirst());
             taken.add(updates.removeFirst());
         }
-        boolean backlog = !updates.isEmpty();
-        backlogStartMs = backlog ? Math.min(backlogStartMs, nowMs) : Long.MAX_VALUE;
+        backlog = !updates.isEmpty();
         boolean defersVerification = (backlog || isEarly) && nowMs < deferUntilMs;
         deferUntilMs = defersVerification ? Math.min(deferUntilMs, nowMs + MAX_DEFERRAL_MS) : Long.MAX_VALUE;
         inFlight = new Batch(term, ++batchNumber, settings, defersVerification, taken);

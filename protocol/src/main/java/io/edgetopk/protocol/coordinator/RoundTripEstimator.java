@@ -22,19 +22,17 @@ final class RoundTripEstimator {
     private final long[] samples = new long[WINDOW];
     private int sampleCount;
     private long baselineMs;
-    private long previousBaselineMs;
     private OptionalLong estimateMs = OptionalLong.empty();
 
     /**
      * A schedule that arrived late, as it does at a site that is starting, looks like a long round trip. So an estimate
-     * that shortens the tick is measured again, at intervals that grow until the age changes by much.
+     * that shortens the tick is measured again, at growing intervals.
      */
     private int retrySampleCount = WINDOW;
 
     void addSample(long reportAgeMs) {
         samples[sampleCount++ % WINDOW] = reportAgeMs;
         if (sampleCount == WINDOW) {
-            previousBaselineMs = baselineMs;
             baselineMs = getWindowMinimum();
             estimateMs =
                     baselineMs > MAX_PLAUSIBLE_MS ? OptionalLong.empty() : OptionalLong.of(Math.max(0, baselineMs));
@@ -48,30 +46,22 @@ final class RoundTripEstimator {
     boolean needsSchedule() {
         return sampleCount >= WINDOW
                 && ((baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS && sampleCount >= retrySampleCount)
-                        || getObservedGainMs() > MAX_DRIFT_MS
-                        || getWindowMinimum() - baselineMs > MAX_DRIFT_MS
+                        || Math.abs(getWindowMinimum() - baselineMs) > MAX_DRIFT_MS
+                        || getWindowMinimum() < -MAX_DRIFT_MS
                         || (baselineMs > MAX_PLAUSIBLE_MS && sampleCount >= IMPLAUSIBLE_RETRY_SAMPLES));
     }
 
+    /** A site's clock that gains makes its reports look younger. A negative age shows a gain that the baseline hides. */
     long getMaxRewindMs() {
-        return MAX_DRIFT_MS + Math.max(0, getObservedGainMs());
+        return MAX_DRIFT_MS + Math.max(0, Math.max(0, baselineMs) - getWindowMinimum());
     }
 
     void handleScheduleSent() {
-        boolean isSteady = Math.abs(getWindowMinimum() - baselineMs) <= TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS;
-        retrySampleCount = isSteady && baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS
+        retrySampleCount = baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS
                 ? Math.min(3 * retrySampleCount, MAX_RETRY_SAMPLES)
                 : WINDOW;
         // The next report may have left before the schedule arrived. The minimum of the window tolerates it.
         sampleCount = 0;
-    }
-
-    /**
-     * A site's clock that gains makes its reports look younger. A gain before the baseline was measured is part of it,
-     * and shows only against the previous baseline, or as a negative age.
-     */
-    private long getObservedGainMs() {
-        return Math.max(0, Math.max(baselineMs, previousBaselineMs)) - getWindowMinimum();
     }
 
     private long getWindowMinimum() {
