@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +85,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     }
 
     @Override
-    public Supplier<byte[]> captureSnapshot() {
+    public Supplier<List<byte[]>> captureSnapshot() {
         return callAndWait(protocol::captureSnapshot);
     }
 

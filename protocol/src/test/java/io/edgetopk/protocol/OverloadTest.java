@@ -59,6 +59,17 @@ class OverloadTest {
         assertAllEventsCounted();
     }
 
+    @Test
+    void largeSnapshotHasSmallChunksAndIsRestored() {
+        cluster.runFor(60_000);
+        assertThat(cluster.coordinator.captureSnapshot().get())
+                .hasSizeGreaterThan(20)
+                .allMatch(chunk -> chunk.length < 1 << 20);
+        cluster.failOver();
+        cluster.runFor(60_000);
+        assertAllEventsCounted();
+    }
+
     private void assertAllEventsCounted() {
         Answer answer = cluster.getAnswer();
         assertThat(answer.status()).isEqualTo(Answer.Status.LIVE);

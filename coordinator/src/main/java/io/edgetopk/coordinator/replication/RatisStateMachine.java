@@ -4,6 +4,7 @@ import io.edgetopk.coordinator.replication.SnapshotStore.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -210,19 +211,19 @@ final class RatisStateMachine extends BaseStateMachine {
         if (isSnapshotDue && pendingSnapshot.isDone()) {
             bytesSinceSnapshot = 0;
             applyNanosSinceSnapshot = 0;
-            Supplier<byte[]> state = delegate.captureSnapshot();
+            Supplier<List<byte[]>> state = delegate.captureSnapshot();
             pendingSnapshot = snapshotThread.submit(() -> writeSnapshot(TermIndex.valueOf(entry), state));
         }
         return reply;
     }
 
-    private void writeSnapshot(TermIndex lastEntry, Supplier<byte[]> capturedState) {
+    private void writeSnapshot(TermIndex lastEntry, Supplier<List<byte[]>> capturedState) {
         try {
             long startNanos = System.nanoTime();
-            byte[] state = capturedState.get();
+            List<byte[]> chunks = capturedState.get();
             long encodeNanos = System.nanoTime() - startNanos;
             replayLimitNanos = Math.max(MAX_REPLAY_NANOS, encodeNanos * 100 / MAX_SNAPSHOT_COST_PERCENT);
-            storage.stageAndSync(new Snapshot(lastEntry, originEpochMs, state));
+            storage.stageAndSync(lastEntry, originEpochMs, chunks);
             requestSnapshot.run();
         } catch (IOException e) {
             SNAPSHOT_LOG.error("Cannot write a snapshot, so the log is not purged: {}", e.toString());

@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -19,8 +20,8 @@ public interface ReplicatedStateMachine {
      */
     Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command);
 
-    /** Fixes the current state. The result encodes it later, on another thread, while commands are applied. */
-    Supplier<byte[]> captureSnapshot();
+    /** Fixes the current state. The result encodes it in consecutive chunks later, on another thread, while commands are applied. */
+    Supplier<List<byte[]>> captureSnapshot();
 
     void restoreSnapshot(long logIndex, byte[] snapshot);
 

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.ratis.io.MD5Hash;
@@ -83,19 +85,23 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         }
     }
 
-    synchronized void stageAndSync(Snapshot snapshot) throws IOException {
+    synchronized void stageAndSync(TermIndex lastEntry, long originEpochMs, List<byte[]> stateChunks)
+            throws IOException {
         staged = null;
         Path file = Objects.requireNonNull(stagingFile);
         byte[] header = ByteBuffer.allocate(HEADER_BYTES)
                 .put(FORMAT_VERSION)
-                .putLong(snapshot.originEpochMs())
+                .putLong(originEpochMs)
                 .array();
-        Files.write(file, header);
-        Files.write(file, snapshot.state(), StandardOpenOption.APPEND);
-        syncPath(file);
         MessageDigest digest = MD5FileUtil.newMD5();
-        digest.update(header);
-        staged = new Staged(snapshot.lastEntry(), MD5Hash.newInstance(digest.digest(snapshot.state())));
+        try (var output = new DigestOutputStream(Files.newOutputStream(file), digest)) {
+            output.write(header);
+            for (byte[] chunk : stateChunks) {
+                output.write(chunk);
+            }
+        }
+        syncPath(file);
+        staged = new Staged(lastEntry, MD5Hash.newInstance(digest.digest()));
     }
 
     /** Makes the staged snapshot the latest, unless there is a newer one, and returns its index or -1. */

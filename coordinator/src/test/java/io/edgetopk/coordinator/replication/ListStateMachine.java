@@ -2,6 +2,7 @@ package io.edgetopk.coordinator.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,9 +27,13 @@ final class ListStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public Supplier<byte[]> captureSnapshot() {
+    public Supplier<List<byte[]>> captureSnapshot() {
         List<String> captured = List.copyOf(values);
-        return () -> String.join("\n", captured).getBytes(UTF_8);
+        return () -> {
+            byte[] bytes = String.join("\n", captured).getBytes(UTF_8);
+            int middle = bytes.length / 2;
+            return List.of(Arrays.copyOf(bytes, middle), Arrays.copyOfRange(bytes, middle, bytes.length));
+        };
     }
 
     @Override

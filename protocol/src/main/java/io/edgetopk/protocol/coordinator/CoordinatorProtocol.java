@@ -12,6 +12,7 @@ import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.MessageCodec;
+import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -184,11 +185,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     public byte[] createSnapshot() {
-        return captureSnapshot().get();
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        captureSnapshot().get().forEach(snapshot::writeBytes);
+        return snapshot.toByteArray();
     }
 
     /** Fixes a snapshot of the current state, and leaves most of its encoding to one call of the result on any thread. */
-    public Supplier<byte[]> captureSnapshot() {
+    public Supplier<List<byte[]>> captureSnapshot() {
         return SnapshotCodec.startEncoding(state);
     }
 

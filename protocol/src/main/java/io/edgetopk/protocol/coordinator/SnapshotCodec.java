@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Publication.Position;
 import io.edgetopk.protocol.coordinator.Publication.Proof;
 import io.edgetopk.protocol.message.MessageCodec;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,16 @@ import java.util.function.Supplier;
 final class SnapshotCodec {
     private static final int FORMAT_VERSION = 1;
 
+    /**
+     * The JVM reaches no safepoint while it copies or hashes one array. With hundreds of megabytes of keys in one, all
+     * threads would stop for longer than the election timeout (journal/late-reports.md).
+     */
+    private static final int CHUNK_BYTES = 500_000;
+
     private SnapshotCodec() {}
 
-    /** Encodes the mutable state now. The certificates are immutable and most of the work, so the result adds them. */
-    static Supplier<byte[]> startEncoding(ReplicatedState state) {
+    /** Encodes the mutable state now. The certificates are immutable and most of the work, so the result adds them, and returns consecutive chunks. */
+    static Supplier<List<byte[]>> startEncoding(ReplicatedState state) {
         BitWriter writer = new BitWriter();
         writer.writeUnsigned(FORMAT_VERSION);
         writer.writeLong(state.clusterId);
@@ -39,10 +46,7 @@ final class SnapshotCodec {
         writePublication(writer, state.reachablePublication);
         List<Certificate> certificates =
                 state.sites.values().stream().map(site -> site.certificate).toList();
-        return () -> {
-            writeCertificates(writer, certificates);
-            return writer.toByteArray();
-        };
+        return () -> finishEncoding(writer, certificates);
     }
 
     static ReplicatedState decode(byte[] bytes) {
@@ -69,12 +73,29 @@ final class SnapshotCodec {
         return state;
     }
 
-    private static void writeCertificates(BitWriter writer, List<Certificate> certificates) {
+    /** A key ends at a byte boundary, so the next chunk can begin there. */
+    private static List<byte[]> finishEncoding(BitWriter header, List<Certificate> certificates) {
         Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
         for (Certificate certificate : certificates) {
             certificate.getKeys().forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size()));
         }
-        writer.writeList(keyIndexes.keySet(), writer::writeKey);
+        List<byte[]> chunks = new ArrayList<>();
+        BitWriter writer = header;
+        writer.writeUnsigned(keyIndexes.size());
+        for (Key key : keyIndexes.keySet()) {
+            writer.writeKey(key);
+            if (writer.getByteCount() > CHUNK_BYTES) {
+                chunks.add(writer.toByteArray());
+                writer = new BitWriter();
+            }
+        }
+        writeCertificates(writer, certificates, keyIndexes);
+        chunks.add(writer.toByteArray());
+        return chunks;
+    }
+
+    private static void writeCertificates(
+            BitWriter writer, List<Certificate> certificates, Map<Key, Integer> keyIndexes) {
         for (Certificate certificate : certificates) {
             CertificateCodec.writeCertificate(
                     writer, certificate, key -> writer.writeUnsigned(Objects.requireNonNull(keyIndexes.get(key))));
