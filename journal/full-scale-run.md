@@ -81,3 +81,24 @@ delay was 1.31 s at most under the readers, but 9.1 s from empty, with 40 cold s
 
 `fda2467` ran for six minutes at full load, to check the changes since the long run; [Performance](../docs/performance.md) has the
 figures. The coordinators averaged 0.15 to 0.25 core and had at most 595 MB. The start from empty still misses, at 3.84 s.
+
+`19511b9`, with [bounded rewinds and chunked snapshots](late-reports.md), ran for 270 s at full load. Its leader took 0.23 to 0.33 core,
+and the followers 0.11 to 0.18.
+
+## Two runs with changes that were removed
+
+4,000 sites with the setup and seed of `16d1193`, and the planner and rate changes of [late-reports.md](late-reports.md#tried-and-removed).
+
+| Longest delay, s | `16d1193` | `f001dc3` | `fbd4a59` |
+|---|---|---|---|
+| From empty | 36.6 | 27.5 | 64.0 |
+| Settled, 90 to 240 s | 1.76 | 1.79 | 2.18 |
+| Flash crowd climbing | 2.39 | 4.30 | 5.50 |
+| Leader killed: gap between fresh answers | 2.6 | 2.8 | 2.2 |
+| Leader cores when settled | 1.2 | 0.8 to 1.0 | 1.2 to 1.4 |
+| Versions checked, all with exact rankings | 1,001 | 1,045 | 892 |
+
+**The check of the last run failed.** One read lacked the stale flag of one site, 2 ms beyond the 2 s and the 50 ms allowed for clock skew.
+The likely cause is that VM's wall clock. Comparing each cut's stamp with the acknowledgement of the first event after it, the VM's
+80 sites were 45 ms ahead of those of any other VM at the median. They were as far ahead in the new sessions after the failover,
+which start without any rewind. I did not measure the VM's clock itself.

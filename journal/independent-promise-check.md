@@ -128,8 +128,11 @@ Neither recurred with seed 90217, in which all 22 faults of `membership` and all
    as `blocked` while keys are sent.
 
    The ties below rank k are [no longer sorted by key](state-limit.md#many-ties-at-rank-k). In one run at 1050c88, no read missed the 2 s:
-   the largest delay was 1.79 s. **Still open:** at rest, 35 of 162 polls were `degraded`, at a load average of 73. They omitted no event,
+   the largest delay was 1.79 s. **Then still open:** at rest, 35 of 162 polls were `degraded`, at a load average of 73. They omitted no event,
    but flagged reachable sites stale. The other eight clusters had no such read. That run was not profiled.
+
+   [late-reports.md](late-reports.md) has the fixes, and a run at fbd4a59 that failed on timing. At 19511b9 the same seed passes all nine
+   scenarios with exit code 0: 130 faults, 27 million events and 367,257 answers, with a largest delay of 1.57 s and failover of 1.09 s.
 9. **Fixed: `idle-stale` missed this.** It read only the final answer, which is taken just after a wait for a live one. It now also covers
    the polls and fast streams of the last healthy interval, at rest. It reports 244 reads in the `many-links` history of fda2467, where
    every poll of that interval was `degraded`, and 59 at 1050c88. No planted error covers this rule.

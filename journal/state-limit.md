@@ -92,3 +92,4 @@ allows beyond the rate. With more than 11 sites the rule would need a larger all
 
 After the change to the sort, the whole check had no late answer, but two versions of `many-links` flagged idle sites stale at a lag of
 2,009 and 2,018 ms. The project's test suite shared the machine with that run, so its load cannot be told from the planner's work.
+[late-reports.md](late-reports.md) has the causes.
