@@ -93,7 +93,7 @@ consecutive versions, with gzip up to 10, where the answers have long keys. With
 
 4. **`state_limit` below `--max-tracked-entries`.** With seed 70414, four bursts gave each of 3 sites 16,000 keys of 4,000 bytes,
    which weigh 512,000 entries. The answer stayed blocked until the check's timeout, a `recovery` finding; no answer was wrong.
-   A site tracks at most 500,000 entries, as [Protocol](../docs/protocol.md#flat-traffic) says, so the workload was beyond a stated
+   A site tracks at most 500,000 entries, as [Protocol](../docs/internals/protocol.md#flat-traffic) says, so the workload was beyond a stated
    limit, and the bursts are now a quarter smaller. Operations advised raising the limit, which cannot help there, and was corrected.
 5. **Connected sites were marked unreachable in that state,** 7 times in 20 s for up to 0.9 s, at a load average of 16 to 44.
    `blocked_reason` then read `unreachable_sites`. [State limit](state-limit.md) has the cause, the fix and what remains.
@@ -150,5 +150,5 @@ unreachable from 3 to 4.5 s after it was ready again, although its omitted event
 | The simulator skips for an only mirror that lost its disk | As strict; it has no second site process. It may also skip at a later plain restart of that mirror, which `restartOfAllMirrorsNeedsNoOperator` covers | In Mirrors |
 | `checks/promises` skipped if it saw `unverified` | As strict, but it checked nothing new. It now requires that state, and a constant watermark for 4 s | In Mirrors |
 | `rebuiltClusterKeepsGenerationsAndLostLogs` (8996bb7) | The old value, 2, was the bug. A lower bound replaced an equality; it is an equality again | None |
-| The simulator's 2 s for a link that is already retransmitting (9ed388f) | No safety check changed. The exempt links are fixed at the restart, and must end within the product's user timeout of 4 s. The planted bug that omits the probes is still caught | In [Simulator](../docs/simulator.md); within the 11 s of Guarantees |
+| The simulator's 2 s for a link that is already retransmitting (9ed388f) | No safety check changed. The exempt links are fixed at the restart, and must end within the product's user timeout of 4 s. The planted bug that omits the probes is still caught | In [Simulator](../docs/internals/simulator.md); within the 11 s of Guarantees |
 | `joiningReplicaSurvivesASilentLeaderAfterItsSnapshot` (a85bf98) | As strict about the new replica: it fails 3 of 3 runs with `JoinGuard` disabled. The old form needed a leader of two to keep leading without its follower | The request may end with an unknown outcome. Its success after the heal is no longer asserted |

@@ -23,7 +23,7 @@ These were judged from the Ratis 3.3.1 source; only the last was built.
 | **A fence, enforced on incoming requests** | Chosen |
 
 The fence is the highest term and the newest log position among enough peers. The replica votes as if that log were its own,
-so it can vote safely before it has caught up. [docs/replication.md](../docs/replication.md) has the argument.
+so it can vote safely before it has caught up. [docs/internals/replication.md](../docs/internals/replication.md) has the argument.
 
 ## What the first design missed
 

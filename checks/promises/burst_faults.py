@@ -11,7 +11,7 @@ from history import Finding, Json, WanSample
 from rate_rules import MIN_WINDOW_SECONDS, compute_leader_budget
 
 BURST_LINK_SECONDS = 5
-MAX_BURST_BYTES = 12_000_000  # Four bursts stay below a site's 500,000 entries of 128 bytes (docs/protocol.md).
+MAX_BURST_BYTES = 12_000_000  # Four bursts stay below a site's 500,000 entries of 128 bytes (docs/internals/protocol.md).
 MAX_BATCH_KEYS = 4000
 
 

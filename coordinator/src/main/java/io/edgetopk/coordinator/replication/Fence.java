@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * An upper bound on all that a replica can have promised before it restarted, learned from its peers because its own
- * disk may be empty or old. A replica that obeys the bound breaks none of those promises. docs/replication.md has the
+ * disk may be empty or old. A replica that obeys the bound breaks none of those promises. docs/internals/replication.md has the
  * argument.
  *
  * @param term the replica voted in no later term
