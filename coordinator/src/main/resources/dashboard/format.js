@@ -1,6 +1,6 @@
 /** @file Text forms of numbers and keys. */
 
-/** @import {Answer} from "./types.js" */
+/** @import {Answer, RateBounds} from "./types.js" */
 
 const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
@@ -22,6 +22,17 @@ export function formatCompact(value, unit) {
   const index = Math.min(Math.max(0, Math.floor(Math.log10(value / 0.9995) / 3)), SI_PREFIXES.length - 1);
   const digits = COMPACT_FORMAT.format(Math.round((value / 1000 ** index) * 100) / 100);
   return unit === undefined ? digits + SI_PREFIXES[index] : `${digits} ${SI_PREFIXES[index]}${unit}`;
+}
+
+/**
+ * Returns "69 ±5", or only the upper bound if the error is over half of the value.
+ * @param {RateBounds | undefined} rate
+ */
+export function formatRate(rate) {
+  if (rate === undefined) return "–";
+  const error = (rate.max - rate.min) / 2;
+  if (error > rate.min) return `<${formatCompact(rate.max)}`;
+  return formatCompact(rate.min + error) + (error === 0 ? "" : ` ±${formatCompact(error)}`);
 }
 
 /** @param {number} durationMs negative if unknown */

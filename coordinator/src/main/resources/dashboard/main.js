@@ -5,8 +5,8 @@
 import { renderBanner } from "./banner.js";
 import { Connection } from "./connection.js";
 import { getElement, setText, updateCell, updateChildren } from "./dom.js";
-import { formatCompact, formatCount, formatTime } from "./format.js";
-import { RankingHistory } from "./history.js";
+import { formatCompact, formatCount, formatRate, formatTime } from "./format.js";
+import { RankingTrend } from "./trend.js";
 import { RankingTable, renderChanges } from "./ranking.js";
 import { getSiteState, renderSites, updateLags } from "./sites.js";
 import { WanHistory, estimateForwardingRate, renderWanChart } from "./wan.js";
@@ -19,9 +19,9 @@ const scopeSelect = /** @type {HTMLSelectElement} */ (getElement("ranking-scope"
 const siteSearch = /** @type {HTMLInputElement} */ (getElement("site-search"));
 const connection = new Connection();
 const rankingTable = new RankingTable(requestRender);
-const allSites = new RankingHistory();
+const allSites = new RankingTrend();
 const wan = new WanHistory();
-let reachableSites = new RankingHistory();
+let reachableSites = new RankingTrend();
 /** @type {Replica[]} */
 let replicas = [];
 /** @type {{sinceMs: number, cause: string} | null} */
@@ -67,7 +67,7 @@ function renderTotals(siteStates) {
   const currentCount = siteStates.filter((state) => state === "current").length;
   const texts = {
     "total-events": formatCount(allSites.getEventCount()),
-    "total-rate": formatCompact(allSites.getEventRate()),
+    "total-rate": formatRate(disconnection ? undefined : allSites.findEventRate()),
     "total-sites": `${formatCount(currentCount)} of ${formatCount(siteStates.length)}`,
     "total-wan": formatCompact(actual && actual / Math.max(1, siteStates.length), "B/s"),
     "total-saving": actual && forwarding ? formatRatio(forwarding / actual) : "–",
@@ -128,14 +128,14 @@ async function pollStatus() {
 
 async function pollReachableAnswer() {
   if (allSites.answer === null || allSites.answer.status === "live") {
-    reachableSites = new RankingHistory();
+    reachableSites = new RankingTrend();
     return;
   }
   const answer = await connection.fetchReachableAnswer();
   if (answer === null) return;
   // Counts over different sites cannot be compared.
   if (String(answer.excluded_sites) !== String(reachableSites.answer?.excluded_sites))
-    reachableSites = new RankingHistory();
+    reachableSites = new RankingTrend();
   reachableSites.addAnswer(answer);
 }
 

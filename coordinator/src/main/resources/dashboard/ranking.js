@@ -1,12 +1,11 @@
 /** @file The ranking table with its search and export, and the list of entries and exits. */
 
 /** @import {Cell} from "./dom.js" */
-/** @import {Change, RankingHistory} from "./history.js" */
+/** @import {Change, RankingTrend} from "./trend.js" */
 /** @import {Answer, Entry} from "./types.js" */
 
 import { getElement, setText, updateChildren, updateRow } from "./dom.js";
-import { escapeKey, formatCompact, formatCount, formatCsv, formatSiteList, formatTime } from "./format.js";
-import { getMidpoint } from "./history.js";
+import { escapeKey, formatCompact, formatCount, formatCsv, formatRate, formatSiteList, formatTime } from "./format.js";
 
 const PAGE_ROW_COUNT = 200;
 
@@ -32,9 +31,9 @@ export class RankingTable {
     });
   }
 
-  /** @param {RankingHistory} history */
-  render(history) {
-    const answer = history.answer;
+  /** @param {RankingTrend} trend */
+  render(trend) {
+    const answer = trend.answer;
     if (answer === null) return;
     const query = this.#search.value.toLowerCase();
     const entries = answer.ranking.filter((entry) => escapeKey(entry.key).toLowerCase().includes(query));
@@ -42,8 +41,8 @@ export class RankingTable {
     const countLength = formatCount(answer.ranking[0]?.count_max ?? 0).length;
     getElement("ranking").style.setProperty("--count-length", String(countLength));
     updateChildren(getElement("ranking-rows"), "tr", entries.slice(0, this.#rowLimit), (row, entry) => {
-      row.style.setProperty("--share", `${((100 * getMidpoint(entry)) / getMidpoint(answer.ranking[0])).toFixed(1)}%`);
-      updateRow(row, createCells(entry, history));
+      row.style.setProperty("--share", `${((100 * entry.count_min) / answer.ranking[0].count_min).toFixed(1)}%`);
+      updateRow(row, createCells(entry, trend));
     });
 
     const matchCount = query === "" ? "" : `, ${formatCount(entries.length)} matching`;
@@ -84,19 +83,19 @@ export function renderChanges(changes) {
 
 /**
  * @param {Entry} entry
- * @param {RankingHistory} history
+ * @param {RankingTrend} trend
  * @returns {Cell[]}
  */
-function createCells(entry, history) {
-  const margin = entry.count_max - getMidpoint(entry);
+function createCells(entry, trend) {
+  const margin = entry.count_max - entry.count_min;
   const bounds = margin === 0 ? "exact" : `${formatCount(entry.count_min)} to ${formatCount(entry.count_max)}`;
   return [
     { text: String(entry.rank), className: "rank" },
-    createMovementCell(history.getRankGain(entry)),
+    createMovementCell(trend.findRankGain(entry)),
     createKeyCell(entry.key),
-    { text: formatCount(getMidpoint(entry)), className: "count", title: bounds },
-    { text: margin === 0 ? "" : `±${formatCompact(margin)}`, className: "margin", title: bounds },
-    { text: formatCompact(history.getKeyRate(entry)), className: "rate" },
+    { text: formatCount(entry.count_min), className: "count", title: bounds },
+    { text: margin === 0 ? "" : `+0..${formatCompact(margin)}`, className: "margin", title: bounds },
+    { text: formatRate(trend.findKeyRate(entry.key)), className: "rate" },
   ];
 }
 

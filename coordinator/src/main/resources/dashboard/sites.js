@@ -21,14 +21,14 @@ export function getSiteState(site) {
 }
 
 /**
- * Returns the answer's sites, with the answer's age added to the lag of the stale ones: while no site reports, there is
- * no new version. A version is the leader's time in milliseconds. A fresh site's lag does not use the browser's clock.
+ * Returns the answer's sites, with the lag of each stale one raised to the age of the proof: while no site reports, there
+ * is no new version. A fresh site's lag does not use the browser's clock.
  * @param {Answer} answer
  * @param {number} nowMs
  */
 export function updateLags(answer, nowMs) {
-  const ageMs = Math.max(0, nowMs - answer.version);
-  return answer.sites.map((site) => (site.stale && site.lag_ms >= 0 ? { ...site, lag_ms: site.lag_ms + ageMs } : site));
+  const ageMs = nowMs - Date.parse(answer.as_of);
+  return answer.sites.map((site) => (site.stale && site.lag_ms >= 0 ? { ...site, lag_ms: Math.max(site.lag_ms, ageMs) } : site));
 }
 
 /**

@@ -2,9 +2,12 @@
 
 /** @typedef {{rank: number, key: string, count_min: number, count_max: number}} Entry */
 
+/** @typedef {{min: number, max: number}} RateBounds bounds on a mean rate per second */
+
 /**
  * @typedef {object} Site
  * @property {string} id
+ * @property {number} generation
  * @property {number} watermark
  * @property {boolean} stale
  * @property {boolean} reachable

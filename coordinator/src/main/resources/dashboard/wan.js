@@ -1,11 +1,11 @@
 /** @file The measured WAN cost and the estimated cost of forwarding, over time. */
 
-/** @import {RankingHistory} from "./history.js" */
+/** @import {RankingTrend} from "./trend.js" */
 /** @import {Replica} from "./types.js" */
 
 import { getElement } from "./dom.js";
 import { formatCompact, formatTime } from "./format.js";
-import { getMidpoint, selectWindow } from "./history.js";
+import { selectWindow } from "./trend.js";
 
 const RATE_WINDOW_MS = 10_000;
 const MIN_RATE_WINDOW_MS = 3000;
@@ -53,18 +53,18 @@ export class WanHistory {
 
 /**
  * Assumes one line of text for each event, with the mean length of the ranked keys.
- * @param {RankingHistory} history
+ * @param {RankingTrend} trend
  * @returns {number | undefined} bytes per second
  */
-export function estimateForwardingRate(history) {
+export function estimateForwardingRate(trend) {
   const encoder = new TextEncoder();
   let byteCount = 0;
   let eventCount = 0;
-  for (const entry of history.answer?.ranking ?? []) {
-    byteCount += getMidpoint(entry) * (encoder.encode(entry.key).length + 1);
-    eventCount += getMidpoint(entry);
+  for (const entry of trend.answer?.ranking ?? []) {
+    byteCount += entry.count_min * (encoder.encode(entry.key).length + 1);
+    eventCount += entry.count_min;
   }
-  const eventRate = history.getEventRate();
+  const eventRate = trend.findEventRate()?.min;
   return eventRate && eventCount && (eventRate * byteCount) / eventCount;
 }
 

@@ -6,16 +6,16 @@ import io.edgetopk.client.api.TopK;
 import java.util.List;
 import java.util.function.Function;
 
-/** Aligns counts. A count that is not exact is the midpoint of its bounds and their distance: {@code 1,200 ±20}. */
+/** Aligns counts. A count that is not exact is its lower bound and the possible excess: {@code 1,200 +0..40}. */
 final class CountColumn {
     private static final String HEADER = "COUNT";
 
     private final String rowFormat;
 
     CountColumn(List<TopK.Entry> entries) {
-        int midpointWidth = Math.max(HEADER.length(), getWidth(entries, CountColumn::formatMidpoint));
+        int minimumWidth = Math.max(HEADER.length(), getWidth(entries, CountColumn::formatMinimum));
         int marginWidth = getWidth(entries, CountColumn::formatMargin);
-        rowFormat = "%" + midpointWidth + "s" + (marginWidth == 0 ? "%s" : "%-" + marginWidth + "s");
+        rowFormat = "%" + minimumWidth + "s" + (marginWidth == 0 ? "%s" : "%-" + marginWidth + "s");
     }
 
     String formatHeader() {
@@ -23,19 +23,19 @@ final class CountColumn {
     }
 
     String format(TopK.Entry entry) {
-        return rowFormat.formatted(formatMidpoint(entry), formatMargin(entry));
+        return rowFormat.formatted(formatMinimum(entry), formatMargin(entry));
     }
 
     private static int getWidth(List<TopK.Entry> entries, Function<TopK.Entry, String> formatter) {
         return entries.stream().map(formatter).mapToInt(String::length).max().orElse(0);
     }
 
-    private static String formatMidpoint(TopK.Entry entry) {
-        return formatCount(RankingTrend.getMidpoint(entry));
+    private static String formatMinimum(TopK.Entry entry) {
+        return formatCount(entry.countMin());
     }
 
     private static String formatMargin(TopK.Entry entry) {
-        long margin = entry.countMax() - RankingTrend.getMidpoint(entry);
-        return margin == 0 ? "" : " ±" + formatCount(margin);
+        long margin = entry.countMax() - entry.countMin();
+        return margin == 0 ? "" : " +0.." + formatCount(margin);
     }
 }

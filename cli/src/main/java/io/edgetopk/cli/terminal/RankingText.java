@@ -8,6 +8,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,7 +28,7 @@ public final class RankingText {
 
     /** Returns a summary, the warnings and the ranking. */
     public static List<String> formatTable(TopK answer) {
-        List<TopK.Entry> entries = answer.ranking();
+        List<TopK.Entry> entries = RankingTrend.raiseLowerBounds(answer.ranking(), Map.of());
         var lines = new ArrayList<String>();
         lines.add(answer.status() + "  " + formatTotals(answer) + "  " + formatVersion(answer));
         lines.addAll(formatWarnings(answer));

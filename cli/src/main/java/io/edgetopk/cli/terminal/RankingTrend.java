@@ -2,25 +2,53 @@ package io.edgetopk.cli.terminal;
 
 import io.edgetopk.client.api.TopK;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Rates and rank changes over the last 10 s of answers. Rates are estimates from the midpoints of the count bounds. */
+/**
+ * What successive answers prove together: lower bounds that do not fall, bounds on rates, and rank changes.
+ *
+ * <p>The dashboard's {@code trend.js} applies the same rules. See journal/displayed-rates.md.
+ */
 final class RankingTrend {
-    private static final Duration WINDOW = Duration.ofSeconds(10);
-    private static final Duration MIN_SAMPLE_INTERVAL = Duration.ofMillis(500);
+    /** A rate's error falls with this interval, and its delay rises. */
+    private static final Duration WINDOW = Duration.ofSeconds(30);
 
+    /** Oldest first. All have the same {@link Sample#getCountedRange()}, so a key's count only grows along them. */
     private final Deque<Sample> samples = new ArrayDeque<>();
 
-    private record Sample(Instant asOf, Map<String, TopK.Entry> entries, long eventCount) {
-        double getSecondsUntil(TopK answer) {
-            return Duration.between(asOf, answer.asOf()).toMillis() / 1000.0;
+    private record Sample(TopK answer, Map<String, TopK.Entry> entries) {
+        /** Identifies the events that the counts start from. */
+        List<?> getCountedRange() {
+            return answer.sites().stream()
+                    .map(site -> List.of(site.id(), site.generation()))
+                    .toList();
+        }
+
+        List<?> getStaleWatermarks() {
+            return answer.sites().stream()
+                    .filter(TopK.Site::stale)
+                    .map(site -> List.of(site.id(), site.watermark()))
+                    .toList();
+        }
+
+        /** Returns the largest age of a fresh site's cut, or nothing if no site is fresh. */
+        Optional<Long> findMaxLagMs() {
+            return answer.sites().stream()
+                    .filter(site -> !site.stale())
+                    .map(TopK.Site::lagMs)
+                    .max(Long::compare);
+        }
+
+        long getMillisUntil(Sample later) {
+            return Duration.between(answer.asOf(), later.answer.asOf()).toMillis();
         }
     }
 
@@ -28,48 +56,80 @@ final class RankingTrend {
         return answer.sites().stream().mapToLong(TopK.Site::watermark).sum();
     }
 
-    static long getMidpoint(TopK.Entry entry) {
-        return entry.countMin() + (entry.countMax() - entry.countMin()) / 2;
+    /** Adds {@code answer}, and returns its ranking with the lower bounds that earlier answers have raised. */
+    List<TopK.Entry> addAnswer(TopK answer) {
+        var received = new Sample(answer, Map.of());
+        Sample previous = samples.peekLast();
+        if (previous == null
+                || previous.getMillisUntil(received) < 0
+                || !previous.getCountedRange().equals(received.getCountedRange())) {
+            samples.clear();
+            previous = received;
+        }
+        List<TopK.Entry> ranking = raiseLowerBounds(answer.ranking(), previous.entries());
+        samples.removeIf(sample -> sample.getMillisUntil(received) > WINDOW.toMillis());
+        samples.addLast(
+                new Sample(answer, ranking.stream().collect(Collectors.toMap(TopK.Entry::key, Function.identity()))));
+        return ranking;
     }
 
-    void addAnswer(TopK answer) {
-        if (samples.isEmpty() || answer.asOf().isAfter(samples.getLast().asOf().plus(MIN_SAMPLE_INTERVAL))) {
-            var entries = answer.ranking().stream().collect(Collectors.toMap(TopK.Entry::key, Function.identity()));
-            samples.addLast(new Sample(answer.asOf(), entries, sumWatermarks(answer)));
+    /** A key's count is at least its earlier lower bound, and that of the next rank. */
+    static List<TopK.Entry> raiseLowerBounds(List<TopK.Entry> ranking, Map<String, TopK.Entry> earlierEntries) {
+        var raised = new ArrayList<>(ranking);
+        long countMin = 0;
+        for (int index = ranking.size() - 1; index >= 0; index--) {
+            TopK.Entry entry = ranking.get(index);
+            long earlierMin = earlierEntries.getOrDefault(entry.key(), entry).countMin();
+            countMin = Math.max(countMin, Math.max(entry.countMin(), earlierMin));
+            raised.set(index, new TopK.Entry(entry.rank(), entry.key(), countMin, entry.countMax()));
         }
-        while (samples.size() > 2
-                && samples.getFirst().asOf().isBefore(answer.asOf().minus(WINDOW))) {
-            samples.removeFirst();
-        }
+        return raised;
     }
 
-    /** Returns the events per second of all keys. */
-    OptionalDouble getEventRate(TopK answer) {
-        Sample oldest = samples.peekFirst();
-        return oldest == null
-                ? OptionalDouble.empty()
-                : divideByTime(sumWatermarks(answer) - oldest.eventCount(), oldest.getSecondsUntil(answer));
+    /** Returns the events per second of all keys at the fresh sites. */
+    Optional<RateBounds> findEventRate() {
+        return findRate(sample -> {
+            long eventCount = sumWatermarks(sample.answer());
+            return Optional.of(new TopK.Entry(0, "", eventCount, eventCount));
+        });
     }
 
-    /** Returns the events per second of {@code entry}, since the oldest sample that has its key. */
-    OptionalDouble getKeyRate(TopK answer, TopK.Entry entry) {
-        for (Sample sample : samples) {
-            TopK.Entry earlier = sample.entries().get(entry.key());
-            if (earlier != null) {
-                return divideByTime(getMidpoint(entry) - getMidpoint(earlier), sample.getSecondsUntil(answer));
-            }
-        }
-        return OptionalDouble.empty();
+    /** Returns the increase per second of {@code key} at the fresh sites. */
+    Optional<RateBounds> findKeyRate(String key) {
+        return findRate(sample -> Optional.ofNullable(sample.entries().get(key)));
     }
 
     /** Returns the number of ranks that {@code entry} has gained, or nothing if it has entered the ranking. */
-    OptionalInt getRankGain(TopK.Entry entry) {
-        TopK.Entry earlier =
-                samples.isEmpty() ? entry : samples.getFirst().entries().get(entry.key());
+    OptionalInt findRankGain(TopK.Entry entry) {
+        TopK.Entry earlier = samples.getFirst().entries().get(entry.key());
         return earlier == null ? OptionalInt.empty() : OptionalInt.of(earlier.rank() - entry.rank());
     }
 
-    private static OptionalDouble divideByTime(long increase, double seconds) {
-        return seconds > 0 ? OptionalDouble.of((double) Math.max(0, increase) / seconds) : OptionalDouble.empty();
+    /** Compares the latest sample with the oldest one that has the count, and after which no stale site advanced. */
+    private Optional<RateBounds> findRate(Function<Sample, Optional<TopK.Entry>> countSelector) {
+        Sample latest = samples.getLast();
+        Optional<Long> latestLagMs = latest.findMaxLagMs();
+        Optional<TopK.Entry> latestCount = countSelector.apply(latest);
+        if (latestLagMs.isEmpty() || latestCount.isEmpty()) {
+            return Optional.empty();
+        }
+        List<?> staleWatermarks = latest.getStaleWatermarks();
+        for (Sample sample : samples) {
+            Optional<TopK.Entry> count = countSelector.apply(sample);
+            long elapsedMs = sample.getMillisUntil(latest);
+            if (count.isPresent()
+                    && elapsedMs > latestLagMs.get()
+                    && sample.getStaleWatermarks().equals(staleWatermarks)) {
+                long minIncrease =
+                        Math.max(0, latestCount.get().countMin() - count.get().countMax());
+                long maxIncrease = latestCount.get().countMax() - count.get().countMin();
+                return Optional.of(new RateBounds(
+                        1000.0
+                                * (double) minIncrease
+                                / (double) (elapsedMs + sample.findMaxLagMs().orElseThrow()),
+                        1000.0 * (double) maxIncrease / (double) (elapsedMs - latestLagMs.get())));
+            }
+        }
+        return Optional.empty();
     }
 }

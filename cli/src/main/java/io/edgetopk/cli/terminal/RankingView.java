@@ -1,7 +1,6 @@
 package io.edgetopk.cli.terminal;
 
 import static io.edgetopk.cli.terminal.TerminalText.escape;
-import static io.edgetopk.cli.terminal.TerminalText.formatCompact;
 import static org.jline.utils.AttributedStyle.BOLD;
 import static org.jline.utils.AttributedStyle.DEFAULT;
 
@@ -9,7 +8,7 @@ import io.edgetopk.client.api.TopK;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalDouble;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jline.utils.AttributedString;
 import org.jline.utils.AttributedStringBuilder;
@@ -24,9 +23,12 @@ final class RankingView {
     private static final AttributedStyle RED = DEFAULT.foreground(AttributedStyle.RED);
     private static final AttributedStyle CYAN = DEFAULT.foreground(AttributedStyle.CYAN);
 
+    private static final String RATE_FORMAT = "%14s  ";
+
     private final RankingTrend trend = new RankingTrend();
     private @Nullable TopK answer;
     private @Nullable String connectionError;
+    private List<TopK.Entry> ranking = List.of();
     private List<String> notes = List.of();
     private String filter = "";
     private boolean isEditingFilter;
@@ -36,7 +38,7 @@ final class RankingView {
     void setAnswer(TopK answer) {
         this.answer = answer;
         connectionError = null;
-        trend.addAnswer(answer);
+        ranking = trend.addAnswer(answer);
     }
 
     void setConnectionError(String message) {
@@ -67,8 +69,7 @@ final class RankingView {
                 case 'b', Keys.PAGE_UP -> firstRowIndex -= pageRowCount;
                 case ' ', Keys.PAGE_DOWN -> firstRowIndex += pageRowCount;
                 case 'g', Keys.HOME -> firstRowIndex = 0;
-                case 'G', Keys.END ->
-                    firstRowIndex = answer == null ? 0 : answer.ranking().size();
+                case 'G', Keys.END -> firstRowIndex = ranking.size();
                 default -> {}
             }
         }
@@ -90,7 +91,7 @@ final class RankingView {
     List<AttributedString> render(int width, int height) {
         var lines = new ArrayList<AttributedString>();
         renderHeader(lines, width);
-        String position = answer == null ? "" : renderTable(lines, answer, width, height - lines.size() - 2);
+        String position = answer == null ? "" : renderTable(lines, width, height - lines.size() - 2);
         while (lines.size() < height) {
             lines.add(AttributedString.EMPTY);
         }
@@ -111,7 +112,9 @@ final class RankingView {
         }
         if (answer != null) {
             title.append("  " + RankingText.formatTotals(answer));
-            trend.getEventRate(answer).ifPresent(rate -> title.append(", " + formatCompact(rate) + "/s"));
+            if (connectionError == null) {
+                trend.findEventRate().ifPresent(rate -> title.append(", " + rate.format() + " a second"));
+            }
         }
         lines.add(title.toAttributedString());
         if (answer != null) {
@@ -129,9 +132,9 @@ final class RankingView {
     }
 
     /** Adds a header and at most {@code rowLimit} rows. Returns a description of the visible range. */
-    private String renderTable(List<AttributedString> lines, TopK shown, int width, int rowLimit) {
+    private String renderTable(List<AttributedString> lines, int width, int rowLimit) {
         String lowerCaseFilter = filter.toLowerCase(Locale.ROOT);
-        List<TopK.Entry> entries = shown.ranking().stream()
+        List<TopK.Entry> entries = ranking.stream()
                 .filter(entry -> entry.key().toLowerCase(Locale.ROOT).contains(lowerCaseFilter))
                 .toList();
         if (entries.isEmpty()) {
@@ -142,15 +145,15 @@ final class RankingView {
         firstRowIndex = Math.max(0, Math.min(firstRowIndex, entries.size() - pageRowCount));
         int endRowIndex = Math.min(entries.size(), firstRowIndex + pageRowCount);
         var counts = new CountColumn(entries);
-        String header = " RANK  MOVE  " + counts.formatHeader() + "   RATE/S  KEY";
+        String header = " RANK  MOVE  " + counts.formatHeader() + RATE_FORMAT.formatted("RATE/S") + "KEY";
         lines.add(new AttributedString(header + " ".repeat(Math.max(0, width - header.length())), DEFAULT.inverse()));
         for (TopK.Entry entry : entries.subList(firstRowIndex, endRowIndex)) {
-            OptionalDouble rate = trend.getKeyRate(shown, entry);
+            Optional<RateBounds> rate = connectionError == null ? trend.findKeyRate(entry.key()) : Optional.empty();
             lines.add(new AttributedStringBuilder()
                     .append(String.format(Locale.ROOT, "%5d ", entry.rank()))
-                    .append(renderMovement(trend.getRankGain(entry)))
+                    .append(renderMovement(trend.findRankGain(entry)))
                     .append("  " + counts.format(entry))
-                    .append("%9s  ".formatted(rate.isPresent() ? formatCompact(rate.getAsDouble()) : ""), CYAN)
+                    .append(RATE_FORMAT.formatted(rate.map(RateBounds::format).orElse("")), CYAN)
                     .append(escape(entry.key()))
                     .toAttributedString());
         }

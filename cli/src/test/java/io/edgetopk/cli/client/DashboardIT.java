@@ -128,8 +128,30 @@ class DashboardIT {
 
         scriptedAnswer.set(createAnswer(8, 1, "/b", "/c"));
         browser.waitForTexts("#ranking td.move", texts -> texts.containsExactly("▲ 1", "new"));
-        assertThat(browser.getTexts("#ranking td.rate")).containsExactly("81", "–");
+        assertThat(browser.getTexts("#ranking td.rate")).containsExactly("81.2 ±4.06", "–");
         assertThat(browser.getTexts("#change-rows td:nth-child(2)")).containsExactly("in at 2", "out from 1");
+    }
+
+    @Test
+    void showsNoRateOrSavingWhileBlocked() throws IOException {
+        openScriptedPage(createAnswer(7, 1, "/a"));
+        browser.waitForTexts(KEYS, texts -> texts.containsExactly("/a"));
+        TopK live = createAnswer(8, 1, "/a");
+        scriptedAnswer.set(live);
+        browser.waitForTexts("#ranking td.rate", texts -> texts.containsExactly("80.2 ±4.01"));
+        var staleSite = new TopK.Site("s0", 1, 10, true, false, TopK.SiteState.ACTIVE, 2001);
+        scriptedAnswer.set(new TopK(
+                9,
+                2,
+                TopK.Status.BLOCKED,
+                live.asOf(),
+                List.of("s0"),
+                TopK.BlockedReason.UNREACHABLE_SITES,
+                live.ranking(),
+                List.of(staleSite),
+                List.of()));
+        browser.waitForTexts(
+                "#total-rate, #total-saving, #ranking td.rate", texts -> texts.containsExactly("–", "–", "–"));
     }
 
     @Test
@@ -143,7 +165,7 @@ class DashboardIT {
     }
 
     @Test
-    void addsTheAgeOfTheAnswerToTheLagOfAStaleSite() throws IOException {
+    void raisesTheLagOfAStaleSiteToTheAgeOfTheProof() throws IOException {
         openScriptedPage(createAnswer(Instant.now().minus(Duration.ofHours(5)).toEpochMilli(), 2, "/a"));
         browser.waitForTexts("#site-rows td:nth-child(3)", texts -> texts.containsExactly("5 h", "50 ms"));
     }
@@ -221,7 +243,7 @@ class DashboardIT {
                 version,
                 2,
                 isBlocked ? TopK.Status.BLOCKED : TopK.Status.LIVE,
-                Instant.ofEpochSecond(version % 1_000_000),
+                version < 1000 ? Instant.ofEpochSecond(version) : Instant.ofEpochMilli(version),
                 isBlocked ? List.of("s1") : List.of(),
                 isBlocked ? TopK.BlockedReason.UNREACHABLE_SITES : null,
                 IntStream.range(0, keys.length)

@@ -19,16 +19,16 @@ class RankingViewTest {
     void showsRatesMovementBoundsAndWarnings() {
         view.setAnswer(createAnswer(0, "/a", "/b", "/c"));
         view.setAnswer(createAnswer(2, "/b", "/a", "/\033[2J" + "長".repeat(40)));
-        assertThat(renderText(60, 9))
+        assertThat(renderText(70, 9))
                 .containsExactly(
-                        "edgetopk  DEGRADED   10,000 events at 1 site, 5.00k/s",
+                        "edgetopk  DEGRADED   10,007 events at 2 sites, 5.00k ±50.0 a second",
                         "version 2 as of 1970-01-01T00:00:02Z",
                         "Recent events may be missing from stale sites (s1).",
                         "",
-                        " RANK  MOVE  COUNT      RATE/S  KEY",
-                        "    1    ↑1  3,000       1.05k  /b",
-                        "    2    ↓1  2,900 ±1      950  /a",
-                        "    3   new  2,800 ±2           /\\x1B[2J長長長長長長長長長…",
+                        " RANK  MOVE  COUNT              RATE/S  KEY",
+                        "    1    ↑1  3,000         1.05k ±11.0  /b",
+                        "    2    ↓1  2,899 +0..2     950 ±10.0  /a",
+                        "    3   new  2,798 +0..4                /\\x1B[2J長長長長長長長長長長…",
                         "1-3 of 3   q quit   / search   ↑↓ PgUp PgDn scroll");
     }
 
@@ -71,7 +71,8 @@ class RankingViewTest {
         List<TopK.Entry> ranking = IntStream.range(0, keys.length)
                 .mapToObj(i -> new TopK.Entry(i + 1, keys[i], count - 101L * i, count - 99L * i))
                 .toList();
-        var site = new TopK.Site("s1", 1, 5000 * second, true, false, TopK.SiteState.ACTIVE, 3000);
+        var staleSite = new TopK.Site("s1", 1, 7, true, false, TopK.SiteState.ACTIVE, 3000);
+        var freshSite = new TopK.Site("s2", 1, 5000 * second, false, true, TopK.SiteState.ACTIVE, 20);
         return new TopK(
                 second,
                 5,
@@ -80,7 +81,7 @@ class RankingViewTest {
                 List.of(),
                 null,
                 ranking,
-                List.of(site),
+                List.of(staleSite, freshSite),
                 List.of());
     }
 }

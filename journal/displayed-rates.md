@@ -1,0 +1,30 @@
+# Counts and rates on screen
+
+## Problem
+
+An answer gives each count as a range. `top --watch` and the dashboard showed its midpoint, and the difference of two
+midpoints over 10 s as a rate. The midpoint follows the site's estimate, not the count, and jumps when a site anchors the
+key again or a plan changes its guard. `top` showed 0/s for a key with 69/s and 184/s for one with 32/s, and counts fell.
+The dashboard kept the last event rate for as long as the answer was blocked, since a blocked answer has no new time.
+
+## Options
+
+| option | result |
+|---|---|
+| Publish the sites' slopes as rates | A slope is the estimator's guess, right only to within the guard. It would be as wrong, and look official |
+| Ask for exact counts while someone watches | A viewer would raise the WAN cost by about 45% |
+| Keep the midpoint, and never let it fall | It must still fall when a later upper bound is below it, which is what happens when traffic stops |
+| **Show the lower bound and the possible excess; compute rates by interval arithmetic** | Chosen. Every figure is true |
+
+## Rules
+
+- While the sites, their generations and their window starts are the same, a count only grows. So the largest lower bound
+  seen is a lower bound, and so is that of the next rank. The column therefore never falls, and is in order.
+- Between two answers the increase is within `[later.min - earlier.max, later.max - earlier.min]`. The time between the
+  cuts is that between the proofs, less at most the later lag, plus at most the earlier one. The quotient is shown as a
+  value with its largest error, or as `<max` if the error is over half of the value.
+- The interval is up to 30 s instead of 10 s, which cuts the error to a third.
+- There is no rate while no site is fresh, or across the catch-up of a stale site: its events belong to an unknown interval.
+  A first idea was to show rates only while `live`, but a real network always has a site that is down.
+
+A step of the leader's wall clock by less than 30 s distorts rates for 30 s. A larger step forwards drops the samples.
