@@ -18,6 +18,17 @@
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-site</artifactId>
     </dependency>
+    <!-- Only for AnswerConverter: the checks judge answers in the form that readers receive. -->
+    <dependency>
+      <groupId>io.edgetopk</groupId>
+      <artifactId>edgetopk-coordinator</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-workload</artifactId>

@@ -1,16 +1,12 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.Json;
-import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.transport.http.Event;
 import io.edgetopk.transport.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +53,7 @@ final class PublishedAnswer {
 
     private synchronized byte[] getJson() {
         if (json == null) {
-            json = Json.toBytes(convertAnswer(answer));
+            json = Json.toBytes(AnswerConverter.convertAnswer(answer));
         }
         return json;
     }
@@ -70,29 +66,5 @@ final class PublishedAnswer {
             throw new UncheckedIOException(e);
         }
         return compressed.toByteArray();
-    }
-
-    private static TopK convertAnswer(Answer answer) {
-        List<TopK.Entry> ranking = new ArrayList<>();
-        for (Answer.RankedKey key : answer.ranking()) {
-            ranking.add(new TopK.Entry(ranking.size() + 1, key.key().toString(), key.countMin(), key.countMax()));
-        }
-        Answer.BlockedReason blockedReason = answer.blockedReason();
-        return new TopK(
-                answer.version(),
-                answer.k(),
-                TopK.Status.valueOf(answer.status().name()),
-                Instant.ofEpochMilli(answer.asOfEpochMs()),
-                answer.blockedBy(),
-                blockedReason == null ? null : TopK.BlockedReason.valueOf(blockedReason.name()),
-                ranking,
-                answer.sites().stream().map(PublishedAnswer::convertSite).toList(),
-                answer.excludedSites());
-    }
-
-    private static TopK.Site convertSite(Answer.Site site) {
-        TopK.SiteState state = TopK.SiteState.valueOf(site.state().name());
-        return new TopK.Site(
-                site.id(), site.generation(), site.watermark(), site.stale(), site.reachable(), state, site.lagMs());
     }
 }

@@ -152,7 +152,16 @@ final class AnswerPoller implements AutoCloseable {
                         Answer.SiteState.ACTIVE,
                         site.lagMs()))
                 .toList();
+        TopK.BlockedReason reason = answer.blockedReason();
         return new Answer(
-                answer.version(), answer.k(), Answer.Status.LIVE, 0, List.of(), null, ranking, sites, List.of());
+                answer.version(),
+                answer.k(),
+                Answer.Status.valueOf(answer.status().name()),
+                0,
+                List.of(),
+                reason == null ? null : Answer.BlockedReason.valueOf(reason.name()),
+                ranking,
+                sites,
+                List.of());
     }
 }

@@ -1,9 +1,9 @@
 package io.edgetopk.benchmarks.wan;
 
-import io.edgetopk.benchmarks.wan.traffic.Catalogue;
 import io.edgetopk.benchmarks.wan.traffic.GroundTruth;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.simulator.check.AnswerSeries;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,25 +13,23 @@ import java.util.Optional;
 public final class AnswerMonitor {
     private static final double MAX_FRESH_AGE_SECONDS = 2;
 
-    private final Catalogue catalogue;
     private final List<ModelledLog> logs;
     private final Map<String, Integer> siteIndexes;
     private final GroundTruth truth;
+    private final AnswerSeries series;
     private final long[] emptyCounts;
     private final long[] watermarks;
     private final double[] sealedAtSeconds;
     private final DelayHistogram[] delays;
-    private long version = Long.MIN_VALUE;
-    private long checkedCount;
     private long advanceCount;
     private double measurementStartSeconds = Double.POSITIVE_INFINITY;
 
     public AnswerMonitor(Traffic traffic, List<ModelledLog> logs, Map<String, Integer> siteIndexes) {
-        this.catalogue = traffic.getCatalogue();
         this.logs = logs;
         this.siteIndexes = siteIndexes;
         truth = new GroundTruth(traffic);
-        emptyCounts = new long[catalogue.getKeyCount()];
+        series = new AnswerSeries(answer -> truth.computeRanking());
+        emptyCounts = new long[traffic.getCatalogue().getKeyCount()];
         watermarks = new long[logs.size()];
         sealedAtSeconds = new double[logs.size()];
         delays = new DelayHistogram[logs.size()];
@@ -46,16 +44,12 @@ public final class AnswerMonitor {
     /**
      * Checks {@code answer}, made from the log entry that was stamped at {@code stampSeconds}.
      *
-     * @throws IllegalStateException if the answer is wrong
+     * @throws RuntimeException if the answer is wrong
      */
     public void check(Answer answer, double stampSeconds, double nowSeconds) {
-        if (answer.version() == version) {
+        if (series.getLatest().filter(answer::equals).isPresent()) {
             return;
         }
-        if (answer.version() < version) {
-            throw new IllegalStateException("version=" + answer.version() + " follows version=" + version);
-        }
-        version = answer.version();
         for (String id : answer.excludedSites()) {
             exclude(getSiteIndex(id), nowSeconds);
         }
@@ -64,8 +58,7 @@ public final class AnswerMonitor {
                 include(site, stampSeconds, nowSeconds);
             }
         }
-        truth.checkRanking(answer.ranking().stream().mapToInt(this::checkBounds).toArray());
-        checkedCount++;
+        series.checkNext(answer);
     }
 
     /** Treats the events of {@code site} up to {@code nowSeconds} as outside this series. */
@@ -106,21 +99,12 @@ public final class AnswerMonitor {
         }
     }
 
-    private int checkBounds(Answer.RankedKey ranked) {
-        int key = catalogue.findIndex(ranked.key());
-        long total = key < 0 ? -1 : truth.getTotal(key);
-        if (total < ranked.countMin() || total > ranked.countMax()) {
-            throw new IllegalStateException(ranked + " does not contain total=" + total);
-        }
-        return key;
-    }
-
     private int getSiteIndex(String id) {
         return siteIndexes.getOrDefault(id, -1);
     }
 
     long getCheckedCount() {
-        return checkedCount;
+        return series.getCheckedCount();
     }
 
     /** Returns how often a site's watermark has advanced since the start of the measurement. */

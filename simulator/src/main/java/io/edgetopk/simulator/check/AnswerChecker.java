@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the answers after every entry of the replicated log, on every replica. A barrier can follow any entry, so
@@ -24,21 +23,18 @@ public final class AnswerChecker {
     private record Answers(Optional<Answer> main, Optional<Answer> reachable) {}
 
     private final Map<String, Ledger> ledgers;
-    private final ExactRanking mainRanking;
-    private final ExactRanking reachableRanking;
+    private final AnswerSeries mainSeries;
+    private final AnswerSeries reachableSeries;
     private final List<Answers> answersByIndex = new ArrayList<>();
     private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
-    private @Nullable Answer latest;
-    private @Nullable Answer latestReachable;
-    private long checkedCount;
     private long term;
     private long expiryMs;
 
     /** {@code ledgers} is by site id, and {@code keys} by key id. */
     public AnswerChecker(Map<String, Ledger> ledgers, List<Key> keys) {
         this.ledgers = ledgers;
-        this.mainRanking = new ExactRanking(ledgers, keys);
-        this.reachableRanking = new ExactRanking(ledgers, keys);
+        this.mainSeries = new AnswerSeries(new ExactRanking(ledgers, keys)::computeRanking);
+        this.reachableSeries = new AnswerSeries(new ExactRanking(ledgers, keys)::computeRanking);
         Map<Key, Integer> keyIds = new HashMap<>();
         keys.forEach(key -> keyIds.put(key, keyIds.size()));
         ledgers.forEach(
@@ -67,19 +63,16 @@ public final class AnswerChecker {
         expiryMs = protocol.getAnswerExpiryMs();
         answersByIndex.add(answers);
         answers.main().ifPresent(answer -> {
-            if (isNewVersion(latest, answer)) {
-                checkProgress(answer);
-                checkStatus(answer);
-                mainRanking.check(answer);
-                latest = answer;
+            Optional<Answer> previous = mainSeries.getLatest();
+            if (mainSeries.checkNext(answer)) {
+                previous.ifPresent(older -> checkSameBranches(older, answer));
+                checkLostLogs(answer);
             }
             checkStaleFlags(answer, stampedAtUs);
         });
         answers.reachable().ifPresent(answer -> {
-            if (isNewVersion(latestReachable, answer)) {
-                checkStatus(answer);
-                reachableRanking.check(answer);
-                latestReachable = answer;
+            if (reachableSeries.checkNext(answer)) {
+                checkLostLogs(answer);
             }
             checkStaleFlags(answer, stampedAtUs);
         });
@@ -92,15 +85,15 @@ public final class AnswerChecker {
     }
 
     public Optional<Answer> getLatest() {
-        return Optional.ofNullable(latest);
+        return mainSeries.getLatest();
     }
 
     public Optional<Answer> getLatestReachable() {
-        return Optional.ofNullable(latestReachable);
+        return reachableSeries.getLatest();
     }
 
     public long getCheckedCount() {
-        return checkedCount;
+        return mainSeries.getCheckedCount() + reachableSeries.getCheckedCount();
     }
 
     /** Describes a batch of a site that was acknowledged before {@code timeUs} and that {@code answer} omits. */
@@ -114,47 +107,26 @@ public final class AnswerChecker {
                         + ".." + batch.getWatermark());
     }
 
-    private boolean isNewVersion(@Nullable Answer previous, Answer answer) {
-        if (answer.equals(previous)) {
-            return false;
-        }
-        if (previous != null && answer.version() <= previous.version()) {
-            throw new PromiseViolation(
-                    "P3: version=" + answer.version() + " follows a different answer of version=" + previous.version());
-        }
-        checkedCount++;
-        return true;
-    }
-
-    /** No site is dropped, and within a generation the counted events only grow, on one branch of the ledger. */
-    private void checkProgress(Answer answer) {
-        for (Answer.Site before : latest == null ? List.<Answer.Site>of() : latest.sites()) {
+    /** Within a generation the counted events only grow, on one branch of the ledger. */
+    private void checkSameBranches(Answer older, Answer answer) {
+        for (Answer.Site before : older.sites()) {
             Answer.Site after = findSite(answer, before.id())
-                    .orElseThrow(() -> new PromiseViolation("P4: version=" + answer.version() + " drops " + before));
+                    .orElseThrow(() -> new PromiseViolation("P4: version=" + answer.version() + " excludes " + before));
             Ledger ledger = getLedger(before.id());
-            if (after.generation() < before.generation()
-                    || (after.generation() == before.generation()
-                            && !ledger.includes(
-                                    ledger.findBatch(after.watermark()), ledger.findBatch(before.watermark())))) {
+            if (after.generation() == before.generation()
+                    && !ledger.includes(ledger.findBatch(after.watermark()), ledger.findBatch(before.watermark()))) {
                 throw new PromiseViolation(
                         "P3: version=" + answer.version() + " has " + after + ", which lacks events of " + before);
             }
         }
     }
 
-    private void checkStatus(Answer answer) {
+    private void checkLostLogs(Answer answer) {
         for (Answer.Site site : answer.sites()) {
-            if (answer.status() == Answer.Status.LIVE && site.stale() && site.state() != Answer.SiteState.RETIRED) {
-                throw new PromiseViolation("P4: version=" + answer.version() + " is live with " + site);
-            }
             if (site.state() == Answer.SiteState.LOG_LOST
                     && !getLedger(site.id()).hasSeveralBranches()) {
                 throw new PromiseViolation("P1: " + site + " has never had its disk replaced");
             }
-        }
-        if ((answer.status() == Answer.Status.BLOCKED) != (answer.blockedReason() != null)) {
-            throw new PromiseViolation("P4: version=" + answer.version() + " has status=" + answer.status()
-                    + " and blockedReason=" + answer.blockedReason());
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** P2: an answer is the brute-force top-k of the events up to its watermarks, and its bounds hold the true counts. */
+/** The brute-force top-k of the events up to an answer's watermarks. */
 final class ExactRanking {
     private final Map<String, Ledger> ledgers;
     private final Oracle oracle;
@@ -47,27 +47,13 @@ final class ExactRanking {
                 1);
     }
 
-    void check(Answer answer) {
+    List<Oracle.KeyCount> computeRanking(Answer answer) {
         Map<LogId, Long> watermarks = new HashMap<>();
         for (Answer.Site site : answer.sites()) {
             int branchId = getLedger(site.id()).findBatch(site.watermark()).getBranchId();
             watermarks.put(new LogId(site.id(), branchId), site.watermark());
         }
-        List<Oracle.KeyCount> expected = oracle.computeRanking(watermarks, answer.k());
-        if (answer.ranking().size() != expected.size()) {
-            throw new PromiseViolation("P2: version=" + answer.version() + " ranks "
-                    + answer.ranking().size() + " keys, expected " + expected.size());
-        }
-        for (int i = 0; i < expected.size(); i++) {
-            Answer.RankedKey actual = answer.ranking().get(i);
-            long count = expected.get(i).count();
-            if (!actual.key().toString().equals(expected.get(i).key())
-                    || count < actual.countMin()
-                    || count > actual.countMax()) {
-                throw new PromiseViolation("P2: version=" + answer.version() + " has " + actual + " at rank=" + (i + 1)
-                        + ", expected " + expected.get(i));
-            }
-        }
+        return oracle.computeRanking(watermarks, answer.k());
     }
 
     private Ledger getLedger(String siteId) {

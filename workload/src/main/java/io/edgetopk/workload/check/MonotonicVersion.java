@@ -38,11 +38,11 @@ final class MonotonicVersion {
         }
         Map.Entry<Long, Read> older = firstReads.lowerEntry(answer.version());
         if (older != null) {
-            checkWatermarks(older.getValue().answer(), answer);
+            AnswerRules.checkSuccessor(older.getValue().answer(), answer).ifPresent(violations::add);
         }
         Map.Entry<Long, Read> newer = firstReads.higherEntry(answer.version());
         if (newer != null) {
-            checkWatermarks(answer, newer.getValue().answer());
+            AnswerRules.checkSuccessor(answer, newer.getValue().answer()).ifPresent(violations::add);
         }
         if (firstReads.size() > MAX_RETAINED_VERSIONS) {
             firstReads.pollFirstEntry();
@@ -67,26 +67,5 @@ final class MonotonicVersion {
                         "reader=" + read.readerId() + " received version=" + version + " for a request sent at "
                                 + read.startedAtMs() + " ms, but reader=" + newer.readerId() + " had version="
                                 + newer.answer().version() + " at " + newer.completedAtMs() + " ms"));
-    }
-
-    private void checkWatermarks(TopK older, TopK newer) {
-        Map<String, TopK.Site> newerSites = new HashMap<>();
-        newer.sites().forEach(site -> newerSites.put(site.id(), site));
-        for (TopK.Site before : older.sites()) {
-            TopK.Site after = newerSites.get(before.id());
-            if (after == null) {
-                violations.add(
-                        Promise.P4,
-                        "version=" + newer.version() + " drops site=" + before.id() + ", which version="
-                                + older.version() + " lists");
-            } else if (after.generation() < before.generation()
-                    || (after.generation() == before.generation() && after.watermark() < before.watermark())) {
-                violations.add(
-                        Promise.P3,
-                        LogId.of(before) + " watermark=" + before.watermark() + " in version=" + older.version()
-                                + " went back to generation=" + after.generation() + " watermark=" + after.watermark()
-                                + " in version=" + newer.version());
-            }
-        }
     }
 }

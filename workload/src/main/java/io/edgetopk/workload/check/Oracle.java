@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -101,11 +102,16 @@ public final class Oracle {
                 counts[index] += shard.getCount(keyIds[index]);
             }
         }
+        return selectLargest(counts, index -> events.getKey(keyIds[index]), k);
+    }
+
+    /** Returns the first {@code k} keys with a positive count, in ranking order. {@code keys} names each index. */
+    public static List<KeyCount> selectLargest(long[] counts, IntFunction<String> keys, int k) {
         long minCount = Math.max(1, findKthLargest(counts, k));
         List<KeyCount> entries = new ArrayList<>();
-        for (int index = 0; index < keyIds.length; index++) {
+        for (int index = 0; index < counts.length; index++) {
             if (counts[index] >= minCount) {
-                entries.add(new KeyCount(events.getKey(keyIds[index]), counts[index]));
+                entries.add(new KeyCount(keys.apply(index), counts[index]));
             }
         }
         return entries.stream().sorted(RANKING_ORDER).limit(k).toList();

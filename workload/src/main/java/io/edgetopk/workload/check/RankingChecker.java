@@ -34,8 +34,7 @@ public final class RankingChecker {
                             + " events");
         } else {
             List<Oracle.KeyCount> expected = oracle.computeRanking(LogId.getWatermarks(answer), answer.k());
-            ExactTopK.check(answer, expected, violations);
-            CountBounds.check(answer, expected, violations);
+            AnswerRules.checkRanking(answer, expected).ifPresent(violations::add);
         }
         return violations.toList();
     }

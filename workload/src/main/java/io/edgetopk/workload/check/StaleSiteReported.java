@@ -34,13 +34,6 @@ final class StaleSiteReported {
         if (!answer.excludedSites().isEmpty()) {
             violations.add(Promise.P4, "version=" + answer.version() + " excludes sites " + answer.excludedSites());
         }
-        for (TopK.Site site : answer.sites()) {
-            if (answer.status() == TopK.Status.LIVE && site.stale() && site.state() != TopK.SiteState.RETIRED) {
-                violations.add(
-                        Promise.P4,
-                        "version=" + answer.version() + " is live although site=" + site.id() + " is stale");
-                return;
-            }
-        }
+        AnswerRules.checkStatus(answer).ifPresent(violations::add);
     }
 }

@@ -15,8 +15,12 @@ public final class Violations {
         }
     }
 
+    void add(Violation violation) {
+        add(violation.promise(), violation.message());
+    }
+
     void addAll(List<Violation> violations) {
-        violations.forEach(violation -> add(violation.promise(), violation.message()));
+        violations.forEach(this::add);
     }
 
     public synchronized List<Violation> toList() {

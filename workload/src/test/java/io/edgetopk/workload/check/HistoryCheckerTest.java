@@ -340,6 +340,7 @@ class HistoryCheckerTest {
             long count = Long.parseLong(entry.substring(separatorIndex + 1));
             entries.add(new TopK.Entry(entries.size() + 1, entry.substring(0, separatorIndex), count, count));
         }
-        return new TopK(version, 3, status, Instant.EPOCH, List.of(), null, entries, sites, excludedSites);
+        TopK.BlockedReason reason = status == TopK.Status.BLOCKED ? TopK.BlockedReason.RESOLVING : null;
+        return new TopK(version, 3, status, Instant.EPOCH, List.of(), reason, entries, sites, excludedSites);
     }
 }

@@ -1,8 +1,10 @@
 package io.edgetopk.benchmarks.wan.traffic;
 
-import java.util.BitSet;
+import io.edgetopk.workload.check.Oracle;
+import java.util.Arrays;
+import java.util.List;
 
-/** The exact totals over one chosen cut of each site, and the check of a ranking against them. */
+/** The exact totals over one chosen cut of each site. */
 public final class GroundTruth {
     private final Catalogue catalogue;
     private final int k;
@@ -30,39 +32,23 @@ public final class GroundTruth {
     }
 
     /**
-     * Checks a ranking of key indexes.
+     * Checks a baseline's ranking of key indexes.
      *
-     * @throws IllegalStateException unless it is the top k by total descending, then by key ascending
+     * @throws IllegalStateException unless it is the top k
      */
     public void checkRanking(int[] ranking) {
-        var ranked = new BitSet(totals.length);
-        for (int rank = 0; rank < ranking.length; rank++) {
-            if (rank >= k || totals[ranking[rank]] == 0) {
-                throw new IllegalStateException("unexpected rank=" + (rank + 1) + ": " + describe(ranking[rank]));
-            }
-            if (rank > 0) {
-                checkOrder(ranking[rank - 1], ranking[rank]);
-            }
-            ranked.set(ranking[rank]);
-        }
-        for (int key = ranked.nextClearBit(0); key < totals.length; key = ranked.nextClearBit(key + 1)) {
-            if (ranking.length == k) {
-                checkOrder(ranking[k - 1], key);
-            } else if (totals[key] > 0) {
-                throw new IllegalStateException("ranking of length=" + ranking.length + " omits " + describe(key));
-            }
+        List<String> actual = Arrays.stream(ranking)
+                .mapToObj(key -> catalogue.getKey(key).toString())
+                .toList();
+        List<String> expected =
+                computeRanking().stream().map(Oracle.KeyCount::key).toList();
+        if (!actual.equals(expected)) {
+            throw new IllegalStateException("ranking=" + actual + ", expected " + expected);
         }
     }
 
-    private void checkOrder(int first, int second) {
-        if (totals[first] < totals[second]
-                || (totals[first] == totals[second]
-                        && catalogue.getKey(first).compareTo(catalogue.getKey(second)) >= 0)) {
-            throw new IllegalStateException(describe(first) + " is ranked before " + describe(second));
-        }
-    }
-
-    private String describe(int key) {
-        return "key=" + catalogue.getKey(key) + " (total=" + totals[key] + ")";
+    /** Returns the top k of the current totals. */
+    public List<Oracle.KeyCount> computeRanking() {
+        return Oracle.selectLargest(totals, key -> catalogue.getKey(key).toString(), k);
     }
 }

@@ -1,0 +1,96 @@
+package io.edgetopk.workload.check;
+
+import io.edgetopk.client.api.TopK;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What every published answer must satisfy. The load checker, the simulator and the benchmarks all apply these rules,
+ * each to its own source of true counts. Each method returns the first violation that it finds.
+ */
+public final class AnswerRules {
+    private AnswerRules() {}
+
+    /** P2: the ranking has the keys of {@code expected} in the same order, and each count is within its bounds. */
+    public static Optional<Violation> checkRanking(TopK answer, List<Oracle.KeyCount> expected) {
+        List<TopK.Entry> actual = answer.ranking();
+        for (int index = 0; index < Math.max(actual.size(), expected.size()); index++) {
+            TopK.Entry entry = index < actual.size() ? actual.get(index) : null;
+            Oracle.KeyCount truth = index < expected.size() ? expected.get(index) : null;
+            if (entry == null
+                    || truth == null
+                    || entry.rank() != index + 1
+                    || !entry.key().equals(truth.key())) {
+                String actualText = entry == null ? "no entry" : "rank=" + entry.rank() + " key=" + entry.key();
+                String expectedText = truth == null
+                        ? "no entry"
+                        : "rank=" + (index + 1) + " key=" + truth.key() + " count=" + truth.count();
+                return createViolation(Promise.P2, answer, "has " + actualText + ", expected " + expectedText);
+            }
+            if (truth.count() < entry.countMin() || truth.count() > entry.countMax()) {
+                return createViolation(
+                        Promise.COUNT_BOUNDS,
+                        answer,
+                        "key=" + entry.key() + " has count=" + truth.count() + ", outside [" + entry.countMin() + ", "
+                                + entry.countMax() + "]");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** P4: an answer with a stale site is not {@code live}, and only a blocked answer has a reason. */
+    public static Optional<Violation> checkStatus(TopK answer) {
+        for (TopK.Site site : answer.sites()) {
+            if (answer.status() == TopK.Status.LIVE && site.stale() && site.state() != TopK.SiteState.RETIRED) {
+                return createViolation(Promise.P4, answer, "is live although site=" + site.id() + " is stale");
+            }
+        }
+        if ((answer.status() == TopK.Status.BLOCKED) != (answer.blockedReason() != null)) {
+            return createViolation(
+                    Promise.P4,
+                    answer,
+                    "has status=" + answer.status() + " and blockedReason=" + answer.blockedReason());
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * P3 and P4, for two different answers of one resource: {@code newer} has a higher version, lists or excludes every
+     * site of {@code older}, and moves no generation or watermark back.
+     */
+    public static Optional<Violation> checkSuccessor(TopK older, TopK newer) {
+        if (newer.version() <= older.version()) {
+            return createViolation(Promise.P3, newer, "follows a different answer of version=" + older.version());
+        }
+        Map<String, TopK.Site> newerSites = new HashMap<>();
+        newer.sites().forEach(site -> newerSites.put(site.id(), site));
+        for (TopK.Site before : older.sites()) {
+            TopK.Site after = newerSites.get(before.id());
+            if (after == null && !newer.excludedSites().contains(before.id())) {
+                return createViolation(
+                        Promise.P4,
+                        newer,
+                        "drops site=" + before.id() + ", which version=" + older.version() + " lists");
+            }
+            if (after != null && isBehind(after, before)) {
+                return createViolation(
+                        Promise.P3,
+                        newer,
+                        "went back to " + after + " from " + before + " in version=" + older.version());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isBehind(TopK.Site after, TopK.Site before) {
+        return after.generation() == before.generation()
+                ? after.watermark() < before.watermark()
+                : after.generation() < before.generation();
+    }
+
+    private static Optional<Violation> createViolation(Promise promise, TopK answer, String description) {
+        return Optional.of(new Violation(promise, "version=" + answer.version() + " " + description));
+    }
+}
