@@ -111,6 +111,7 @@ final class Leader {
         long dueMs =
                 currentTick && !earlyTick ? schedule.getNextTickMs() : session.getReportedAtMs() + schedule.getTickMs();
         reachability.handleReport(session, dueMs, nowMs);
+        output.expectations().add(new Output.Expectation(link.id(), dueMs - nowMs));
         if (currentTick && !session.owesReply()) {
             batchTimer.handleAwaitedReport(link.siteId(), nowMs);
         }

@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RateLimit;
 import io.edgetopk.protocol.message.Message.Report;
@@ -169,7 +170,7 @@ final class Session {
     void sendScheduleIfNeeded(TickSchedule schedule, long nowMs, Output output) {
         if (tickMs != schedule.getTickMs() || roundTrip.needsSchedule()) {
             tickMs = schedule.getTickMs();
-            link.send(schedule.createMessage(roundTrip.getMaxRewindMs(), nowMs), output);
+            link.send(schedule.createMessage(roundTrip.getMaxRewindMs(), nowMs), Delivery.ROUTINE, output);
             roundTrip.handleScheduleSent();
         }
     }
@@ -178,7 +179,7 @@ final class Session {
         int limit = Math.min(bytesPerSecond, link.hello().linkBytesPerSecond());
         if (Math.max(limit, rateLimit) > RATE_LIMIT_TOLERANCE * Math.min(limit, rateLimit)) {
             rateLimit = limit;
-            link.send(new RateLimit(limit), output);
+            link.send(new RateLimit(limit), Delivery.ROUTINE, output);
         }
     }
 
@@ -221,6 +222,6 @@ final class Session {
         plans.add(plan);
         byte[] encoded = PlanCodec.encode(plan);
         unadoptedPlans.add(encoded);
-        link.send(new PlanUpdate(encoded), output);
+        link.send(new PlanUpdate(encoded), plan.urgent() ? Delivery.URGENT : Delivery.ROUTINE, output);
     }
 }

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.MessageCodec;
@@ -8,7 +9,11 @@ import io.edgetopk.protocol.message.MessageCodec;
 /** A link on which an authenticated site has sent {@code hello}. */
 record SiteLink(long id, String siteId, Hello hello) {
     void send(Message message, Output output) {
-        output.sends().add(new Output.Send(id, MessageCodec.encode(message), hello.linkBytesPerSecond()));
+        send(message, Delivery.STREAM, output);
+    }
+
+    void send(Message message, Delivery delivery, Output output) {
+        output.sends().add(new Output.Send(id, MessageCodec.encode(message), hello.linkBytesPerSecond(), delivery));
     }
 
     void close(String reason, Output output) {

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.Hello;
@@ -11,6 +12,7 @@ import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.RateLimit;
 import io.edgetopk.protocol.message.Message.Refusal;
+import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
@@ -367,6 +369,15 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     private void send(long linkId, Message message, Output output) {
-        output.sends().add(new Output.Send(linkId, MessageCodec.encode(message), settings.linkBytesPerSecond()));
+        output.sends()
+                .add(new Output.Send(
+                        linkId, MessageCodec.encode(message), settings.linkBytesPerSecond(), selectDelivery(message)));
+    }
+
+    private static Delivery selectDelivery(Message message) {
+        if (message instanceof Report report) {
+            return report.kind() == Report.Kind.REPLY ? Delivery.URGENT : Delivery.ROUTINE;
+        }
+        return message instanceof Probe ? Delivery.PROBE : Delivery.STREAM;
     }
 }
