@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator;
 
+import io.edgetopk.coordinator.replication.FeatureLevels;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
@@ -102,6 +103,19 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     public byte[] createBarrierCommand(boolean isAfterStart) {
         return isAfterStart ? Commands.barrierAfterRestart() : Commands.barrier();
     }
+
+    @Override
+    public int getSupportedFeatureLevel() {
+        return FeatureLevels.INITIAL_LEVEL;
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return FeatureLevels.INITIAL_LEVEL;
+    }
+
+    @Override
+    public void handleGroupFeatureLevel(int level) {}
 
     @Override
     public void handleLeadershipChanged(Leadership leadership) {

@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The response of {@code GET /v1/topk} and {@code GET /v1/topk/reachable}: the exact, ordered top-k over the events up
- * to the watermarks of {@code sites}.
+ * The response of {@code GET /v1/rankings/NAME}, and of its {@code /reachable} and {@code /prefix}: the exact, ordered
+ * top-k over the events up to the watermarks of {@code sites}.
  *
  * @param asOf the leader's wall clock when the ranking was proved
  * @param blockedReason null unless {@code status} is {@link Status#BLOCKED}
@@ -69,7 +69,36 @@ public record TopK(
      *
      * @param stale whether {@code watermark} may omit events acknowledged more than 2 s ago
      * @param lagMs upper bound on the age of the watermark when the version was made, or -1 if it is unknown
+     * @param first the position of the first event that the ranking covers, starting at 1
+     * @param windowStart earlier events are not counted; null for a ranking over all time
+     * @param mergedInto the site that has taken over the counts of this retired site, or null
      */
     public record Site(
-            String id, int generation, long watermark, boolean stale, boolean reachable, SiteState state, long lagMs) {}
+            String id,
+            int generation,
+            long watermark,
+            boolean stale,
+            boolean reachable,
+            SiteState state,
+            long lagMs,
+            long first,
+            @Nullable Instant windowStart,
+            @Nullable String mergedInto) {
+
+        public Site {
+            first = Math.max(first, 1); // A 0.1 coordinator omits the field.
+        }
+
+        /** Creates a site's part of a ranking over all its events. */
+        public Site(
+                String id,
+                int generation,
+                long watermark,
+                boolean stale,
+                boolean reachable,
+                SiteState state,
+                long lagMs) {
+            this(id, generation, watermark, stale, reachable, state, lagMs, 1, null, null);
+        }
+    }
 }

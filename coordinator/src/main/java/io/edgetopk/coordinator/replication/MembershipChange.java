@@ -119,7 +119,8 @@ final class MembershipChange {
     /** Returns why the replica cannot be added, or empty. */
     private CompletableFuture<Optional<String>> checkAddedReplica(String id, String address) {
         return Futures.retryOnFailure(() -> monitor.probePeer(id, address), START_TIMEOUT_MS)
-                .thenApply(this::describeForeignGroup)
+                .thenApply(
+                        added -> describeForeignGroup(added).or(() -> FeatureLevels.findIncompatibility(added, leader)))
                 .exceptionally(error -> Optional.of("new replica " + id + " did not answer within " + START_TIMEOUT_MS
                         + " ms: " + Futures.unwrapError(error).getMessage()));
     }

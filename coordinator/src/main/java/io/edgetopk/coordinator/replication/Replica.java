@@ -150,6 +150,7 @@ public final class Replica implements Closeable {
                 recovery.isRecovered(),
                 gate.getFence(),
                 node.getMemberships(),
+                new FeatureLevels(stateMachine.getSupportedFeatureLevel(), stateMachine.getFeatureLevel()),
                 details.get());
     }
 
@@ -322,6 +323,12 @@ public final class Replica implements Closeable {
         long startMs = MonotonicClock.getNowMs();
         Map<String, ReplicaReport> reports = monitor.probePeers(collectAddresses());
         ReplicaReport self = createReport();
+        for (ReplicaReport peer : reports.values()) {
+            FeatureLevels.findIncompatibility(self, peer).ifPresent(reason -> {
+                throw new IllegalStateException(reason);
+            });
+        }
+        FeatureLevels.findGroupLevel(self, reports).ifPresent(stateMachine::handleGroupFeatureLevel);
         candidacyGuard.handleReports(self, reports.values());
         recovery.handleReports(self, reports, startMs);
         if (!recovery.isRecovered()) {

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.replication;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,12 @@ public record ReplicaReport(
         boolean isRecovered,
         @Nullable Fence fence,
         List<Map<String, String>> memberships,
+        FeatureLevels featureLevels,
         JsonNode details) {
+
+    public ReplicaReport {
+        featureLevels = Objects.requireNonNullElse(featureLevels, FeatureLevels.INITIAL);
+    }
 
     /** Returns the Raft address of each replica that is in any of {@link #memberships}. */
     public Map<String, String> collectMembers() {

@@ -102,6 +102,7 @@ class FenceTest {
                 role != Role.RECOVERING,
                 null,
                 addresses,
+                FeatureLevels.INITIAL,
                 NullNode.getInstance());
     }
 }

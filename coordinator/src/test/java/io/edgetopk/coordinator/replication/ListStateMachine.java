@@ -13,6 +13,8 @@ final class ListStateMachine implements ReplicatedStateMachine {
     final List<String> values = new CopyOnWriteArrayList<>();
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     volatile boolean isRestored;
+    volatile FeatureLevels featureLevels = FeatureLevels.INITIAL;
+    volatile int groupFeatureLevel;
 
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
@@ -46,6 +48,21 @@ final class ListStateMachine implements ReplicatedStateMachine {
     @Override
     public byte[] createBarrierCommand(boolean isAfterStart) {
         return new byte[0];
+    }
+
+    @Override
+    public int getSupportedFeatureLevel() {
+        return featureLevels.supported();
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return featureLevels.applied();
+    }
+
+    @Override
+    public void handleGroupFeatureLevel(int level) {
+        groupFeatureLevel = level;
     }
 
     @Override

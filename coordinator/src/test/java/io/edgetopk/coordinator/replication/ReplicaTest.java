@@ -66,6 +66,23 @@ class ReplicaTest {
     }
 
     @Test
+    void groupFeatureLevelIsTheLowestAndAReplicaBelowTheAppliedLevelStops() throws Exception {
+        group.startGroup("a", "b", "c");
+        ListStateMachine first = group.getStateMachine("a");
+        first.featureLevels = new FeatureLevels(4, 1);
+        group.getStateMachine("b").featureLevels = new FeatureLevels(3, 1);
+        group.getStateMachine("c").featureLevels = new FeatureLevels(2, 1);
+        await().atMost(TestGroup.TIMEOUT).until(() -> first.groupFeatureLevel == 2);
+
+        first.featureLevels = new FeatureLevels(4, 3);
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> !group.getStateMachine("c").fatalErrors.isEmpty());
+        assertThat(group.getStateMachine("c").fatalErrors.get(0))
+                .hasMessageContaining("up to 2, but the cluster is at level 3");
+        assertThat(group.getStateMachine("b").fatalErrors).isEmpty();
+    }
+
+    @Test
     void wholeGroupRestartsOnOtherAddresses() throws Exception {
         group.startGroup("a", "b", "c");
         group.writeValue("a", "value");

@@ -1,0 +1,23 @@
+package io.edgetopk.client.api;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response of {@code GET /v1/rankings/NAME/count?key=KEY}: a key's count in all, and at each site.
+ *
+ * @param groups the sums by the label that {@code group_by} names, largest first; null without that parameter
+ */
+public record KeyTotal(
+        String key,
+        long countMin,
+        long countMax,
+        List<SiteCount> sites,
+        @Nullable List<Group> groups) {
+    /** The count at {@code watermark}: exact if the site has replied, and otherwise its last certified bounds. */
+    public record SiteCount(String id, long countMin, long countMax, long watermark, Map<String, String> labels) {}
+
+    /** The sum over the sites whose label has {@code value}, or over those without the label if it is null. */
+    public record Group(@Nullable String value, int siteCount, long countMin, long countMax) {}
+}

@@ -1,0 +1,24 @@
+package io.edgetopk.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The response of {@code GET /v1/rankings}, in name order. */
+public record RankingList(List<Ranking> rankings) {
+    /**
+     * One ranking. {@code status} and {@code version} are null before its first answer.
+     *
+     * @param counted the events that it has counted
+     * @param skipped the events with a missing or invalid field
+     * @param tooOld the events that were older than the window when they arrived
+     */
+    public record Ranking(
+            String name,
+            RankingSpec definition,
+            TopK.@Nullable Status status,
+            TopK.@Nullable BlockedReason blockedReason,
+            @Nullable Long version,
+            long counted,
+            long skipped,
+            long tooOld) {}
+}

@@ -1,0 +1,25 @@
+package io.edgetopk.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of a ranking: the body of {@code PUT /v1/admin/rankings/NAME}. A null field takes its default.
+ *
+ * @param key the fields that form the key, joined by {@code separator}
+ * @param where conditions that must all hold, such as {@code status>=500}
+ * @param weight the field that is summed in place of 1
+ * @param window {@code all}, a duration such as {@code 5m}, or the calendar period {@code hour} or {@code day}
+ * @param step how far the start of a duration window moves at a time
+ * @param timeZone of a calendar period
+ */
+public record RankingSpec(
+        @Nullable List<String> key,
+        @Nullable String separator,
+        @Nullable List<String> where,
+        @Nullable String weight,
+        @Nullable String window,
+        @Nullable String step,
+        @Nullable String timeZone,
+        @Nullable Integer k,
+        @Nullable Boolean exactCounts) {}
