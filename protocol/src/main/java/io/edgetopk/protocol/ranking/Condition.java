@@ -1,0 +1,66 @@
+package io.edgetopk.protocol.ranking;
+
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A test of one field of a record, such as {@code status>=500}. */
+public record Condition(String field, Operator operator, String value) {
+    private static final Pattern SYNTAX = Pattern.compile("(?s)([^=!<>^]*)([!<>^]?=|[<>])(.*)");
+    private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,19})?");
+
+    /** The syntax of other filter languages, which would otherwise be a condition that no record meets. */
+    private static final Pattern FOREIGN_VALUE = Pattern.compile("(?s)[=<>~].*|\".*\"|'.*'|.*(&&|\\|\\|).*");
+
+    /** Declaration order is part of the binary format. */
+    public enum Operator {
+        EQUAL("="),
+        NOT_EQUAL("!="),
+        PREFIX("^="),
+        LESS("<"),
+        LESS_OR_EQUAL("<="),
+        GREATER(">"),
+        GREATER_OR_EQUAL(">=");
+
+        private final String symbol;
+
+        Operator(String symbol) {
+            this.symbol = symbol;
+        }
+
+        /** Returns true if the operands are numbers, and false if they are compared as exact bytes. */
+        public boolean isNumeric() {
+            return compareTo(LESS) >= 0;
+        }
+    }
+
+    public Condition {
+        RecordProjection.checkFieldName("where", field);
+        RecordProjection.checkText("where", value);
+        if (operator.isNumeric() && !NUMBER.matcher(value).matches()) {
+            throw new IllegalArgumentException(
+                    "where='" + field + operator.symbol + value + "' must have a number after " + operator.symbol);
+        }
+    }
+
+    /** Parses {@code FIELD OPERATOR VALUE}. Spaces around the field and the value are ignored. */
+    public static Condition parse(String text) {
+        Matcher matcher = SYNTAX.matcher(text);
+        if (!matcher.matches()
+                || FOREIGN_VALUE.matcher(matcher.group(3).strip()).matches()) {
+            throw new IllegalArgumentException("where='" + text + "' must be one field, one of = != < <= > >= ^=,"
+                    + " and a value without quotes, such as status>=500");
+        }
+        Operator operator = Arrays.stream(Operator.values())
+                .filter(candidate -> candidate.symbol.equals(matcher.group(2)))
+                .findFirst()
+                .orElseThrow();
+        return new Condition(
+                matcher.group(1).strip(), operator, matcher.group(3).strip());
+    }
+
+    @Override
+    public String toString() {
+        return field + operator.symbol + value;
+    }
+}

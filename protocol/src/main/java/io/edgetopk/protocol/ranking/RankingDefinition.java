@@ -1,0 +1,126 @@
+package io.edgetopk.protocol.ranking;
+
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * What one ranking counts, over which times, and how much of it is published. Validation throws an {@link
+ * IllegalArgumentException} whose message starts with the name of the JSON field.
+ *
+ * @param exactCounts true if each published count must be exact, not only the order
+ */
+public record RankingDefinition(RecordProjection projection, Window window, int k, boolean exactCounts) {
+    public static final String DEFAULT_NAME = "default";
+    public static final int DEFAULT_K = 100;
+    public static final int MAX_K = 10_000;
+
+    /** A name is safe in a URL path, a metric label and a file name, also where the file system ignores case. */
+    private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._-]{0,63}");
+
+    /** Declaration order is part of the binary format. */
+    private enum WindowType {
+        ALL,
+        SLIDING,
+        CALENDAR
+    }
+
+    public RankingDefinition {
+        if (k < 1 || k > MAX_K) {
+            throw new IllegalArgumentException("k=" + k + " must be in 1.." + MAX_K);
+        }
+    }
+
+    /** Returns the ranking of the field {@code key} over all time. */
+    public static RankingDefinition createDefault(int k, boolean exactCounts) {
+        return new RankingDefinition(RecordProjection.KEY, Window.ALL, k, exactCounts);
+    }
+
+    public static void checkName(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("name='" + name + "' must be 1 to 64 lowercase letters, digits, '.', '_'"
+                    + " or '-', and start with a letter or a digit");
+        }
+    }
+
+    /** Converts a JSON object, given as maps, lists, strings, numbers and booleans. An unknown field is an error. */
+    public static RankingDefinition fromFields(Map<String, ?> fields) {
+        return DefinitionFields.readDefinition(fields);
+    }
+
+    /** Returns the JSON object of this definition, with its defaults filled in. */
+    public Map<String, Object> toFields() {
+        return DefinitionFields.writeDefinition(this);
+    }
+
+    /** Returns whether {@code other} differs at most in {@code k} and {@code exactCounts}. */
+    public boolean countsSameEvents(RankingDefinition other) {
+        return projection.equals(other.projection) && window.equals(other.window);
+    }
+
+    public void write(BitWriter writer) {
+        writer.writeList(projection.keyFields(), writer::writeString);
+        writer.writeString(projection.separator());
+        writer.writeList(projection.conditions(), condition -> {
+            writer.writeString(condition.field());
+            writer.writeEnum(condition.operator());
+            writer.writeString(condition.value());
+        });
+        writer.writeString(projection.weightField() == null ? "" : projection.weightField());
+        if (window instanceof Window.Sliding sliding) {
+            writer.writeEnum(WindowType.SLIDING);
+            writer.writeUnsigned(sliding.durationMs());
+            writer.writeUnsigned(sliding.stepMs());
+        } else if (window instanceof Window.Calendar calendar) {
+            writer.writeEnum(WindowType.CALENDAR);
+            writer.writeEnum(calendar.period());
+            writer.writeString(calendar.zone().getId());
+        } else {
+            writer.writeEnum(WindowType.ALL);
+        }
+        writer.writeUnsigned(k);
+        writer.writeBoolean(exactCounts);
+    }
+
+    /** Throws {@link MalformedDataException} if the definition is invalid, or names a time zone that this JDK lacks. */
+    public static RankingDefinition read(BitReader reader) {
+        try {
+            List<String> keyFields = reader.readList(reader::readString);
+            String separator = reader.readString();
+            List<Condition> conditions = reader.readList(() ->
+                    new Condition(reader.readString(), reader.readEnum(Condition.Operator.class), reader.readString()));
+            String weightField = reader.readString();
+            Window window = switch (reader.readEnum(WindowType.class)) {
+                case ALL -> Window.ALL;
+                case SLIDING -> new Window.Sliding(reader.readUnsigned(), reader.readUnsigned());
+                case CALENDAR ->
+                    new Window.Calendar(reader.readEnum(Window.Period.class), ZoneId.of(reader.readString()));
+            };
+            return new RankingDefinition(
+                    new RecordProjection(keyFields, separator, conditions, weightField.isEmpty() ? null : weightField),
+                    window,
+                    reader.readInt("k"),
+                    reader.readBoolean());
+        } catch (IllegalArgumentException | DateTimeException e) {
+            throw new MalformedDataException("invalid ranking definition: " + e.getMessage());
+        }
+    }
+
+    public byte[] toBytes() {
+        var writer = new BitWriter();
+        write(writer);
+        return writer.toByteArray();
+    }
+
+    public static RankingDefinition fromBytes(byte[] bytes) {
+        var reader = new BitReader(bytes);
+        RankingDefinition definition = read(reader);
+        reader.checkEnd();
+        return definition;
+    }
+}
