@@ -8,14 +8,14 @@ import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.certificate.Rule;
+import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.Verifier;
-import io.edgetopk.protocol.certificate.Width;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.MessageCodec;
-import io.edgetopk.protocol.site.SiteMonitor;
+import io.edgetopk.protocol.site.RuleChecker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ class MalformedFrameTest {
 
     @Test
     void rejectsOrAppliesMutatedPlansAndDiffs() {
-        Plan.Assignment watch = new Plan.Assignment(-1, new Rule(Width.EXACT, Rule.NO_PREDECESSOR, 0));
+        Plan.Assignment watch = new Plan.Assignment(-1, new Rule(SlackLevel.EXACT, Rule.NO_PREDECESSOR, 0));
         Plan plan = new Plan(false, new Limits(0, 10, false), List.of(Key.of("a")), List.of(watch));
         assertThat(countRejectedMutations(
                         PlanCodec.encode(plan), bytes -> Certificate.EMPTY.adopt(List.of(PlanCodec.decode(bytes)))))
@@ -59,7 +59,7 @@ class MalformedFrameTest {
 
         Certificate draft = Certificate.EMPTY.adopt(List.of(plan));
         MapCut cut = new MapCut(Map.of(Key.of("a"), 900L, Key.of("b"), 70L, Key.of("bc"), 5L));
-        byte[] diff = DiffCodec.encode(draft, SiteMonitor.computeDiff(draft, cut, 500, 1000));
+        byte[] diff = DiffCodec.encode(draft, RuleChecker.computeDiff(draft, cut, 500, 1000));
         int rejectedCount = countRejectedMutations(diff, bytes -> {
             Verifier verifier = new Verifier();
             verifier.add(draft.apply(DiffCodec.decode(draft, bytes)));

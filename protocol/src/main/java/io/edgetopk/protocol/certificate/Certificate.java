@@ -54,7 +54,7 @@ public record Certificate(
     }
 
     public long getPlannedBorder() {
-        return Share.multiply(limits.borderShare(), watermark);
+        return FixedPointRatio.multiply(limits.borderShare(), watermark);
     }
 
     public long getBorder() {
@@ -65,9 +65,9 @@ public record Certificate(
         return entry.estimateAt(watermark);
     }
 
-    /** Returns the Poisson standard deviation of the key's count over one tick: the unit of {@link Width}. */
+    /** Returns the Poisson standard deviation of the key's count over one tick: the unit of {@link SlackLevel}. */
     public double getDeviation(Entry entry) {
-        return Math.sqrt(Share.toDouble(entry.slope()) * eventsPerTick);
+        return Math.sqrt(FixedPointRatio.toDouble(entry.slope()) * eventsPerTick);
     }
 
     /** An idle site has no guards, so its counts are exact. */
@@ -76,12 +76,12 @@ public record Certificate(
             return 0;
         }
         return entry.isWatched()
-                ? (long) (Width.getMultiple(entry.guard()) * getDeviation(entry))
+                ? (long) (SlackLevel.getMultiple(entry.guard()) * getDeviation(entry))
                 : getPlannedBorder() / LOCAL_GUARD_DIVISOR;
     }
 
     public long getSlack(Entry predecessor, Entry entry) {
-        return (long) (Width.getMultiple(entry.slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2);
+        return (long) (SlackLevel.getMultiple(entry.slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2);
     }
 
     /** Returns true if a report at this watermark must give the entry's count, whatever it is. */
@@ -109,13 +109,13 @@ public record Certificate(
     }
 
     /** Returns the capacity that the entries take. */
-    public int getWeight() {
-        return getEntryList().getWeight();
+    public int getCapacityUnits() {
+        return getEntryList().getCapacityUnits();
     }
 
     /** Returns true if {@code capacity} may be what keeps the site from tracking another key. */
-    public boolean fills(int capacity) {
-        return getWeight() + Limits.MAX_KEY_WEIGHT > capacity;
+    public boolean isAtCapacity(int capacity) {
+        return getCapacityUnits() + Limits.MAX_KEY_UNITS > capacity;
     }
 
     /** Returns a draft with the plans' rules. A draft states nothing until {@link #apply} completes it. */

@@ -8,7 +8,7 @@ import io.edgetopk.protocol.Key;
  *
  * @param handle positive, and never reused within a certificate stream
  * @param anchorWatermark the watermark of that count, or {@link #UNREPORTED} between a plan and its report
- * @param slope the key's expected {@link Share} of the site's next events
+ * @param slope the key's expected {@link FixedPointRatio} of the site's next events
  */
 public record Entry(
         int handle,
@@ -40,7 +40,7 @@ public record Entry(
     }
 
     public boolean isWatched() {
-        return guard != Width.LOCAL;
+        return guard != SlackLevel.LOCAL;
     }
 
     public Rule getRule() {
@@ -48,7 +48,7 @@ public record Entry(
     }
 
     long estimateAt(long watermark) {
-        return anchorCount + Share.multiply(slope, watermark - anchorWatermark);
+        return anchorCount + FixedPointRatio.multiply(slope, watermark - anchorWatermark);
     }
 
     /**
@@ -61,13 +61,13 @@ public record Entry(
 
     private long computeSlope(long watermark, long count) {
         if (!isReported()) {
-            return Share.divide((double) count, (double) watermark);
+            return FixedPointRatio.divide((double) count, (double) watermark);
         }
         long eventCount = watermark - anchorWatermark;
-        double expected = Share.toDouble(slope) * eventCount;
+        double expected = FixedPointRatio.toDouble(slope) * eventCount;
         double residual = count - anchorCount - expected;
         double squared = residual * residual;
         double gain = MIN_GAIN + (1 - MIN_GAIN) * squared / (squared + SURPRISE * (expected + 1));
-        return eventCount == 0 ? slope : Share.divide(expected + gain * residual, (double) eventCount);
+        return eventCount == 0 ? slope : FixedPointRatio.divide(expected + gain * residual, (double) eventCount);
     }
 }

@@ -60,9 +60,9 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
                 anchors[offset],
                 anchors[offset + 1],
                 anchors[offset + 2],
-                widths >> Width.BITS,
+                widths >> SlackLevel.BITS,
                 rules[RULE_FIELDS * index],
-                widths & ((1 << Width.BITS) - 1));
+                widths & ((1 << SlackLevel.BITS) - 1));
     }
 
     /** Unlike the inherited iterator, this one calls {@link #get} directly, so that its result need not be allocated. */
@@ -87,7 +87,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return Collections.unmodifiableList(Arrays.asList(keys));
     }
 
-    int getWeight() {
+    int getCapacityUnits() {
         return weight;
     }
 
@@ -125,10 +125,10 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         int size = size() - removedIndexes.cardinality() + appended.size();
         int newWeight = weight
                 - removedIndexes.stream()
-                        .map(index -> Limits.getWeight(keys[index]))
+                        .map(index -> Limits.getCapacityUnits(keys[index]))
                         .sum()
                 + appended.stream()
-                        .mapToInt(entry -> Limits.getWeight(entry.key()))
+                        .mapToInt(entry -> Limits.getCapacityUnits(entry.key()))
                         .sum();
         EntryList copy = new EntryList(
                 new int[size], new Key[size], new int[RULE_FIELDS * size], new long[ANCHOR_FIELDS * size], newWeight);
@@ -155,7 +155,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
 
     private void setRule(int index, Rule rule) {
         rules[RULE_FIELDS * index] = rule.predecessor();
-        rules[RULE_FIELDS * index + 1] = rule.guard() << Width.BITS | rule.slack();
+        rules[RULE_FIELDS * index + 1] = rule.guard() << SlackLevel.BITS | rule.slack();
     }
 
     private void setAnchor(int index, Entry entry) {

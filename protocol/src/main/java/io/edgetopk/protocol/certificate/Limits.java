@@ -5,14 +5,14 @@ import io.edgetopk.protocol.Key;
 /**
  * The part of a plan that covers all keys of a site.
  *
- * @param borderShare the site tracks each key whose count exceeds this {@link Share} of its watermark
- * @param capacity the most entries that the site may track, weighted by {@link #getWeight}
+ * @param borderShare the site tracks each key whose count exceeds this {@link FixedPointRatio} of its watermark
+ * @param capacity the most entries that the site may track, weighted by {@link #getCapacityUnits}
  * @param holdCut true if the site must keep its cut until a later plan releases it
  */
 public record Limits(long borderShare, int capacity, boolean holdCut) {
-    public static final int BYTES_PER_WEIGHT = 128;
+    public static final int BYTES_PER_UNIT = 128;
     public static final int MAX_CAPACITY = 500_000;
-    public static final int MAX_KEY_WEIGHT = 1 + Key.MAX_LENGTH / BYTES_PER_WEIGHT;
+    public static final int MAX_KEY_UNITS = 1 + Key.MAX_LENGTH / BYTES_PER_UNIT;
     public static final Limits NONE = new Limits(0, 0, false);
 
     /** Returns the most capacity that each of {@code siteCount} sites may have. */
@@ -21,7 +21,7 @@ public record Limits(long borderShare, int capacity, boolean holdCut) {
     }
 
     /** Returns the capacity that {@code key} takes. A long key takes more, so that capacity bounds memory. */
-    public static int getWeight(Key key) {
-        return 1 + key.getLength() / BYTES_PER_WEIGHT;
+    public static int getCapacityUnits(Key key) {
+        return 1 + key.getLength() / BYTES_PER_UNIT;
     }
 }

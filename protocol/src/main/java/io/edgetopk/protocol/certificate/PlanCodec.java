@@ -58,27 +58,28 @@ public final class PlanCodec {
 
     static Limits readLimits(BitReader reader) {
         return new Limits(
-                checkRange("borderShare", reader.readUnsigned(36), 0, Share.ONE),
+                checkRange("borderShare", reader.readUnsigned(36), 0, FixedPointRatio.ONE),
                 reader.readInt("capacity", 0, Limits.MAX_CAPACITY),
                 reader.readBoolean());
     }
 
     static void writeRule(BitWriter writer, Rule rule, int reference) {
-        writer.writeBits(rule.guard(), Width.BITS);
+        writer.writeBits(rule.guard(), SlackLevel.BITS);
         writer.writeBoolean(rule.predecessor() != Rule.NO_PREDECESSOR);
         if (rule.predecessor() != Rule.NO_PREDECESSOR) {
             writer.writeSigned((long) rule.predecessor() - reference, PREDECESSOR_ORDER);
-            writer.writeBits(rule.slack(), Width.BITS);
+            writer.writeBits(rule.slack(), SlackLevel.BITS);
         }
     }
 
     static Rule readRule(BitReader reader, int reference, int newKeyCount) {
-        int guard = (int) reader.readBits(Width.BITS);
+        int guard = (int) reader.readBits(SlackLevel.BITS);
         if (!reader.readBoolean()) {
             return new Rule(guard, Rule.NO_PREDECESSOR, 0);
         }
         int predecessor = checkReference(reference + reader.readSigned(PREDECESSOR_ORDER), newKeyCount);
-        return new Rule(guard, predecessor, (int) checkRange("slack", reader.readBits(Width.BITS), 0, Width.MAX));
+        return new Rule(
+                guard, predecessor, (int) checkRange("slack", reader.readBits(SlackLevel.BITS), 0, SlackLevel.MAX));
     }
 
     private static int checkReference(long reference, int newKeyCount) {

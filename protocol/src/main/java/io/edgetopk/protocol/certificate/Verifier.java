@@ -72,11 +72,11 @@ public final class Verifier {
      * @param requireExactCounts true if a ranked key with a range of possible counts is unproved too
      * @throws ArithmeticException if a total does not fit in a long
      */
-    public Verdict verify(int k, boolean requireExactCounts) {
+    public VerificationResult verify(int k, boolean requireExactCounts) {
         // An untracked key can win a tie, so the borders must sum to strictly less than the k-th count.
         List<Total> leaders = findFirst(totals.values(), k, BY_ESTIMATE_ONLY);
         if (borderSum > 0 && (leaders.size() < k || borderSum >= leaders.get(k - 1).estimate)) {
-            return new Verdict(k, toBounds(leaders), /* borderProved= */ false, Set.of(), totals.size());
+            return new VerificationResult(k, toBounds(leaders), /* borderProved= */ false, Set.of(), totals.size());
         }
 
         // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked. It remains a
@@ -108,7 +108,7 @@ public final class Verifier {
         if (borderSum > 0 && borderSum >= candidates.get(k - 1).lower) {
             unproved.add(candidates.get(k - 1).key);
         }
-        return new Verdict(k, toBounds(candidates), /* borderProved= */ true, unproved, totals.size());
+        return new VerificationResult(k, toBounds(candidates), /* borderProved= */ true, unproved, totals.size());
     }
 
     /** Returns the first {@code count} totals in {@code order}. There can be millions, so the others are not sorted. */
@@ -133,9 +133,10 @@ public final class Verifier {
         return Stream.concat(ranked.stream(), others.sorted(BY_ESTIMATE_ONLY)).toList();
     }
 
-    private List<Verdict.Bounds> toBounds(List<Total> selected) {
+    private List<VerificationResult.Bounds> toBounds(List<Total> selected) {
         return selected.stream()
-                .map(total -> new Verdict.Bounds(total.key, total.estimate, total.lower, getUpperBound(total)))
+                .map(total ->
+                        new VerificationResult.Bounds(total.key, total.estimate, total.lower, getUpperBound(total)))
                 .toList();
     }
 

@@ -29,7 +29,7 @@ final class KeyPool {
 
     /** Drops the keys that no site of {@code scope} tracks, once they are the majority, and adds those of a snapshot. */
     void retainTrackedKeys(Scope scope) {
-        int trackedCount = scope.verdict().trackedKeyCount();
+        int trackedCount = scope.result().trackedKeyCount();
         if (instances.size() > 2 * trackedCount || instances.size() < trackedCount) {
             instances = new HashMap<>();
             scope.sites().forEach(site -> site.certificate.getKeys().forEach(this::intern));

@@ -1,7 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Output;
-import io.edgetopk.protocol.certificate.Verdict;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.Update;
@@ -11,7 +11,7 @@ import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
-import io.edgetopk.protocol.planner.Situation;
+import io.edgetopk.protocol.planner.PlannerInput;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -154,7 +154,8 @@ final class Leader {
         processedBatchStartMs = OptionalLong.of(proposedAtMs);
         if (planBuilder == null) {
             reachability.inherit(state.sites.values(), nowMs);
-            planBuilder = new PlanBuilder(planner.update(createSituation(nowMs)).targets());
+            planBuilder =
+                    new PlanBuilder(planner.update(createPlannerInput(nowMs)).targets());
         }
         result.rejectedSites().forEach((siteId, cause) -> {
             Session session = sessions.get(siteId);
@@ -200,8 +201,8 @@ final class Leader {
     }
 
     private void runPlanner(long nowMs, Output output) {
-        Situation situation = createSituation(nowMs);
-        Planner.Decision decision = planner.update(situation);
+        PlannerInput input = createPlannerInput(nowMs);
+        Planner.Decision decision = planner.update(input);
         PlanBuilder updated = new PlanBuilder(decision.targets());
         boolean urgent = decision.urgent();
         boolean changed = planBuilder == null || !decision.targets().equals(planBuilder.getTargets());
@@ -265,9 +266,9 @@ final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
-        Verdict verdict = state.getReachableScope().verdict();
+        VerificationResult result = state.getReachableScope().result();
         // While the borders fall, the links are busy and every report is late.
-        reachability.expireSites(!verdict.isProved() && verdict.borderProved(), nowMs);
+        reachability.expireSites(!result.isProved() && result.borderProved(), nowMs);
         batchTimer.retainAwaited(reachability::isReachable);
         for (Session session : new ArrayList<>(sessions.values())) {
             if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
@@ -311,15 +312,15 @@ final class Leader {
         }
     }
 
-    private Situation createSituation(long nowMs) {
+    private PlannerInput createPlannerInput(long nowMs) {
         Scope all = state.getAllScope();
         CoordinatorSettings settings = state.settings;
-        return new Situation(
+        return new PlannerInput(
                 all.sites().stream()
-                        .map(site -> new Situation.Site(site.certificate, site.reachable))
+                        .map(site -> new PlannerInput.Site(site.certificate, site.reachable))
                         .toList(),
-                all.verdict(),
-                state.getReachableScope().verdict(),
+                all.result(),
+                state.getReachableScope().result(),
                 settings.exactCounts(),
                 all.siteCapacity(),
                 nowMs);

@@ -57,17 +57,17 @@ final class Publication {
 
     /** Takes the scope's ranking if it is proved. This is the only way in which a ranking or a watermark changes. */
     void acceptIfProved(Scope scope, long epochMs) {
-        if (!scope.verdict().isProved()) {
+        if (!scope.result().isProved()) {
             return;
         }
         Map<String, Position> positions = new TreeMap<>();
         for (SiteRecord site : scope.sites()) {
             positions.put(site.id, new Position(site.generation, site.certificate.watermark(), site.sealedAtMs));
         }
-        List<RankedKey> ranking = scope.verdict().getRanking().stream()
+        List<RankedKey> ranking = scope.result().getRanking().stream()
                 .map(bounds -> new RankedKey(bounds.key(), bounds.lower(), bounds.upper()))
                 .toList();
-        proof = new Proof(scope.verdict().k(), epochMs, ranking, positions);
+        proof = new Proof(scope.result().k(), epochMs, ranking, positions);
     }
 
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
@@ -106,7 +106,7 @@ final class Publication {
                     site.id, position.generation(), position.watermark(), stale, site.reachable, site.state, lagMs));
         }
         // A resolution that ends while the last proof is still fresh is normal operation.
-        Blockage blockage = scope.verdict().isProved() || anyFresh ? null : scope.explainBlockage();
+        Blockage blockage = scope.result().isProved() || anyFresh ? null : scope.explainBlockage();
         Answer next = new Answer(
                 answer == null ? epochMs : Math.max(answer.version() + 1, epochMs),
                 proof.k(),

@@ -3,13 +3,13 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
-import io.edgetopk.protocol.certificate.Verdict;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
 import java.util.List;
 
 /** A set of sites, all or only the reachable ones, with what their certificates prove. */
-record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
+record Scope(List<SiteRecord> sites, VerificationResult result, int siteCapacity) {
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
 
@@ -27,7 +27,7 @@ record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
         List<SiteRecord> unreachable =
                 imprecise.stream().filter(site -> !site.reachable).toList();
         List<SiteRecord> full = imprecise.stream()
-                .filter(site -> site.certificate.fills(siteCapacity))
+                .filter(site -> site.certificate.isAtCapacity(siteCapacity))
                 .toList();
         if (!unreachable.isEmpty() && !isBlockedByBordersOf(full)) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
@@ -44,23 +44,23 @@ record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
      */
     private boolean isBlockedByBordersOf(List<SiteRecord> fullSites) {
         long borderSum = fullSites.stream()
-                .filter(site -> site.reachable || !verdict.borderProved())
+                .filter(site -> site.reachable || !result.borderProved())
                 .mapToLong(site -> site.certificate.raisedBorder())
                 .sum();
-        List<Verdict.Bounds> candidates = verdict.candidates();
+        List<VerificationResult.Bounds> candidates = result.candidates();
         long nextEstimate =
-                candidates.size() > verdict.k() ? candidates.get(verdict.k()).estimate() : 0;
-        return borderSum > 0 && borderSum >= verdict.getKthEstimate() - nextEstimate;
+                candidates.size() > result.k() ? candidates.get(result.k()).estimate() : 0;
+        return borderSum > 0 && borderSum >= result.getKthEstimate() - nextEstimate;
     }
 
     /** Returns true if the certificate leaves open a count that the proof needs. */
     private boolean isImprecise(Certificate certificate) {
-        if (!verdict.borderProved()) {
+        if (!result.borderProved()) {
             return certificate.getBorder() > 0;
         }
         int trackedCount = 0;
         for (Entry entry : certificate.entries()) {
-            if (verdict.unprovedKeys().contains(entry.key())) {
+            if (result.unprovedKeys().contains(entry.key())) {
                 trackedCount++;
                 if (certificate.getLowerBound(entry) < certificate.getUpperBound(entry)) {
                     return true;
@@ -68,7 +68,7 @@ record Scope(List<SiteRecord> sites, Verdict verdict, int siteCapacity) {
             }
         }
         return certificate.getBorder() > 0
-                && trackedCount < verdict.unprovedKeys().size();
+                && trackedCount < result.unprovedKeys().size();
     }
 
     private static List<String> getIds(List<SiteRecord> sites) {

@@ -110,7 +110,7 @@ final class Session {
     }
 
     int getCertificateWeight() {
-        return committed.getWeight();
+        return committed.getCapacityUnits();
     }
 
     OptionalLong getRoundTripMs() {

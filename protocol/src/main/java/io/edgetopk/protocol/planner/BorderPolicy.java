@@ -1,9 +1,9 @@
 package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.FixedPointRatio;
 import io.edgetopk.protocol.certificate.Limits;
-import io.edgetopk.protocol.certificate.Share;
-import io.edgetopk.protocol.certificate.Verdict;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import java.util.List;
 
 /**
@@ -33,83 +33,81 @@ final class BorderPolicy {
     private long provedAtMs = Long.MIN_VALUE;
 
     /** Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders. */
-    boolean prefersLowerBorder(Situation situation, Limits limits, double newKeyCount) {
-        int k = situation.verdict().k();
-        return isBorderFalling(situation, limits)
+    boolean prefersLowerBorder(PlannerInput input, Limits limits, double newKeyCount) {
+        int k = input.result().k();
+        return isBorderFalling(input, limits)
                 ? newKeyCount > MAX_NEW_KEYS + k
                 : newKeyCount > MAX_NEW_KEYS + 4 * k && ratio > MIN_RATIO;
     }
 
     /** Returns limits with half the border, unless a site has yet to reach the border of {@code current}. */
-    Limits lowerBorder(Situation situation, Limits current) {
-        if (!isBorderFalling(situation, current)) {
+    Limits lowerBorder(PlannerInput input, Limits current) {
+        if (!isBorderFalling(input, current)) {
             ratio /= 2;
-            ratioChangedAtMs = situation.nowMs();
+            ratioChangedAtMs = input.nowMs();
         }
-        return chooseLimits(situation, current);
+        return chooseLimits(input, current);
     }
 
     /** Returns {@code current} unless it is too far from the best limits. */
-    Limits chooseLimits(Situation situation, Limits current) {
-        Verdict verdict = situation.reachableVerdict();
-        List<Certificate> certificates = situation.getReachableCertificates();
-        long nowMs = situation.nowMs();
-        if (provedAtMs == Long.MIN_VALUE || verdict.isProved()) {
+    Limits chooseLimits(PlannerInput input, Limits current) {
+        VerificationResult result = input.reachableResult();
+        List<Certificate> certificates = input.getReachableCertificates();
+        long nowMs = input.nowMs();
+        if (provedAtMs == Long.MIN_VALUE || result.isProved()) {
             provedAtMs = nowMs;
         }
-        if (ratio < MAX_RATIO && verdict.isProved() && nowMs - ratioChangedAtMs > RATIO_RECOVERY_MS) {
+        if (ratio < MAX_RATIO && result.isProved() && nowMs - ratioChangedAtMs > RATIO_RECOVERY_MS) {
             ratio *= 2;
             ratioChangedAtMs = nowMs;
         }
-        int maxCapacity = situation.maxSiteCapacity();
-        boolean anyFull = certificates.stream().anyMatch(certificate -> certificate.fills(maxCapacity));
+        int maxCapacity = input.maxSiteCapacity();
+        boolean anyFull = certificates.stream().anyMatch(certificate -> certificate.isAtCapacity(maxCapacity));
         // A cut that needs more keys than the sites can hold or have sent is not worth keeping: a later one may need
         // none.
-        boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS && !anyFull && !isBorderFalling(situation, current);
+        boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS && !anyFull && !isBorderFalling(input, current);
         if (certificates.isEmpty() && !current.equals(Limits.NONE)) {
             return current;
-        } else if (verdict.candidates().size() < verdict.k()) {
-            return new Limits(0, Math.min(maxCapacity, chooseColdStartCapacity(situation)), holdCut);
+        } else if (result.candidates().size() < result.k()) {
+            return new Limits(0, Math.min(maxCapacity, chooseColdStartCapacity(input)), holdCut);
         }
         double eventCount = certificates.stream()
                 .mapToDouble(certificate -> (double) certificate.watermark())
                 .sum();
-        long share = Share.divide(ratio * chooseBorderLimit(situation), eventCount);
+        long share = FixedPointRatio.divide(ratio * chooseBorderLimit(input), eventCount);
         boolean shareClose = share > 0.8 * current.borderShare() && share < 1.25 * current.borderShare();
-        return new Limits(shareClose ? current.borderShare() : share, chooseCapacity(situation, current), holdCut);
+        return new Limits(shareClose ? current.borderShare() : share, chooseCapacity(input, current), holdCut);
     }
 
     /**
      * Doubles the capacity step by step while a site needs it. Very young counts can be ranked only from nearly all
      * keys, but a few ticks later from a few hundred, so sending all of them at once would just be slower.
      */
-    private int chooseCapacity(Situation situation, Limits current) {
-        int maxWeight = situation.getReachableCertificates().stream()
-                .mapToInt(Certificate::getWeight)
+    private int chooseCapacity(PlannerInput input, Limits current) {
+        int maxWeight = input.getReachableCertificates().stream()
+                .mapToInt(Certificate::getCapacityUnits)
                 .max()
                 .orElse(0);
         int initial = Math.max(
-                16 * situation.verdict().k(),
-                INITIAL_TOTAL_CAPACITY / situation.sites().size());
+                16 * input.result().k(), INITIAL_TOTAL_CAPACITY / input.sites().size());
         int needed = Integer.highestOneBit(Math.max(initial, 3 * maxWeight));
         int capacity = current.capacity();
-        boolean mayGrow =
-                capacity < initial / 2 || situation.nowMs() - capacityChangedAtMs >= CAPACITY_GROWTH_INTERVAL_MS;
+        boolean mayGrow = capacity < initial / 2 || input.nowMs() - capacityChangedAtMs >= CAPACITY_GROWTH_INTERVAL_MS;
         if ((needed > capacity && mayGrow) || needed < capacity / 8) {
             capacity = needed;
-            capacityChangedAtMs = situation.nowMs();
+            capacityChangedAtMs = input.nowMs();
         }
-        return Math.min(capacity, situation.maxSiteCapacity());
+        return Math.min(capacity, input.maxSiteCapacity());
     }
 
     /**
      * Returns the count that the borders of the reachable sites must stay below: their own k-th count, or what the lost
      * sites' borders leave of the overall one. If that is almost nothing, flooding the links is not worth it.
      */
-    private static long chooseBorderLimit(Situation situation) {
-        long reachableLimit = situation.reachableVerdict().getKthEstimate();
-        long overallLimit = situation.verdict().getKthEstimate()
-                - situation.sites().stream()
+    private static long chooseBorderLimit(PlannerInput input) {
+        long reachableLimit = input.reachableResult().getKthEstimate();
+        long overallLimit = input.result().getKthEstimate()
+                - input.sites().stream()
                         .filter(site -> !site.reachable())
                         .mapToLong(site -> site.certificate().getBorder())
                         .sum();
@@ -117,17 +115,18 @@ final class BorderPolicy {
     }
 
     /** Returns true if a site is still sending the keys above the border of {@code limits}. */
-    private static boolean isBorderFalling(Situation situation, Limits limits) {
-        return situation.getReachableCertificates().stream()
-                .anyMatch(certificate -> !certificate.fills(situation.maxSiteCapacity())
-                        && certificate.getBorder() > Share.multiply(limits.borderShare(), certificate.watermark()));
+    private static boolean isBorderFalling(PlannerInput input, Limits limits) {
+        return input.getReachableCertificates().stream()
+                .anyMatch(certificate -> !certificate.isAtCapacity(input.maxSiteCapacity())
+                        && certificate.getBorder()
+                                > FixedPointRatio.multiply(limits.borderShare(), certificate.watermark()));
     }
 
     /** Allows for the longest keys if fewer than k keys have filled a site. */
-    private static int chooseColdStartCapacity(Situation situation) {
-        int keyCount = COLD_START_KEYS_PER_RANK * situation.verdict().k();
-        boolean hasLongKeys = situation.getReachableCertificates().stream()
-                .anyMatch(certificate -> certificate.raisedBorder() > 0 || certificate.getWeight() > keyCount);
-        return hasLongKeys ? keyCount * Limits.MAX_KEY_WEIGHT : keyCount;
+    private static int chooseColdStartCapacity(PlannerInput input) {
+        int keyCount = COLD_START_KEYS_PER_RANK * input.result().k();
+        boolean hasLongKeys = input.getReachableCertificates().stream()
+                .anyMatch(certificate -> certificate.raisedBorder() > 0 || certificate.getCapacityUnits() > keyCount);
+        return hasLongKeys ? keyCount * Limits.MAX_KEY_UNITS : keyCount;
     }
 }

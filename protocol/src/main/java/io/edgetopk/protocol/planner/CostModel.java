@@ -1,6 +1,6 @@
 package io.edgetopk.protocol.planner;
 
-import io.edgetopk.protocol.certificate.Width;
+import io.edgetopk.protocol.certificate.SlackLevel;
 
 /** Rough costs in wire bytes for an average site, with which the planner compares its options. */
 final class CostModel {
@@ -18,11 +18,11 @@ final class CostModel {
     /** Returns the expected report bytes a tick for a key with the given guard. */
     static double estimateBytesPerTick(Trend trend, int guard, int siteCount) {
         double deviation = trend.deviationSum / siteCount;
-        if (guard == Width.EXACT) {
+        if (guard == SlackLevel.EXACT) {
             // The entropy of a normal residual, or one repair an event for a rare key.
             return deviation < 1 ? deviation * deviation * REPAIR_BYTES : (Math.log(deviation) / Math.log(2) + 2.8) / 8;
         }
-        double multiple = Width.getMultiple(guard);
+        double multiple = SlackLevel.getMultiple(guard);
         double noiseExits = 1.3 / ((multiple + 0.6) * (multiple + 0.6));
         double driftExits = Math.cbrt(getSquaredDrift(trend) / (multiple * multiple));
         return REPAIR_BYTES * Math.min(1, Math.max(noiseExits, driftExits)) * Math.min(1, deviation * deviation * 4);

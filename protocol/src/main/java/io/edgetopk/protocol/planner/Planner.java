@@ -2,8 +2,8 @@ package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Limits;
-import io.edgetopk.protocol.certificate.Verdict;
-import io.edgetopk.protocol.certificate.Width;
+import io.edgetopk.protocol.certificate.SlackLevel;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.planner.SlackAllocator.Allocation;
 import io.edgetopk.protocol.planner.SlackAllocator.Constraints;
 import io.edgetopk.protocol.planner.Targets.Target;
@@ -43,52 +43,52 @@ public final class Planner {
 
     private long reviewedAtMs = Long.MIN_VALUE;
 
-    public Decision update(Situation situation) {
-        Map<Key, Trend> trends = trendTracker.update(situation);
-        Limits limits = borderPolicy.chooseLimits(situation, targets.limits());
+    public Decision update(PlannerInput input) {
+        Map<Key, Trend> trends = trendTracker.update(input);
+        Limits limits = borderPolicy.chooseLimits(input, targets.limits());
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasResolving = resolving;
-        resolving = !situation.reachableVerdict().isProved();
-        if (!situation.reachableVerdict().borderProved()
-                || situation.getReachableCertificates().isEmpty()) {
+        resolving = !input.reachableResult().isProved();
+        if (!input.reachableResult().borderProved()
+                || input.getReachableCertificates().isEmpty()) {
             // Every key is in doubt, and which ones matter shows only when the borders are down.
             targets = new Targets(limits, targets.watchList());
             return new Decision(targets, resolving);
         }
-        List<Verdict> verdicts = selectVerdicts(situation);
-        List<Projection> projections = IntStream.range(0, verdicts.size())
-                .mapToObj(index -> new Projection(verdicts.get(index), trends, /* includeLost= */ index > 0))
+        List<VerificationResult> results = selectResults(input);
+        List<Forecast> forecasts = IntStream.range(0, results.size())
+                .mapToObj(index -> new Forecast(results.get(index), trends, /* includeLost= */ index > 0))
                 .toList();
-        Set<Key> exactKeys = findExactKeys(verdicts, situation.exactCounts());
-        if (situation.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
+        Set<Key> exactKeys = findExactKeys(results, input.exactCounts());
+        if (input.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
             // Every unwatched count is exact already. Watching more would only take a lost site's capacity at its
             // return.
             exactKeys.retainAll(targets.watchList().keySet());
         }
 
-        boolean roundNeeded = !situation.isProved() && !exactKeys.stream().allMatch(this::isExact);
+        boolean roundNeeded = !input.isProved() && !exactKeys.stream().allMatch(this::isExact);
         boolean planNeeded = !limits.equals(targets.limits())
-                || (!watchListFull && (roundNeeded || projections.stream().anyMatch(this::isSlackRunningOut)));
-        if (!planNeeded && situation.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
-            return new Decision(targets, !situation.isProved());
+                || (!watchListFull && (roundNeeded || forecasts.stream().anyMatch(this::isSlackRunningOut)));
+        if (!planNeeded && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
+            return new Decision(targets, !input.isProved());
         }
-        reviewedAtMs = situation.nowMs();
+        reviewedAtMs = input.nowMs();
 
-        int k = situation.verdict().k();
+        int k = input.result().k();
         SlackAllocator allocator = new SlackAllocator(
-                projections,
+                forecasts,
                 targets.watchList(),
                 k,
-                situation.getReachableCertificates().size());
+                input.getReachableCertificates().size());
         Allocation allocation = allocator.allocate(
-                new Constraints(exactKeys, !(resolving && wasResolving), limits.capacity()), situation.getAgeTicks());
+                new Constraints(exactKeys, !(resolving && wasResolving), limits.capacity()), input.getAgeTicks());
         double savedBytes = (allocator.estimateCurrentBytes(trends) - allocation.reportBytes())
                 * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
         if (!planNeeded && !roundNeeded && savedBytes < allocation.planBytes()) {
-            return new Decision(targets, !situation.isProved());
+            return new Decision(targets, !input.isProved());
         }
-        if (borderPolicy.prefersLowerBorder(situation, limits, allocation.newKeysPerSite())) {
-            targets = new Targets(borderPolicy.lowerBorder(situation, limits), targets.watchList());
+        if (borderPolicy.prefersLowerBorder(input, limits, allocation.newKeysPerSite())) {
+            targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList());
         } else {
             targets = new Targets(limits, allocation.watchList());
             watchListFull = allocation.truncated();
@@ -97,30 +97,30 @@ public final class Planner {
     }
 
     /** The ranking over all sites is left out if it is the same, or if the lost sites' borders make it hopeless. */
-    private static List<Verdict> selectVerdicts(Situation situation) {
-        boolean allReachable = situation.sites().stream().allMatch(Situation.Site::reachable);
-        return allReachable || !situation.verdict().borderProved()
-                ? List.of(situation.reachableVerdict())
-                : List.of(situation.reachableVerdict(), situation.verdict());
+    private static List<VerificationResult> selectResults(PlannerInput input) {
+        boolean allReachable = input.sites().stream().allMatch(PlannerInput.Site::reachable);
+        return allReachable || !input.result().borderProved()
+                ? List.of(input.reachableResult())
+                : List.of(input.reachableResult(), input.result());
     }
 
-    private static Set<Key> findExactKeys(List<Verdict> verdicts, boolean exactCounts) {
+    private static Set<Key> findExactKeys(List<VerificationResult> results, boolean exactCounts) {
         Set<Key> keys = new HashSet<>();
-        for (Verdict verdict : verdicts) {
-            keys.addAll(verdict.unprovedKeys());
+        for (VerificationResult result : results) {
+            keys.addAll(result.unprovedKeys());
             if (exactCounts) {
-                verdict.getRanking().forEach(bounds -> keys.add(bounds.key()));
+                result.getRanking().forEach(bounds -> keys.add(bounds.key()));
             }
         }
         return keys;
     }
 
-    private boolean isSlackRunningOut(Projection projection) {
-        return projection.isSlackRunningOut(targets.watchList());
+    private boolean isSlackRunningOut(Forecast forecast) {
+        return forecast.isSlackRunningOut(targets.watchList());
     }
 
     private boolean isExact(Key key) {
         Target target = targets.watchList().get(key);
-        return target != null && target.guard() == Width.EXACT;
+        return target != null && target.guard() == SlackLevel.EXACT;
     }
 }

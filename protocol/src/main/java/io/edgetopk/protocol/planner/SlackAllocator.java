@@ -2,8 +2,8 @@ package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Limits;
-import io.edgetopk.protocol.certificate.Width;
-import io.edgetopk.protocol.planner.Projection.Clearance;
+import io.edgetopk.protocol.certificate.SlackLevel;
+import io.edgetopk.protocol.planner.Forecast.RankGap;
 import io.edgetopk.protocol.planner.Targets.Target;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -35,7 +35,7 @@ final class SlackAllocator {
 
     private static final double DISTANT_GUARD_SHARE = 0.01;
 
-    /** A key joins the watch list at the first {@link Clearance#reach}, and leaves it at the second. */
+    /** A key joins the watch list at the first {@link RankGap#reach}, and leaves it at the second. */
     private static final double WATCH_REACH = 0.93;
 
     private static final double UNWATCH_REACH = 0.8;
@@ -68,19 +68,19 @@ final class SlackAllocator {
      */
     record Constraints(Set<Key> exactKeys, boolean mayWiden, int capacity) {}
 
-    private final List<Projection> projections;
+    private final List<Forecast> forecasts;
     private final Map<Key, Target> current;
     private final int k;
     private final int siteCount;
 
-    SlackAllocator(List<Projection> projections, Map<Key, Target> current, int k, int siteCount) {
-        this.projections = projections;
+    SlackAllocator(List<Forecast> forecasts, Map<Key, Target> current, int k, int siteCount) {
+        this.forecasts = forecasts;
         this.current = current;
         this.k = k;
         this.siteCount = Math.max(1, siteCount);
     }
 
-    /** Returns the cheapest allocation. A projection reaches no further ahead than the counts are old. */
+    /** Returns the cheapest allocation. A forecast reaches no further ahead than the counts are old. */
     Allocation allocate(Constraints constraints, double ageTicks) {
         Allocation best = allocateForHorizon(constraints, HORIZON_TICKS[0]);
         for (int index = 1; index < HORIZON_TICKS.length && HORIZON_TICKS[index] <= ageTicks; index++) {
@@ -106,20 +106,19 @@ final class SlackAllocator {
     private Allocation allocateForHorizon(Constraints constraints, int horizonTicks) {
         Map<Trend, Integer> widestGuards = new LinkedHashMap<>();
         Set<Key> requiredKeys = new HashSet<>(constraints.exactKeys());
-        List<Clearance> clearances = List.of();
-        for (Projection projection : projections) {
-            clearances = projection.computeClearances(horizonTicks);
-            for (int index = 0; index < clearances.size(); index++) {
-                Clearance clearance = clearances.get(index);
-                Key key = clearance.trend().key;
+        List<RankGap> gaps = List.of();
+        for (Forecast forecast : forecasts) {
+            gaps = forecast.computeGaps(horizonTicks);
+            for (int index = 0; index < gaps.size(); index++) {
+                RankGap gap = gaps.get(index);
+                Key key = gap.trend().key;
                 boolean watched = current.containsKey(key);
                 if (index < k || (watched && !constraints.mayWiden())) {
                     requiredKeys.add(key);
                 }
-                if (requiredKeys.contains(key) || clearance.reach() > (watched ? UNWATCH_REACH : WATCH_REACH)) {
-                    int guard =
-                            constraints.exactKeys().contains(key) ? Width.EXACT : findWidestGuard(clearances, index);
-                    widestGuards.merge(clearance.trend(), guard, Math::min);
+                if (requiredKeys.contains(key) || gap.reach() > (watched ? UNWATCH_REACH : WATCH_REACH)) {
+                    int guard = constraints.exactKeys().contains(key) ? SlackLevel.EXACT : findWidestGuard(gaps, index);
+                    widestGuards.merge(gap.trend(), guard, Math::min);
                 }
             }
         }
@@ -134,7 +133,7 @@ final class SlackAllocator {
             if (newShare > 0 && !requiredKeys.contains(trend.key) && newKeysPerSite > MAX_SPECULATIVE_KEYS + k / 4.0) {
                 continue;
             }
-            remainingCapacity -= Limits.getWeight(trend.key);
+            remainingCapacity -= Limits.getCapacityUnits(trend.key);
             if (remainingCapacity >= 0) {
                 int guard = chooseGuard(trend, entry.getValue(), horizonTicks, constraints.mayWiden());
                 watchList.put(trend.key, new Target(guard, null, 0));
@@ -143,37 +142,37 @@ final class SlackAllocator {
                 planBytes += newShare * trend.key.getLength() * CostModel.KEY_COMPRESSION_RATIO;
             }
         }
-        addOrderRules(clearances, watchList);
+        addOrderRules(gaps, watchList);
         for (Map.Entry<Key, Target> entry : watchList.entrySet()) {
             planBytes += entry.getValue().equals(current.get(entry.getKey())) ? 0 : CostModel.ASSIGNMENT_BYTES;
         }
         return new Allocation(watchList, remainingCapacity < 0, horizonTicks, newKeysPerSite, reportBytes, planBytes);
     }
 
-    private int findWidestGuard(List<Clearance> clearances, int index) {
-        Clearance clearance = clearances.get(index);
-        boolean orderedBelow = index + 1 < clearances.size() && isOrderable(clearances.get(index + 1));
+    private int findWidestGuard(List<RankGap> gaps, int index) {
+        RankGap gap = gaps.get(index);
+        boolean orderedBelow = index + 1 < gaps.size() && isOrderable(gaps.get(index + 1));
         double width = Math.min(
-                clearance.above() * (isOrderable(clearance) ? ORDERED_SHARE : GUARD_SHARE),
-                clearance.below() * (orderedBelow ? ORDERED_SHARE : GUARD_SHARE));
-        if (width <= 0 || clearance.trend().deviationSum == 0) {
-            return Width.EXACT;
+                gap.above() * (isOrderable(gap) ? ORDERED_SHARE : GUARD_SHARE),
+                gap.below() * (orderedBelow ? ORDERED_SHARE : GUARD_SHARE));
+        if (width <= 0 || gap.trend().deviationSum == 0) {
+            return SlackLevel.EXACT;
         }
-        double multiple = width / clearance.trend().deviationSum;
-        return Width.findLevel(Math.min(multiple, Math.max(NEAR_GUARD_LIMIT, multiple * DISTANT_GUARD_SHARE)));
+        double multiple = width / gap.trend().deviationSum;
+        return SlackLevel.findLevel(Math.min(multiple, Math.max(NEAR_GUARD_LIMIT, multiple * DISTANT_GUARD_SHARE)));
     }
 
     /**
      * The order rule bounds the difference of two residuals, so it allows wider guards than they would by themselves.
      * It is not used for two rankings at once, because their orders differ.
      */
-    private boolean isOrderable(Clearance clearance) {
-        return projections.size() == 1 && !clearance.predecessor().key.equals(clearance.trend().key);
+    private boolean isOrderable(RankGap gap) {
+        return forecasts.size() == 1 && !gap.predecessor().key.equals(gap.trend().key);
     }
 
     /** Keeps the current guard if it is still safe and a wider one would not repay its assignment. */
     private int chooseGuard(Trend trend, int widest, int horizonTicks, boolean mayWiden) {
-        int guard = estimateBytes(trend, widest) < estimateBytes(trend, Width.EXACT) ? widest : Width.EXACT;
+        int guard = estimateBytes(trend, widest) < estimateBytes(trend, SlackLevel.EXACT) ? widest : SlackLevel.EXACT;
         Target old = current.get(trend.key);
         if (old == null || old.guard() > widest) {
             return guard;
@@ -183,20 +182,20 @@ final class SlackAllocator {
     }
 
     /** Gives the order rule to each pair of neighbors whose guards do not imply it. */
-    private void addOrderRules(List<Clearance> clearances, Map<Key, Target> watchList) {
-        for (Clearance clearance : clearances.subList(0, Math.min(k, clearances.size()))) {
-            Trend first = clearance.predecessor();
-            Trend second = clearance.trend();
+    private void addOrderRules(List<RankGap> gaps, Map<Key, Target> watchList) {
+        for (RankGap gap : gaps.subList(0, Math.min(k, gaps.size()))) {
+            Trend first = gap.predecessor();
+            Trend second = gap.trend();
             Target firstTarget = watchList.get(first.key);
             Target target = watchList.get(second.key);
-            if (firstTarget == null || target == null || !isOrderable(clearance)) {
+            if (firstTarget == null || target == null || !isOrderable(gap)) {
                 continue;
             }
-            double guardSum = Width.getMultiple(firstTarget.guard()) * first.deviationSum
-                    + Width.getMultiple(target.guard()) * second.deviationSum;
-            if (guardSum > 0 && guardSum > 2 * GUARD_SHARE * clearance.above()) {
-                int slack = Width.findLevel(
-                        ORDERED_SHARE * clearance.above() * 2 / (first.deviationSum + second.deviationSum));
+            double guardSum = SlackLevel.getMultiple(firstTarget.guard()) * first.deviationSum
+                    + SlackLevel.getMultiple(target.guard()) * second.deviationSum;
+            if (guardSum > 0 && guardSum > 2 * GUARD_SHARE * gap.above()) {
+                int slack = SlackLevel.findLevel(
+                        ORDERED_SHARE * gap.above() * 2 / (first.deviationSum + second.deviationSum));
                 watchList.put(second.key, new Target(target.guard(), first.key, slack));
             }
         }

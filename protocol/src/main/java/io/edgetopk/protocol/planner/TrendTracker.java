@@ -3,8 +3,8 @@ package io.edgetopk.protocol.planner;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
-import io.edgetopk.protocol.certificate.Share;
-import io.edgetopk.protocol.certificate.Verdict;
+import io.edgetopk.protocol.certificate.FixedPointRatio;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,15 +26,15 @@ final class TrendTracker {
     private long sampledAtMs = Long.MIN_VALUE;
     private int sampledSiteCount;
 
-    Map<Key, Trend> update(Situation situation) {
+    Map<Key, Trend> update(PlannerInput input) {
         Map<Key, Trend> trends = new HashMap<>();
-        for (Verdict verdict : List.of(situation.verdict(), situation.reachableVerdict())) {
-            verdict.candidates().forEach(bounds -> trends.computeIfAbsent(bounds.key(), Trend::new));
+        for (VerificationResult result : List.of(input.result(), input.reachableResult())) {
+            result.candidates().forEach(bounds -> trends.computeIfAbsent(bounds.key(), Trend::new));
         }
         Trend borders = new Trend(Key.of("borders"));
         double eventsPerTick = 0;
         int siteCount = 0;
-        for (Situation.Site site : situation.sites()) {
+        for (PlannerInput.Site site : input.sites()) {
             if (site.reachable()) {
                 addReachableSite(site.certificate(), trends, borders);
                 eventsPerTick += (double) site.certificate().eventsPerTick();
@@ -43,9 +43,9 @@ final class TrendTracker {
                 addLostSite(site.certificate(), trends, borders);
             }
         }
-        if (eventsPerTick > 0 && situation.nowMs() - MIN_SAMPLE_INTERVAL_MS >= sampledAtMs) {
-            sampleVolatility(situation.reachableVerdict(), trends, eventsPerTick, siteCount == sampledSiteCount);
-            sampledAtMs = situation.nowMs();
+        if (eventsPerTick > 0 && input.nowMs() - MIN_SAMPLE_INTERVAL_MS >= sampledAtMs) {
+            sampleVolatility(input.reachableResult(), trends, eventsPerTick, siteCount == sampledSiteCount);
+            sampledAtMs = input.nowMs();
             sampledSiteCount = siteCount;
         }
         for (Trend trend : trends.values()) {
@@ -63,7 +63,8 @@ final class TrendTracker {
     /** Each key gets every border in the end, so an entry subtracts that of its site. */
     private static void addReachableSite(Certificate certificate, Map<Key, Trend> trends, Trend borders) {
         double border = (double) certificate.getBorder();
-        double borderVelocity = Share.toDouble(certificate.limits().borderShare()) * certificate.eventsPerTick();
+        double borderVelocity =
+                FixedPointRatio.toDouble(certificate.limits().borderShare()) * certificate.eventsPerTick();
         borders.untracked += border;
         borders.untrackedVelocity += borderVelocity;
         for (Entry entry : certificate.entries()) {
@@ -97,11 +98,12 @@ final class TrendTracker {
     }
 
     /** Shares are comparable with the last sample's only over the same sites. */
-    private void sampleVolatility(Verdict verdict, Map<Key, Trend> trends, double eventsPerTick, boolean comparable) {
+    private void sampleVolatility(
+            VerificationResult result, Map<Key, Trend> trends, double eventsPerTick, boolean comparable) {
         Map<Key, History> updated = new HashMap<>();
-        for (Verdict.Bounds bounds : verdict.candidates()) {
+        for (VerificationResult.Bounds bounds : result.candidates()) {
             Trend trend = trends.get(bounds.key());
-            if (trend == null || trend.velocity == 0 || updated.size() > 4 * verdict.k() + 1000) {
+            if (trend == null || trend.velocity == 0 || updated.size() > 4 * result.k() + 1000) {
                 continue;
             }
             double share = trend.velocity / eventsPerTick;
@@ -113,7 +115,7 @@ final class TrendTracker {
                     new History(share, history.volatility() + weight * (change * change - history.volatility())));
         }
         histories = updated;
-        double[] ranked = verdict.getRanking().stream()
+        double[] ranked = result.getRanking().stream()
                 .map(bounds -> updated.get(bounds.key()))
                 .filter(Objects::nonNull)
                 .mapToDouble(History::volatility)

@@ -2,26 +2,65 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.Coverage;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * The exact counts of a site's first {@link #getWatermark()} saved events.
+ * The exact counts of one ranking over the events that {@link #getCoverage()} describes. A count is a sum of weights.
  *
- * <p>A cut does not change while ingest continues. It stays valid until the next {@link SiteLog#sealCut()}, which is
- * normally one tick later but can be minutes or hours later.
+ * <p>A cut does not change while ingest continues. It is read by one thread at a time, and stays valid until the
+ * ranking's next cut is sealed, which is normally one tick later but can be hours later.
  */
 public interface Cut {
+    /**
+     * The result of {@link #findLargest}.
+     *
+     * @param keys by descending count, none below {@code maxOmittedCount}
+     * @param maxOmittedCount no other key has a larger count. It is at least the query's threshold.
+     * @param tiesInKeyOrder true if {@code keys} is a prefix of the list of all keys in {@link KeyCount#RANKING_ORDER}
+     */
+    record LargestKeys(List<KeyCount> keys, long maxOmittedCount, boolean tiesInKeyOrder) {}
+
     long getWatermark();
 
-    /** Returns the exact count of {@code key}, or 0 if it has no event. Called for every tracked key in every tick. */
+    /** Returns which events the cut counts. The default describes unit weights over all time. */
+    default Coverage getCoverage() {
+        return Coverage.createAllTime(getWatermark());
+    }
+
+    /** Returns the exact count of {@code key}, or 0 if it has no event. Called for every entry in every tick. */
     long getCount(Key key);
 
-    /**
-     * Returns the keys whose count is greater than {@code threshold}, by descending count, truncated to {@code limit}.
-     * The order of equal counts is unspecified.
-     *
-     * <p>Called in every tick, typically with a few hundred results, so it must not scan all keys each time. The
-     * threshold is 0 before the first plan, and it can fall at any time.
-     */
+    /** Returns the keys whose count is greater than {@code threshold}, by descending count, truncated to {@code limit}. */
     List<KeyCount> findLargest(long threshold, int limit);
+
+    /**
+     * Returns the largest keys whose count is greater than {@code threshold}: at most {@code limit}, and none after the
+     * one with which their lengths reach {@code maxKeyBytes}.
+     *
+     * <p>Typically called in every tick with a few hundred results, so it must not scan all keys each time. The
+     * threshold can be 0, and can fall at any time. A store that would need a long scan may return fewer keys with a
+     * higher {@link LargestKeys#maxOmittedCount}, provided that it lowers that bound if the query is repeated.
+     */
+    default LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
+        List<KeyCount> keys = findLargest(threshold, limit + 1);
+        int keyCount = 0;
+        for (long byteCount = 0; keyCount < Math.min(limit, keys.size()) && byteCount < maxKeyBytes; keyCount++) {
+            byteCount += keys.get(keyCount).key().getLength();
+        }
+        return new LargestKeys(
+                keys.subList(0, keyCount),
+                keyCount < keys.size() ? keys.get(keyCount).count() : threshold,
+                false);
+    }
+
+    /**
+     * Returns, in any order, every key whose count is greater than {@code threshold} and that has had an event since
+     * the cut with {@code previousProgress}. Other keys may be included. Returns nothing if there are more than {@code
+     * limit}, or if the store cannot tell, which it must be able to only for the preceding cut.
+     */
+    default Optional<List<KeyCount>> findGrown(long previousProgress, long threshold, int limit) {
+        return Optional.empty();
+    }
 }

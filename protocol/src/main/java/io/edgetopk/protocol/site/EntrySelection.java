@@ -44,7 +44,7 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
             indexes.put(entries.get(index).key(), index);
             if (entries.get(index).isWatched()) {
                 retained.set(index);
-                capacity -= Limits.getWeight(entries.get(index).key());
+                capacity -= Limits.getCapacityUnits(entries.get(index).key());
             }
         }
 
@@ -63,7 +63,7 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
                     continue;
                 }
             }
-            int weight = Limits.getWeight(candidate.key());
+            int weight = Limits.getCapacityUnits(candidate.key());
             if (weight > capacity || (index == null && remainingBytes <= 0)) {
                 raisedBorder = candidate.count();
                 break;
@@ -85,7 +85,7 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
 
         // The border covers the remaining entries, so each of them may stay or go.
         for (int index = retained.nextClearBit(0); index < entries.size(); index = retained.nextClearBit(index + 1)) {
-            int weight = Limits.getWeight(entries.get(index).key());
+            int weight = Limits.getCapacityUnits(entries.get(index).key());
             if (counts[index] > EVICTION_FRACTION * border && weight <= capacity) {
                 capacity -= weight;
                 retained.set(index);
@@ -101,8 +101,8 @@ record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, 
     private static List<KeyCount> findCandidates(
             Certificate draft, Set<Key> trackedKeys, Cut cut, int limit, long byteBudget) {
         long sufficientBytes = Math.max(0, byteBudget) + Key.MAX_LENGTH + BYTES_PER_ADDED_COUNT;
-        int meanWeight = trackedKeys.isEmpty() ? 1 : draft.getWeight() / trackedKeys.size();
-        long bytesPerKey = (meanWeight - 1L) * Limits.BYTES_PER_WEIGHT + BYTES_PER_ADDED_COUNT;
+        int meanWeight = trackedKeys.isEmpty() ? 1 : draft.getCapacityUnits() / trackedKeys.size();
+        long bytesPerKey = (meanWeight - 1L) * Limits.BYTES_PER_UNIT + BYTES_PER_ADDED_COUNT;
         long estimatedLimit = trackedKeys.size() + 2 * sufficientBytes / bytesPerKey;
         if (meanWeight > 1
                 && estimatedLimit < limit

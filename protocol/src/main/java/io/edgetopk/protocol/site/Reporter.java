@@ -98,14 +98,14 @@ final class Reporter {
         boolean unchanged = kind == Report.Kind.HELD_CUT && pendingPlans.isEmpty();
         CertificateDiff diff = unchanged
                 ? CertificateDiff.createEmpty(draft)
-                : SiteMonitor.computeDiff(draft, cut, eventsPerTick, byteBudget);
+                : RuleChecker.computeDiff(draft, cut, eventsPerTick, byteBudget);
         Certificate next = draft.apply(diff);
         stream.append(next);
         byte[] encodedDiff = DiffCodec.encode(draft, diff);
         pacer.consume(encodedDiff.length);
         if (!unchanged) {
             boolean keysWaiting =
-                    next.raisedBorder() > 0 && !next.fills(next.limits().capacity());
+                    next.raisedBorder() > 0 && !next.isAtCapacity(next.limits().capacity());
             continueAtMs = keysWaiting
                     ? Math.max(pacer.getRefilledAtMs(), nowMs + 2 * getMinIntervalMs(next))
                     : Long.MAX_VALUE;

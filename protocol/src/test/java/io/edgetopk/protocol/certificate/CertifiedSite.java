@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.MapCut;
-import io.edgetopk.protocol.site.SiteMonitor;
+import io.edgetopk.protocol.site.RuleChecker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,13 +42,13 @@ final class CertifiedSite {
         List<Key> newKeys = keys.stream().filter(key -> random.nextInt(3) > 0).toList();
         List<Plan.Assignment> assignments = new ArrayList<>();
         for (int reference = -newKeys.size(); reference < 0; reference++) {
-            int guard = random.nextInt(random.nextBoolean() ? 3 : Width.LOCAL + 1);
+            int guard = random.nextInt(random.nextBoolean() ? 3 : SlackLevel.LOCAL + 1);
             int predecessor = random.nextBoolean() ? reference + 1 : random.nextInt(-newKeys.size(), 5);
             assignments.add(new Plan.Assignment(
                     reference, new Rule(guard, predecessor, predecessor == 0 ? 0 : random.nextInt(4))));
         }
-        Limits limits =
-                new Limits(random.nextBoolean() ? 0 : Share.ONE >> random.nextInt(8), random.nextInt(20), false);
+        Limits limits = new Limits(
+                random.nextBoolean() ? 0 : FixedPointRatio.ONE >> random.nextInt(8), random.nextInt(20), false);
         return new Plan(false, limits, newKeys, assignments);
     }
 
@@ -59,7 +59,7 @@ final class CertifiedSite {
         }
         cut = new MapCut(counts);
         Certificate draft = certificate.adopt(plans);
-        CertificateDiff diff = SiteMonitor.computeDiff(draft, cut, cut.getWatermark() - draft.watermark(), 1 << 20);
+        CertificateDiff diff = RuleChecker.computeDiff(draft, cut, cut.getWatermark() - draft.watermark(), 1 << 20);
         certificate = draft.apply(DiffCodec.decode(draft, DiffCodec.encode(draft, diff)));
         assertThat(certificate).isEqualTo(draft.apply(diff));
         checkCertificateIsTrue();

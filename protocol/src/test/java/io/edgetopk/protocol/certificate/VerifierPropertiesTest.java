@@ -33,8 +33,8 @@ class VerifierPropertiesTest {
                     site.report(random.nextBoolean() ? List.of(site.createRandomPlan(random)) : List.of());
                 }
             }
-            Verdict verdict = verifyAndCheck(sites, k);
-            Statistics.collect(verdict.isProved(), verdict.getRanking().size() < k);
+            VerificationResult result = verifyAndCheck(sites, k);
+            Statistics.collect(result.isProved(), result.getRanking().size() < k);
         }
         Statistics.coverage(coverage -> {
             coverage.check(true, false).percentage(percentage -> percentage > 3);
@@ -53,12 +53,12 @@ class VerifierPropertiesTest {
 
     @Property(tries = 3, seed = "3")
     void provesTheLargestRankingWithManyTies(@ForAll long seed) {
-        Verdict verdict = verifyExactCounts(new Random(seed), 12_000, 10_000);
-        assertThat(verdict.isProved()).isTrue();
-        assertThat(verdict.getRanking()).hasSize(10_000);
+        VerificationResult result = verifyExactCounts(new Random(seed), 12_000, 10_000);
+        assertThat(result.isProved()).isTrue();
+        assertThat(result.getRanking()).hasSize(10_000);
     }
 
-    private static Verdict verifyExactCounts(Random random, int keyCount, int k) {
+    private static VerificationResult verifyExactCounts(Random random, int keyCount, int k) {
         List<CertifiedSite> sites = createSites(3, keyCount);
         for (CertifiedSite site : sites) {
             site.addRandomEvents(random, 4);
@@ -79,22 +79,24 @@ class VerifierPropertiesTest {
         return sites;
     }
 
-    private static Verdict verifyAndCheck(List<CertifiedSite> sites, int k) {
+    private static VerificationResult verifyAndCheck(List<CertifiedSite> sites, int k) {
         Verifier verifier = new Verifier();
         sites.forEach(site -> verifier.add(site.getCertificate()));
-        Verdict verdict = verifier.verify(k, false);
+        VerificationResult result = verifier.verify(k, false);
         List<MapCut> cuts = sites.stream().map(CertifiedSite::getCut).toList();
-        for (Verdict.Bounds bounds : verdict.candidates()) {
+        for (VerificationResult.Bounds bounds : result.candidates()) {
             long total =
                     cuts.stream().mapToLong(cut -> cut.getCount(bounds.key())).sum();
             assertThat(total).isBetween(bounds.lower(), bounds.upper());
         }
-        if (verdict.isProved()) {
-            assertThat(verdict.getRanking().stream().map(Verdict.Bounds::key).toList())
+        if (result.isProved()) {
+            assertThat(result.getRanking().stream()
+                            .map(VerificationResult.Bounds::key)
+                            .toList())
                     .isEqualTo(MapCut.rankTotals(cuts, k).stream()
                             .map(KeyCount::key)
                             .toList());
         }
-        return verdict;
+        return result;
     }
 }

@@ -62,7 +62,7 @@ class EntrySelectionTest {
 
     private void applyReport() {
         Cut cut = new CountingCut(new MapCut(counts));
-        certificate = certificate.apply(SiteMonitor.computeDiff(certificate, cut, 0, BYTE_BUDGET));
+        certificate = certificate.apply(RuleChecker.computeDiff(certificate, cut, 0, BYTE_BUDGET));
     }
 
     /** Adds the size of each query's result to {@link #readKeyCount}. */

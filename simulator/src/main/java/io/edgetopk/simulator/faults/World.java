@@ -80,7 +80,7 @@ final class World implements ClusterObserver {
         }
         checker = new AnswerChecker(ledgers, streams.getKeys());
         maxEntryCount = sites.size()
-                * streams.getKeys().stream().mapToLong(Limits::getWeight).sum();
+                * streams.getKeys().stream().mapToLong(Limits::getCapacityUnits).sum();
     }
 
     /** Returns the entries that every key at every site would take. A long key takes several. */

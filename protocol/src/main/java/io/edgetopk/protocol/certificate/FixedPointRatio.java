@@ -1,12 +1,12 @@
 package io.edgetopk.protocol.certificate;
 
 /** Fractions of a watermark in fixed point. Both ends of a link use these functions, so they round alike. */
-public final class Share {
+public final class FixedPointRatio {
     private static final int FRACTION_BITS = 48;
 
     public static final long ONE = 1L << FRACTION_BITS;
 
-    private Share() {}
+    private FixedPointRatio() {}
 
     /** Returns {@code floor(share * eventCount)}. */
     public static long multiply(long share, long eventCount) {

@@ -1,19 +1,19 @@
 package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.certificate.Verdict;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import java.util.List;
 
 /**
  * What the planner knows.
  *
- * @param verdict what the certificates of all sites prove
- * @param reachableVerdict what those of the reachable sites prove
+ * @param result what the certificates of all sites prove
+ * @param reachableResult what those of the reachable sites prove
  */
-public record Situation(
+public record PlannerInput(
         List<Site> sites,
-        Verdict verdict,
-        Verdict reachableVerdict,
+        VerificationResult result,
+        VerificationResult reachableResult,
         boolean exactCounts,
         int maxSiteCapacity,
         long nowMs) {
@@ -39,6 +39,6 @@ public record Situation(
     }
 
     boolean isProved() {
-        return verdict.isProved() && reachableVerdict.isProved();
+        return result.isProved() && reachableResult.isProved();
     }
 }

@@ -13,7 +13,7 @@ import java.util.Set;
  * @param unprovedKeys the keys whose bounds are too wide to prove the order
  * @param trackedKeyCount the number of distinct keys in the certificates
  */
-public record Verdict(
+public record VerificationResult(
         int k, List<Bounds> candidates, boolean borderProved, Set<Key> unprovedKeys, int trackedKeyCount) {
     /** A key's total count, which is in {@code lower..upper}. The estimate counts 0 where the key is untracked. */
     public record Bounds(Key key, long estimate, long lower, long upper) {}

@@ -4,7 +4,7 @@ package io.edgetopk.protocol.certificate;
  * The levels in which plans state guards and slack. A level is a multiple of the key's {@link
  * Certificate#getDeviation} at the site, so one plan serves sites of any size and mix.
  */
-public final class Width {
+public final class SlackLevel {
     /** No slack: the site reports every change. */
     public static final int EXACT = 0;
 
@@ -17,7 +17,7 @@ public final class Width {
 
     private static final double[] MULTIPLES = {0, 2, 3, 4, 5, 6.5, 8, 11, 16, 22, 32, 45, 64, 128, 256};
 
-    private Width() {}
+    private SlackLevel() {}
 
     public static double getMultiple(int level) {
         return MULTIPLES[level];

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /** Checks the local rules at a cut, and reports the exact counts that make the certificate true again. */
-public final class SiteMonitor {
-    private SiteMonitor() {}
+public final class RuleChecker {
+    private RuleChecker() {}
 
     /**
      * Returns the changes that make {@code base} a true certificate of {@code cut}.

@@ -1,8 +1,8 @@
 package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.certificate.Verdict;
-import io.edgetopk.protocol.certificate.Width;
+import io.edgetopk.protocol.certificate.SlackLevel;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.planner.Targets.Target;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /** The future of one ranking, over all sites or over the reachable ones: how close each key comes to another. */
-final class Projection {
+final class Forecast {
     /** The half-width of a key's projected band, in standard deviations. */
     private static final double HORIZON_DEVIATIONS = 1.5;
 
@@ -26,22 +26,22 @@ final class Projection {
      * @param below distance to the keys below; infinite if the key is not ranked
      * @param reach the most that the key's upper bound would be without watching it, relative to the k-th count
      */
-    record Clearance(Trend trend, int rank, Trend predecessor, double above, double below, double reach) {}
+    record RankGap(Trend trend, int rank, Trend predecessor, double above, double below, double reach) {}
 
     private final List<Trend> order;
     private final int k;
     private final boolean includeLost;
 
-    Projection(Verdict verdict, Map<Key, Trend> trends, boolean includeLost) {
-        order = verdict.candidates().stream()
+    Forecast(VerificationResult result, Map<Key, Trend> trends, boolean includeLost) {
+        order = result.candidates().stream()
                 .map(bounds -> Objects.requireNonNull(trends.get(bounds.key())))
                 .toList();
-        k = Math.min(verdict.k(), order.size());
+        k = Math.min(result.k(), order.size());
         this.includeLost = includeLost;
     }
 
-    /** Returns each key's clearance from now until {@code horizonTicks}, by descending estimate. */
-    List<Clearance> computeClearances(int horizonTicks) {
+    /** Returns each key's gap from now until {@code horizonTicks}, by descending estimate. */
+    List<RankGap> computeGaps(int horizonTicks) {
         int size = order.size();
         double[] above = createInfiniteArray(size);
         double[] below = createInfiniteArray(size);
@@ -71,13 +71,12 @@ final class Projection {
                 highestBelow = Math.max(highestBelow, upper[index]);
             }
         }
-        List<Clearance> clearances = new ArrayList<>(size);
+        List<RankGap> gaps = new ArrayList<>(size);
         for (int index = 0; index < size; index++) {
             Trend predecessor = order.get(index > 0 && index < k ? index - 1 : index);
-            clearances.add(
-                    new Clearance(order.get(index), index + 1, predecessor, above[index], below[index], reach[index]));
+            gaps.add(new RankGap(order.get(index), index + 1, predecessor, above[index], below[index], reach[index]));
         }
-        return clearances;
+        return gaps;
     }
 
     /** Returns true if the slack in {@code watchList} is likely to leave the next tick's order unproved. */
@@ -91,7 +90,7 @@ final class Projection {
             Target target = watchList.get(second.key);
             if (target != null && first.key.equals(target.predecessor())) {
                 slack = Math.min(
-                        slack, Width.getMultiple(target.slack()) * (first.deviationSum + second.deviationSum) / 2);
+                        slack, SlackLevel.getMultiple(target.slack()) * (first.deviationSum + second.deviationSum) / 2);
             }
             double gap = first.getLower(1, NEXT_TICK_DEVIATIONS, includeLost)
                     - second.getUpper(1, NEXT_TICK_DEVIATIONS, includeLost);
@@ -108,7 +107,7 @@ final class Projection {
         Target target = watchList.get(trend.key);
         return target == null
                 ? Math.max(0, trend.unwatchedUpper - trend.estimate - trend.untracked)
-                : Width.getMultiple(target.guard()) * trend.deviationSum;
+                : SlackLevel.getMultiple(target.guard()) * trend.deviationSum;
     }
 
     private double findKthLargest(double[] values) {

@@ -1,0 +1,42 @@
+package io.edgetopk.protocol.certificate;
+
+import java.util.List;
+
+/**
+ * The events that a cut or a certificate counts: those at the log positions {@code first..watermark} whose time is
+ * {@code windowStartMs} or later, and those of {@code mergedLogs}.
+ *
+ * @param progress the weight that the ranking has ever added. It never falls, and is the time axis of the estimates.
+ * @param total the sum of all counts. It falls when the start of the window moves.
+ * @param weighted true if an event can have another weight than 1
+ * @param stopped true if the site counts no further event, because {@code progress} would exceed {@link #MAX_PROGRESS}
+ * @param windowStartMs {@link #NO_WINDOW} for a ranking over all time
+ * @param windowEndMs later than the time of every counted event, and not before the start
+ */
+public record Coverage(
+        long first,
+        long watermark,
+        long progress,
+        long total,
+        boolean weighted,
+        boolean stopped,
+        long windowStartMs,
+        long windowEndMs,
+        List<MergedLog> mergedLogs) {
+    public static final long NO_WINDOW = Long.MIN_VALUE;
+
+    /** At 10 Gbit/s, a site's ranking by bytes reaches this after 29 years. */
+    public static final long MAX_PROGRESS = 1L << 60;
+
+    /** The log of a retired site, whose events up to {@code watermark} are included. */
+    public record MergedLog(long logId, long watermark) {}
+
+    /** Returns the coverage of a log's first {@code watermark} events, with unit weights. */
+    public static Coverage createAllTime(long watermark) {
+        return new Coverage(1, watermark, watermark, watermark, false, false, NO_WINDOW, NO_WINDOW, List.of());
+    }
+
+    public boolean hasWindow() {
+        return windowStartMs != NO_WINDOW;
+    }
+}
