@@ -54,6 +54,11 @@ final class CheckedLoad implements AutoCloseable {
         return run.getLatestAnswer();
     }
 
+    /** Returns keys of a site that this load does not feed. Their producer must send them in order. */
+    List<String> delegateEvents(String siteId, long position, int eventCount) {
+        return run.delegateEvents(siteId, position, eventCount);
+    }
+
     /** Waits for an answer that meets {@code condition}. A broken promise or a crashed node ends the wait at once. */
     TopK waitForAnswer(String description, Predicate<TopK> condition) {
         return await(description)

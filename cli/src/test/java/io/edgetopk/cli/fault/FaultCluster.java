@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A local cluster whose processes, data directories and network a test can break. */
@@ -45,14 +46,15 @@ final class FaultCluster implements AutoCloseable {
     private final Set<String> pausedIds = new HashSet<>();
 
     /** @param usesProxies whether the nodes are connected through {@link #getNetwork()} */
-    FaultCluster(ClusterSettings settings, boolean usesProxies) throws IOException, InterruptedException {
+    FaultCluster(ClusterSettings settings, boolean usesProxies, UnaryOperator<NodeSpec> customizer)
+            throws IOException, InterruptedException {
         directory = settings.dataDirectory();
         ClusterDirectory opened = ClusterDirectory.open(settings);
         coordinatorIds = new ArrayList<>(
                 opened.getCoordinators().stream().map(NodeSpec::id).toList());
         siteIds = opened.getSites().stream().map(NodeSpec::id).toList();
         network = new ProxyNetwork(directory, opened.getCoordinators());
-        cluster = LocalCluster.start(opened, spec -> usesProxies ? network.connectNode(spec) : spec);
+        cluster = LocalCluster.start(opened, spec -> customizer.apply(usesProxies ? network.connectNode(spec) : spec));
         cluster.getNodes().forEach(node -> nodes.put(node.spec().id(), node));
     }
 
@@ -122,6 +124,13 @@ final class FaultCluster implements AutoCloseable {
         pausedIds.removeAll(ids);
         ids.forEach(id -> nodes.get(id).process().destroyForcibly());
         ids.forEach(id -> nodes.get(id).process().onExit().join());
+    }
+
+    /** Sends SIGTERM, as a service manager does, and waits for the exit. */
+    void stopNode(String id) {
+        checkNoUnexpectedExit();
+        killedIds.add(id);
+        NodeProcess.stopAll(List.of(nodes.get(id)));
     }
 
     void restartNodes(Collection<String> ids) throws IOException {

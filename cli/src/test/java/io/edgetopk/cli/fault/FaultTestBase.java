@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
+import io.edgetopk.cli.cluster.NodeSpec;
 import io.edgetopk.cli.process.ProgramRun;
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.api.TopK;
@@ -84,10 +85,10 @@ abstract class FaultTestBase {
                     .coordinatorCount(3)
                     .k(k)
                     .basePort(0);
-            cluster = new FaultCluster(customizeCluster(settings).build(), usesProxies);
+            cluster = new FaultCluster(customizeCluster(settings).build(), usesProxies, this::customizeNode);
         }
         LOG.info("Running {} in {}", testName, cluster.getDirectory());
-        load = new CheckedLoad(cluster, workload, cluster.getSiteIds());
+        load = new CheckedLoad(cluster, workload, getFedSiteIds());
         load.waitUntilLive();
         cluster.getCoordinatorIds().forEach(this::waitUntilServing);
         hasFailed = false;
@@ -127,6 +128,15 @@ abstract class FaultTestBase {
 
     ClusterSettings.Builder customizeCluster(ClusterSettings.Builder settings) {
         return settings;
+    }
+
+    NodeSpec customizeNode(NodeSpec node) {
+        return node;
+    }
+
+    /** Returns the sites that the load feeds at the start of a test. */
+    List<String> getFedSiteIds() {
+        return cluster.getSiteIds();
     }
 
     /** Checks the history so far, runs {@code step} on the idle cluster, and starts a load on {@code fedSiteIds}. */

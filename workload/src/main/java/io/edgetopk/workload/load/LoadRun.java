@@ -1,12 +1,14 @@
 package io.edgetopk.workload.load;
 
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.workload.check.LogId;
 import io.edgetopk.workload.check.Violation;
 import io.edgetopk.workload.history.AnalysisSettings;
 import io.edgetopk.workload.history.Figures;
 import io.edgetopk.workload.history.HistoryAnalyzer;
 import io.edgetopk.workload.history.HistoryEntry;
 import io.edgetopk.workload.history.LoadReport;
+import io.edgetopk.workload.history.RunDescription;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,7 @@ public final class LoadRun implements AutoCloseable {
     private static final long EVENTS_PER_SECOND_PER_ORACLE_THREAD = 10_000_000;
 
     private final LoadSettings settings;
+    private final RunDescription description;
     private final HistoryAnalyzer analyzer;
     private final Workers feederWorkers;
     private final Workers readerWorkers;
@@ -34,12 +37,13 @@ public final class LoadRun implements AutoCloseable {
     private final long startMs = RunClock.getTimeMs();
     private volatile List<Violation> violations = List.of();
 
-    private LoadRun(LoadSettings settings, HistoryAnalyzer analyzer, TopK initialAnswer) {
+    private LoadRun(LoadSettings settings, HistoryAnalyzer analyzer, ClusterSurvey survey) {
         this.settings = settings;
+        description = survey.run();
         this.analyzer = analyzer;
         feederWorkers = new Workers(analyzer);
         readerWorkers = new Workers(analyzer);
-        latestAnswer = new AtomicReference<>(initialAnswer);
+        latestAnswer = new AtomicReference<>(survey.answer());
     }
 
     /**
@@ -57,7 +61,7 @@ public final class LoadRun implements AutoCloseable {
         HistoryAnalyzer analyzer = new HistoryAnalyzer(survey.run(), analysis, threadCount);
         checkExistingEvents(survey.answer(), analyzer);
         Feeders feeders = new Feeders(settings, survey, analyzer);
-        LoadRun run = new LoadRun(settings, analyzer, survey.answer());
+        LoadRun run = new LoadRun(settings, analyzer, survey);
         AnswerReaders.startReading(
                 run.readerWorkers, settings.coordinatorUrls(), settings.coordinatorClients(), run::recordAnswer);
         run.readerWorkers.startTask("oracle", run::checkRankingsUntilStopped);
@@ -100,6 +104,16 @@ public final class LoadRun implements AutoCloseable {
         while (RunClock.getTimeMs() < endMs && !hasFailed()) {
             Thread.sleep(Math.max(0, Math.min(POLL_INTERVAL_MS, endMs - RunClock.getTimeMs())));
         }
+    }
+
+    /**
+     * Returns the keys of the next {@code eventCount} events of a site that this run does not feed, for another producer
+     * to send in order. From now on, answers may count them.
+     */
+    public List<String> delegateEvents(String siteId, long position, int eventCount) {
+        int siteIndex = description.logs().stream().map(LogId::siteId).toList().indexOf(siteId);
+        analyzer.accept(new HistoryEntry.LogExtent(RunClock.getTimeMs(), siteIndex, position + eventCount, false));
+        return description.createWorkload().openStream(siteIndex).readKeys(position, eventCount);
     }
 
     /** Returns the highest version that a reader has received. */
