@@ -150,7 +150,9 @@ final class AnswerPoller implements AutoCloseable {
                         site.stale(),
                         site.reachable(),
                         Answer.SiteState.ACTIVE,
-                        site.lagMs()))
+                        site.lagMs(),
+                        false,
+                        0))
                 .toList();
         TopK.BlockedReason reason = answer.blockedReason();
         return new Answer(

@@ -52,7 +52,17 @@ public record Answer(
      * One site's part of the answer.
      *
      * @param lagMs upper bound on the age of the watermark when the version was made, or -1 if it is unknown
+     * @param forked true if a second process of the site has acknowledged events that the counted log lacks
+     * @param clockOffsetMs the site's wall clock minus the leader's, or 0 if they agree
      */
     public record Site(
-            String id, int generation, long watermark, boolean stale, boolean reachable, SiteState state, long lagMs) {}
+            String id,
+            int generation,
+            long watermark,
+            boolean stale,
+            boolean reachable,
+            SiteState state,
+            long lagMs,
+            boolean forked,
+            long clockOffsetMs) {}
 }

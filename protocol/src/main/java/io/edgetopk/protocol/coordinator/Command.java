@@ -37,11 +37,14 @@ sealed interface Command {
      * @param sequence 1 replaces the stored certificate; any other must follow it
      * @param sealedAtMs a lower bound on when the cut was sealed
      * @param adoptedPlans encoded as they were sent
+     *
      */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
     record Certify(
             String siteId,
             int generation,
+            int rankingId,
+            int formatVersion,
             StreamId streamId,
             long sequence,
             long sealedAtMs,

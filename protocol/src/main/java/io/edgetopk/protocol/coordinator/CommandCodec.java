@@ -127,6 +127,8 @@ final class CommandCodec {
                 new Certify(
                         siteId,
                         reader.readInt("generation"),
+                        0,
+                        1,
                         MessageCodec.readStreamId(reader),
                         reader.readUnsigned(),
                         reader.readLong(),

@@ -3,7 +3,6 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -134,11 +133,11 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     public Optional<Answer> getAnswer() {
-        return Optional.ofNullable(state.publication.getAnswer());
+        return Optional.ofNullable(state.ranking.publication.getAnswer());
     }
 
     public Optional<Answer> getReachableAnswer() {
-        return Optional.ofNullable(state.reachablePublication.getAnswer());
+        return Optional.ofNullable(state.ranking.reachablePublication.getAnswer());
     }
 
     /**
@@ -165,7 +164,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     /** Returns the committed certificate of a registered site. */
     public Optional<Certificate> getCertificate(String siteId) {
-        return Optional.ofNullable(state.sites.get(siteId)).map(site -> site.certificate);
+        return Optional.ofNullable(state.ranking.sites.get(siteId)).map(site -> site.certificate);
     }
 
     public OptionalLong getClusterId() {
@@ -173,12 +172,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     public ProtocolStatistics getStatistics() {
-        int watchedKeys = state.getReachableScope().sites().stream()
-                .limit(1)
-                .mapToInt(site -> (int) site.certificate.entries().stream()
-                        .filter(Entry::isWatched)
-                        .count())
-                .sum();
+        int watchedKeys = state.ranking.getWatchedKeyCount();
         return leader == null
                 ? new ProtocolStatistics(0, state.getEntryCount(), watchedKeys, 0, 0)
                 : leader.getStatistics(watchedKeys);

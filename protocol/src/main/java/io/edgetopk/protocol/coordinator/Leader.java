@@ -1,7 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Output;
-import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.Update;
@@ -9,13 +8,11 @@ import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
-import io.edgetopk.protocol.planner.PlanBuilder;
-import io.edgetopk.protocol.planner.Planner;
-import io.edgetopk.protocol.planner.PlannerInput;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -43,13 +40,13 @@ final class Leader {
     private final TickSchedule schedule;
     private final BatchTimer batchTimer;
     private final FlowController flowController = new FlowController();
-    private final Planner planner = new Planner();
+
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
     private final OpeningLinks openingLinks = new OpeningLinks();
 
     /** Null until this term's first batch is applied, which shows that the state is current. */
-    private @Nullable PlanBuilder planBuilder;
+    private @Nullable RankingPlanner planner;
 
     private long nextScanMs;
     private long proposedAtMs;
@@ -152,10 +149,9 @@ final class Leader {
             return;
         }
         processedBatchStartMs = OptionalLong.of(proposedAtMs);
-        if (planBuilder == null) {
+        if (planner == null) {
             reachability.inherit(state.sites.values(), nowMs);
-            planBuilder =
-                    new PlanBuilder(planner.update(createPlannerInput(nowMs)).targets());
+            planner = new RankingPlanner(state.ranking, state.settings, nowMs);
         }
         result.rejectedSites().forEach((siteId, cause) -> {
             Session session = sessions.get(siteId);
@@ -168,12 +164,12 @@ final class Leader {
             if (update instanceof Open) {
                 SiteLink link = openingLinks.removeFirst();
                 if (link != null) {
-                    completeOpen(link, planBuilder, nowMs, output);
+                    completeOpen(link, planner, nowMs, output);
                 }
             }
         }
         // Within a round, the planner runs when the replies are committed or overdue.
-        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs) && !state.verificationDeferred;
+        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs) && !state.ranking.needsVerification;
     }
 
     /** The caller runs this after each event. */
@@ -201,15 +197,11 @@ final class Leader {
     }
 
     private void runPlanner(long nowMs, Output output) {
-        PlannerInput input = createPlannerInput(nowMs);
-        Planner.Decision decision = planner.update(input);
-        PlanBuilder updated = new PlanBuilder(decision.targets());
-        boolean urgent = decision.urgent();
-        boolean changed = planBuilder == null || !decision.targets().equals(planBuilder.getTargets());
-        planBuilder = updated;
+        RankingPlanner.Decision decision = Objects.requireNonNull(planner).update(state.settings, nowMs);
+        boolean urgent = decision.isUrgent();
         boolean sent = false;
         for (Session session : sessions.values()) {
-            if (session.sendTargets(updated, changed || urgent, urgent, output)) {
+            if (session.sendTargets(decision, output)) {
                 sent = true;
                 if (urgent) {
                     awaitSite(session, nowMs);
@@ -226,7 +218,7 @@ final class Leader {
 
     private long getProposalTimeMs() {
         long proposeAtMs = batchTimer.getProposeAtMs();
-        return planBuilder == null ? proposeAtMs : Math.min(proposeAtMs, state.getNextExpiryMs());
+        return planner == null ? proposeAtMs : Math.min(proposeAtMs, state.getNextExpiryMs());
     }
 
     /** The caller runs this before each event, so that a report is never compared with a tick that has passed. */
@@ -266,9 +258,9 @@ final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
-        VerificationResult result = state.getReachableScope().result();
+
         // While the borders fall, the links are busy and every report is late.
-        reachability.expireSites(!result.isProved() && result.borderProved(), nowMs);
+        reachability.expireSites(planner != null && planner.isWaitingForCounts(), nowMs);
         batchTimer.retainAwaited(reachability::isReachable);
         for (Session session : new ArrayList<>(sessions.values())) {
             if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
@@ -290,7 +282,7 @@ final class Leader {
                 link.hello().logId()));
     }
 
-    private void completeOpen(SiteLink link, PlanBuilder currentBuilder, long nowMs, Output output) {
+    private void completeOpen(SiteLink link, RankingPlanner currentPlanner, long nowMs, Output output) {
         if (state.clusterId == 0 || !link.equals(links.get(link.id()))) {
             return;
         }
@@ -306,24 +298,10 @@ final class Leader {
         } else {
             Session session = new Session(link, state, site, queue.getBatchNumber(), schedule, nowMs, output);
             session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
-            session.sendFirstPlan(currentBuilder, output);
+            session.sendFirstPlan(currentPlanner.getFirstDecision(), output);
             sessions.put(site.id, session);
             awaitSite(session, nowMs);
         }
-    }
-
-    private PlannerInput createPlannerInput(long nowMs) {
-        Scope all = state.getAllScope();
-        CoordinatorSettings settings = state.settings;
-        return new PlannerInput(
-                all.sites().stream()
-                        .map(site -> new PlannerInput.Site(site.certificate, site.reachable))
-                        .toList(),
-                all.result(),
-                state.getReachableScope().result(),
-                settings.exactCounts(),
-                all.siteCapacity(),
-                nowMs);
     }
 
     private @Nullable Session findSession(SiteLink link) {

@@ -22,7 +22,7 @@ final class Publication {
     /** A ranking that the verifier proved, at {@code positions}. */
     record Proof(int k, long provedAtEpochMs, List<RankedKey> ranking, Map<String, Position> positions) {}
 
-    private static final Position NO_EVENTS = new Position(1, 0, SiteRecord.UNKNOWN_TIME);
+    private static final Position NO_EVENTS = new Position(1, 0, RankedSite.UNKNOWN_TIME);
 
     private final boolean listsAllSites;
     private @Nullable Proof proof;
@@ -61,8 +61,9 @@ final class Publication {
             return;
         }
         Map<String, Position> positions = new TreeMap<>();
-        for (SiteRecord site : scope.sites()) {
-            positions.put(site.id, new Position(site.generation, site.certificate.watermark(), site.sealedAtMs));
+        for (RankedSite site : scope.sites()) {
+            positions.put(
+                    site.getId(), new Position(site.site.generation, site.certificate.watermark(), site.sealedAtMs));
         }
         List<RankedKey> ranking = scope.result().getRanking().stream()
                 .map(bounds -> new RankedKey(bounds.key(), bounds.lower(), bounds.upper()))
@@ -74,13 +75,13 @@ final class Publication {
     void forgetSealTimes() {
         if (proof != null) {
             proof.positions()
-                    .replaceAll((id, old) -> new Position(old.generation(), old.watermark(), SiteRecord.UNKNOWN_TIME));
+                    .replaceAll((id, old) -> new Position(old.generation(), old.watermark(), RankedSite.UNKNOWN_TIME));
             nextExpiryMs = Long.MIN_VALUE;
         }
     }
 
     /** Publishes a new version if the proof or a flag differs from the current one. */
-    void refresh(Collection<SiteRecord> allSites, Scope scope, long nowMs, long epochMs) {
+    void refresh(Collection<RankedSite> allSites, Scope scope, long nowMs, long minVersion) {
         if (proof == null) {
             return;
         }
@@ -89,26 +90,35 @@ final class Publication {
         boolean anyFresh = false;
         boolean degraded = false;
         nextExpiryMs = Long.MAX_VALUE;
-        for (SiteRecord site : allSites) {
+        for (RankedSite ranked : allSites) {
+            SiteRecord site = ranked.site;
             if (!listsAllSites && !proof.positions().containsKey(site.id)) {
                 excluded.add(site.id);
                 continue;
             }
             Position position = proof.positions().getOrDefault(site.id, NO_EVENTS);
-            long lagMs = position.sealedAtMs() == SiteRecord.UNKNOWN_TIME ? -1 : nowMs - position.sealedAtMs();
+            long lagMs = position.sealedAtMs() == RankedSite.UNKNOWN_TIME ? -1 : nowMs - position.sealedAtMs();
             boolean stale = lagMs < 0 || lagMs > MAX_FRESH_AGE_MS;
             if (!stale) {
                 nextExpiryMs = Math.min(nextExpiryMs, position.sealedAtMs() + MAX_FRESH_AGE_MS + 1);
             }
             anyFresh |= !stale;
-            degraded |= stale && site.state != SiteState.RETIRED;
+            degraded |= site.forked || (stale && site.state != SiteState.RETIRED);
             sites.add(new Answer.Site(
-                    site.id, position.generation(), position.watermark(), stale, site.reachable, site.state, lagMs));
+                    site.id,
+                    position.generation(),
+                    position.watermark(),
+                    stale,
+                    ranked.isReachable(),
+                    site.state,
+                    lagMs,
+                    site.forked,
+                    site.clockOffsetMs));
         }
         // A resolution that ends while the last proof is still fresh is normal operation.
         Blockage blockage = scope.result().isProved() || anyFresh ? null : scope.explainBlockage();
         Answer next = new Answer(
-                answer == null ? epochMs : Math.max(answer.version() + 1, epochMs),
+                answer == null ? minVersion : Math.max(answer.version() + 1, minVersion),
                 proof.k(),
                 blockage != null ? Status.BLOCKED : degraded ? Status.DEGRADED : Status.LIVE,
                 proof.provedAtEpochMs(),
@@ -132,7 +142,9 @@ final class Publication {
                         site.stale(),
                         site.reachable(),
                         site.state(),
-                        0))
+                        0,
+                        site.forked(),
+                        site.clockOffsetMs()))
                 .toList();
         return new Answer(
                 0,

@@ -1,9 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.certificate.DiffCodec;
-import io.edgetopk.protocol.certificate.PlanCodec;
-import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Command.Batch;
@@ -15,7 +12,6 @@ import io.edgetopk.protocol.coordinator.Command.Reset;
 import io.edgetopk.protocol.coordinator.Command.Retire;
 import io.edgetopk.protocol.coordinator.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.Command.Update;
-import io.edgetopk.protocol.message.Message.StreamId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,52 +47,29 @@ final class ReplicatedState {
     long monotonicMs;
     long batchNumber;
 
-    /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
-    boolean verificationDeferred;
-
-    CoordinatorSettings settings;
+    CoordinatorSettings settings = new CoordinatorSettings(1, false, 1);
     final SortedMap<String, SiteRecord> sites = new TreeMap<>();
-    final Publication publication = new Publication(true);
-    final Publication reachablePublication = new Publication(false);
-
-    private final KeyPool keyPool = new KeyPool();
-    private Scope allScope;
-    private Scope reachableScope;
-
-    ReplicatedState() {
-        settings = new CoordinatorSettings(1, false, 1);
-        allScope = Scope.verify(List.of(), new Verifier(), settings, 0);
-        reachableScope = allScope;
-    }
-
-    Scope getAllScope() {
-        return allScope;
-    }
-
-    /** Returns the same instance as {@link #getAllScope()} while every site is reachable. */
-    Scope getReachableScope() {
-        return reachableScope;
-    }
+    final RankingState ranking = new RankingState(0);
 
     long getEntryCount() {
-        return sites.values().stream()
-                .mapToLong(site -> site.certificate.entries().size())
-                .sum();
+        return ranking.getEntryCount();
     }
 
     long getNextExpiryMs() {
-        return Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs());
+        return ranking.getNextExpiryMs();
     }
 
     Result apply(Stamp stamp, Command command) {
         advanceClock(stamp);
         Result result = Result.SUCCESS;
-        boolean changed = verificationDeferred;
-        boolean mayDefer = verificationDeferred;
+        boolean changed = ranking.needsVerification;
+        boolean mayDefer = ranking.needsVerification;
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
                 batchNumber = batch.number();
-                changed |= !batch.updates().isEmpty() || !batch.settings().equals(settings) || !hasAnswer();
+                changed |= !batch.updates().isEmpty()
+                        || !batch.settings().equals(settings)
+                        || ranking.publication.getAnswer() == null;
                 settings = batch.settings();
                 int siteCount = sites.size();
                 result = applyUpdates(batch.updates());
@@ -108,43 +81,24 @@ final class ReplicatedState {
             mayDefer = false;
             changed |= result.error() == null;
         }
-        verificationDeferred = changed && mayDefer && monotonicMs < getNextExpiryMs();
-        if (verificationDeferred) {
-            return result;
-        }
-        if (changed) {
-            verifyScopes();
-            // The first batch brings the settings, so nothing is published before it.
-            if (clusterId != 0 && batchNumber > 0 && sites.values().stream().noneMatch(site -> site.awaited)) {
-                publication.acceptIfProved(allScope, stamp.epochMs());
-            }
-            if (clusterId != 0 && batchNumber > 0) {
-                reachablePublication.acceptIfProved(reachableScope, stamp.epochMs());
-            }
-        }
-        if (changed || monotonicMs >= getNextExpiryMs()) {
-            publication.refresh(sites.values(), allScope, monotonicMs, stamp.epochMs());
-            reachablePublication.refresh(sites.values(), reachableScope, monotonicMs, stamp.epochMs());
+        ranking.needsVerification = changed;
+        if (!(changed && mayDefer && monotonicMs < getNextExpiryMs())) {
+            ranking.publish(new RankingState.Context(
+                    1,
+                    settings,
+                    monotonicMs,
+                    stamp.epochMs(),
+                    stamp.epochMs(),
+                    clusterId != 0 && batchNumber > 0,
+                    sites.values().stream().noneMatch(site -> site.awaited)));
         }
         return result;
     }
 
-    void verifyScopes() {
-        List<SiteRecord> reachable =
-                sites.values().stream().filter(site -> site.reachable).toList();
-        Verifier verifier = new Verifier();
-        reachable.forEach(site -> verifier.add(site.certificate));
-        reachableScope = Scope.verify(reachable, verifier, settings, sites.size());
-        allScope = reachableScope;
-        if (reachable.size() < sites.size()) {
-            sites.values().stream().filter(site -> !site.reachable).forEach(site -> verifier.add(site.certificate));
-            allScope = Scope.verify(List.copyOf(sites.values()), verifier, settings, sites.size());
-        }
-        keyPool.retainTrackedKeys(allScope);
-    }
-
-    private boolean hasAnswer() {
-        return publication.getAnswer() != null;
+    private SiteRecord registerSite(String siteId) {
+        SiteRecord site = new SiteRecord(siteId);
+        ranking.resetSite(site);
+        return site;
     }
 
     private void advanceClock(Stamp stamp) {
@@ -155,9 +109,7 @@ final class ReplicatedState {
         term = stamp.term();
         monotonicMs = stamp.monotonicMs();
         batchNumber = 0;
-        sites.values().forEach(site -> site.sealedAtMs = SiteRecord.UNKNOWN_TIME);
-        publication.forgetSealTimes();
-        reachablePublication.forgetSealTimes();
+        ranking.forgetSealTimes();
     }
 
     private Result applyUpdates(List<Update> updates) {
@@ -186,9 +138,9 @@ final class ReplicatedState {
         if (clusterId == 0 || otherCluster || (registered == null && sites.size() == MAX_SITES)) {
             return;
         }
-        SiteRecord site = sites.computeIfAbsent(open.siteId(), SiteRecord::new);
+        SiteRecord site = sites.computeIfAbsent(open.siteId(), this::registerSite);
         if (registered == null && open.clusterId() == 0) {
-            site.sealedAtMs = monotonicMs; // A log acknowledges nothing before it is registered.
+            ranking.getSite(site.id).sealedAtMs = monotonicMs; // A log acknowledges nothing before it is registered.
         }
         // A rebuilt cluster expects the intact log that the site had, and continues its generation.
         if (site.logId == 0 && !(site.awaited && open.generation() == 0)) {
@@ -208,23 +160,9 @@ final class ReplicatedState {
     }
 
     private void applyCertify(Certify certify, SiteRecord site) {
-        boolean extendsStored = certify.streamId().equals(site.streamId) && certify.sequence() == site.sequence + 1;
-        if (certify.generation() != site.generation || !(extendsStored || certify.sequence() == 1)) {
-            throw new MalformedDataException("generation=" + certify.generation() + ", sequence=" + certify.sequence()
-                    + " does not follow generation=" + site.generation + ", sequence=" + site.sequence);
-        }
-        Certificate draft = (extendsStored ? site.certificate : Certificate.EMPTY)
-                .adopt(certify.adoptedPlans().stream()
-                        .map(PlanCodec::decode)
-                        .map(keyPool::intern)
-                        .toList());
-        Certificate next = draft.apply(keyPool.intern(DiffCodec.decode(draft, certify.diff())));
-        MalformedDataException.checkRange(
-                "watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
-        site.certificate = next;
-        site.streamId = certify.streamId();
-        site.sequence = certify.sequence();
-        site.sealedAtMs = Math.min(certify.sealedAtMs(), monotonicMs);
+        MalformedDataException.checkRange("generation", certify.generation(), site.generation, site.generation);
+        site.certifiedWatermark = ranking.applyReport(certify, monotonicMs).watermark();
+        site.certifiedIncarnationId = certify.streamId().incarnationId();
         site.state = SiteState.ACTIVE;
         site.awaited = false;
     }
@@ -241,10 +179,9 @@ final class ReplicatedState {
         } else if (command instanceof Reset) {
             site.generation = chooseNextGeneration(site, stamp);
             site.logId = 0;
-            site.streamId = StreamId.NONE;
-            site.sequence = 0;
-            site.certificate = Certificate.EMPTY;
-            site.sealedAtMs = SiteRecord.UNKNOWN_TIME;
+            site.certifiedIncarnationId = 0;
+            site.certifiedWatermark = 0;
+            ranking.resetSite(site);
             site.state = SiteState.ACTIVE;
         } else if (site.reachable) {
             return "site " + siteId + " is reporting: stop it before you retire it";
@@ -270,7 +207,7 @@ final class ReplicatedState {
             return "the roster has " + initialize.roster().size() + " sites, and the limit is " + MAX_SITES;
         }
         clusterId = initialize.clusterId();
-        initialize.roster().forEach(siteId -> sites.computeIfAbsent(siteId, SiteRecord::new).awaited = true);
+        initialize.roster().forEach(siteId -> sites.computeIfAbsent(siteId, this::registerSite).awaited = true);
         return null;
     }
 }

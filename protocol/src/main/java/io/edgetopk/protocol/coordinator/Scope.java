@@ -9,12 +9,12 @@ import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
 import java.util.List;
 
 /** A set of sites, all or only the reachable ones, with what their certificates prove. */
-record Scope(List<SiteRecord> sites, VerificationResult result, int siteCapacity) {
+record Scope(List<RankedSite> sites, VerificationResult result, int siteCapacity) {
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
 
     /** {@code verifier} has the certificates of {@code sites}. */
-    static Scope verify(List<SiteRecord> sites, Verifier verifier, CoordinatorSettings settings, int registeredCount) {
+    static Scope verify(List<RankedSite> sites, Verifier verifier, CoordinatorSettings settings, int registeredCount) {
         return new Scope(
                 sites,
                 verifier.verify(settings.k(), settings.exactCounts()),
@@ -22,11 +22,11 @@ record Scope(List<SiteRecord> sites, VerificationResult result, int siteCapacity
     }
 
     Blockage explainBlockage() {
-        List<SiteRecord> imprecise =
+        List<RankedSite> imprecise =
                 sites.stream().filter(site -> isImprecise(site.certificate)).toList();
-        List<SiteRecord> unreachable =
-                imprecise.stream().filter(site -> !site.reachable).toList();
-        List<SiteRecord> full = imprecise.stream()
+        List<RankedSite> unreachable =
+                imprecise.stream().filter(site -> !site.isReachable()).toList();
+        List<RankedSite> full = imprecise.stream()
                 .filter(site -> site.certificate.isAtCapacity(siteCapacity))
                 .toList();
         if (!unreachable.isEmpty() && !isBlockedByBordersOf(full)) {
@@ -42,9 +42,9 @@ record Scope(List<SiteRecord> sites, VerificationResult result, int siteCapacity
      * that the return of no site can help. A tie of tracked keys is different for a full site that is unreachable: it
      * has not been asked for those keys yet.
      */
-    private boolean isBlockedByBordersOf(List<SiteRecord> fullSites) {
+    private boolean isBlockedByBordersOf(List<RankedSite> fullSites) {
         long borderSum = fullSites.stream()
-                .filter(site -> site.reachable || !result.borderProved())
+                .filter(site -> site.isReachable() || !result.borderProved())
                 .mapToLong(site -> site.certificate.raisedBorder())
                 .sum();
         List<VerificationResult.Bounds> candidates = result.candidates();
@@ -71,7 +71,7 @@ record Scope(List<SiteRecord> sites, VerificationResult result, int siteCapacity
                 && trackedCount < result.unprovedKeys().size();
     }
 
-    private static List<String> getIds(List<SiteRecord> sites) {
-        return sites.stream().map(site -> site.id).toList();
+    private static List<String> getIds(List<RankedSite> sites) {
+        return sites.stream().map(RankedSite::getId).toList();
     }
 }

@@ -1,31 +1,41 @@
 package io.edgetopk.protocol.coordinator;
 
-import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.coordinator.Answer.SiteState;
-import io.edgetopk.protocol.message.Message.StreamId;
-
-/** The replicated state of one registered site. Only {@link ReplicatedState} and its snapshot codec write to it. */
+/**
+ * The replicated state of one registered site that all rankings share. Only {@link ReplicatedState} and its snapshot
+ * codec write to it.
+ */
 final class SiteRecord {
-    /** A seal time from another leader's clock, or none at all. */
-    static final long UNKNOWN_TIME = Long.MIN_VALUE;
-
     final String id;
     int generation = 1;
 
     /** 0 until a log connects. */
     long logId;
 
-    StreamId streamId = StreamId.NONE;
-    long sequence;
-    Certificate certificate = Certificate.EMPTY;
-    long sealedAtMs = UNKNOWN_TIME;
-    SiteState state = SiteState.ACTIVE;
+    /** With {@code certifiedWatermark}, the history that the site's log must contain; 0 before its first report. */
+    long certifiedIncarnationId;
+
+    long certifiedWatermark;
+    Answer.SiteState state = Answer.SiteState.ACTIVE;
     boolean reachable;
 
     /** True for a site on the roster of a rebuilt cluster, until it reports. No answer exists meanwhile. */
     boolean awaited;
 
+    /** The wire version of the site's last session. */
+    int wireVersion = 1;
+
+    /** True if a second process of this site has acknowledged events that the counted log lacks. */
+    boolean forked;
+
+    /** The site's wall clock minus the leader's, or 0 while the difference is within the tolerance. */
+    long clockOffsetMs;
+
     SiteRecord(String id) {
         this.id = id;
+    }
+
+    /** Wire version 1 has only the built-in ranking. */
+    boolean canServe(int rankingId) {
+        return wireVersion > 1 || rankingId == 0;
     }
 }

@@ -1,33 +1,15 @@
 package io.edgetopk.protocol.coordinator;
 
-import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
-import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
-import io.edgetopk.protocol.coordinator.Answer.RankedKey;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
-import io.edgetopk.protocol.coordinator.Publication.Position;
-import io.edgetopk.protocol.coordinator.Publication.Proof;
 import io.edgetopk.protocol.message.MessageCodec;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** The format of a snapshot of {@link ReplicatedState}. Each tracked key is stored once, in a table. */
+/** The format of a snapshot of {@link ReplicatedState}.  */
 final class SnapshotCodec {
     private static final int FORMAT_VERSION = 1;
-
-    /**
-     * The JVM reaches no safepoint while it copies or hashes one array. With hundreds of megabytes of keys in one, all
-     * threads would stop for longer than the election timeout (journal/late-reports.md).
-     */
-    private static final int CHUNK_BYTES = 500_000;
 
     private SnapshotCodec() {}
 
@@ -39,14 +21,10 @@ final class SnapshotCodec {
         writer.writeUnsigned(state.term);
         writer.writeLong(state.monotonicMs);
         writer.writeUnsigned(state.batchNumber);
-        writer.writeBoolean(state.verificationDeferred);
+        writer.writeBoolean(state.ranking.needsVerification);
         CommandCodec.writeSettings(writer, state.settings);
-        writer.writeList(state.sites.values(), site -> writeSite(writer, site));
-        writePublication(writer, state.publication);
-        writePublication(writer, state.reachablePublication);
-        List<Certificate> certificates =
-                state.sites.values().stream().map(site -> site.certificate).toList();
-        return () -> finishEncoding(writer, certificates);
+        writer.writeList(state.ranking.sites.values(), site -> writeSite(writer, site));
+        return RankingSnapshotCodec.startEncoding(writer, state.ranking, FORMAT_VERSION);
     }
 
     static ReplicatedState decode(byte[] bytes) {
@@ -57,149 +35,45 @@ final class SnapshotCodec {
         state.term = reader.readUnsigned();
         state.monotonicMs = reader.readLong();
         state.batchNumber = reader.readUnsigned();
-        state.verificationDeferred = reader.readBoolean();
+        state.ranking.needsVerification = reader.readBoolean();
         state.settings = CommandCodec.readSettings(reader);
 
-        reader.readList(() -> readSite(reader)).forEach(site -> state.sites.put(site.id, site));
-        readPublication(reader, state.publication);
-        readPublication(reader, state.reachablePublication);
-        List<Key> keys = reader.readList(reader::readKey);
-        for (SiteRecord site : state.sites.values()) {
-            site.certificate = CertificateCodec.readCertificate(
-                    reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)));
+        for (RankedSite site : reader.readList(() -> readSite(reader))) {
+            state.sites.put(site.getId(), site.site);
+            state.ranking.sites.put(site.getId(), site);
         }
+        RankingSnapshotCodec.readRanking(reader, state.ranking, FORMAT_VERSION);
+        state.ranking.sites.values().forEach(site -> site.site.certifiedWatermark = site.certificate.watermark());
         reader.checkEnd();
-        state.verifyScopes();
+        state.ranking.verifyScopes(state.settings);
         return state;
     }
 
-    /** A key ends at a byte boundary, so the next chunk can begin there. */
-    private static List<byte[]> finishEncoding(BitWriter header, List<Certificate> certificates) {
-        Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
-        for (Certificate certificate : certificates) {
-            certificate.getKeys().forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size()));
-        }
-        List<byte[]> chunks = new ArrayList<>();
-        BitWriter writer = header;
-        writer.writeUnsigned(keyIndexes.size());
-        for (Key key : keyIndexes.keySet()) {
-            writer.writeKey(key);
-            if (writer.getByteCount() > CHUNK_BYTES) {
-                chunks.add(writer.toByteArray());
-                writer = new BitWriter();
-            }
-        }
-        writeCertificates(writer, certificates, keyIndexes);
-        chunks.add(writer.toByteArray());
-        return chunks;
-    }
-
-    private static void writeCertificates(
-            BitWriter writer, List<Certificate> certificates, Map<Key, Integer> keyIndexes) {
-        for (Certificate certificate : certificates) {
-            CertificateCodec.writeCertificate(
-                    writer, certificate, key -> writer.writeUnsigned(Objects.requireNonNull(keyIndexes.get(key))));
-        }
-    }
-
-    private static void writeSite(BitWriter writer, SiteRecord site) {
+    private static void writeSite(BitWriter writer, RankedSite ranked) {
+        SiteRecord site = ranked.site;
         writer.writeString(site.id);
         writer.writeUnsigned(site.generation);
         writer.writeLong(site.logId);
-        MessageCodec.writeStreamId(writer, site.streamId);
-        writer.writeUnsigned(site.sequence);
-        writer.writeLong(site.sealedAtMs);
+        MessageCodec.writeStreamId(writer, ranked.streamId);
+        writer.writeUnsigned(ranked.sequence);
+        writer.writeLong(ranked.sealedAtMs);
         writer.writeEnum(site.state);
         writer.writeBoolean(site.reachable);
         writer.writeBoolean(site.awaited);
     }
 
-    private static SiteRecord readSite(BitReader reader) {
+    private static RankedSite readSite(BitReader reader) {
         SiteRecord site = new SiteRecord(reader.readString());
+        RankedSite ranked = new RankedSite(site, 0);
         site.generation = reader.readInt("generation");
         site.logId = reader.readLong();
-        site.streamId = MessageCodec.readStreamId(reader);
-        site.sequence = reader.readUnsigned();
-        site.sealedAtMs = reader.readLong();
+        ranked.streamId = MessageCodec.readStreamId(reader);
+        ranked.sequence = reader.readUnsigned();
+        ranked.sealedAtMs = reader.readLong();
         site.state = reader.readEnum(SiteState.class);
         site.reachable = reader.readBoolean();
         site.awaited = reader.readBoolean();
-        return site;
-    }
-
-    /** The answer always shows the proof's ranking, so the ranking is stored once. */
-    private static void writePublication(BitWriter writer, Publication publication) {
-        Proof proof = publication.getProof();
-        Answer answer = publication.getAnswer();
-        writer.writeBoolean(proof != null && answer != null);
-        if (proof == null || answer == null) {
-            return;
-        }
-        writer.writeUnsigned(proof.k());
-        writer.writeLong(proof.provedAtEpochMs());
-        writer.writeList(proof.ranking(), ranked -> {
-            writer.writeKey(ranked.key());
-            writer.writeLong(ranked.countMin());
-            writer.writeLong(ranked.countMax());
-        });
-        writer.writeList(proof.positions().entrySet(), entry -> {
-            writer.writeString(entry.getKey());
-            writer.writeUnsigned(entry.getValue().generation());
-            writer.writeUnsigned(entry.getValue().watermark());
-            writer.writeLong(entry.getValue().sealedAtMs());
-        });
-        writer.writeLong(answer.version());
-        writer.writeEnum(answer.status());
-        writer.writeList(answer.blockedBy(), writer::writeString);
-        writer.writeBoolean(answer.blockedReason() != null);
-        if (answer.blockedReason() != null) {
-            writer.writeEnum(answer.blockedReason());
-        }
-        writer.writeList(answer.sites(), site -> {
-            writer.writeString(site.id());
-            writer.writeUnsigned(site.generation());
-            writer.writeUnsigned(site.watermark());
-            writer.writeBoolean(site.stale());
-            writer.writeBoolean(site.reachable());
-            writer.writeEnum(site.state());
-            writer.writeLong(site.lagMs());
-        });
-        writer.writeList(answer.excludedSites(), writer::writeString);
-        writer.writeLong(publication.getNextExpiryMs());
-    }
-
-    private static void readPublication(BitReader reader, Publication publication) {
-        if (!reader.readBoolean()) {
-            return;
-        }
-        Proof proof = new Proof(
-                reader.readInt("k"),
-                reader.readLong(),
-                reader.readList(() -> new RankedKey(reader.readKey(), reader.readLong(), reader.readLong())),
-                new TreeMap<>());
-        for (int remaining = reader.readInt("site count"); remaining > 0; remaining--) {
-            proof.positions()
-                    .put(
-                            reader.readString(),
-                            new Position(reader.readInt("generation"), reader.readUnsigned(), reader.readLong()));
-        }
-        Answer answer = new Answer(
-                reader.readLong(),
-                proof.k(),
-                reader.readEnum(Answer.Status.class),
-                proof.provedAtEpochMs(),
-                reader.readList(reader::readString),
-                reader.readBoolean() ? reader.readEnum(BlockedReason.class) : null,
-                proof.ranking(),
-                reader.readList(() -> new Answer.Site(
-                        reader.readString(),
-                        reader.readInt("generation"),
-                        reader.readUnsigned(),
-                        reader.readBoolean(),
-                        reader.readBoolean(),
-                        reader.readEnum(SiteState.class),
-                        reader.readLong())),
-                reader.readList(reader::readString));
-        publication.restore(proof, answer, reader.readLong());
+        site.certifiedIncarnationId = ranked.streamId.incarnationId();
+        return ranked;
     }
 }

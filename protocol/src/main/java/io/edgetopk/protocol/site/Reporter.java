@@ -1,8 +1,6 @@
 package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.certificate.CertificateDiff;
-import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Schedule;
@@ -23,7 +21,7 @@ final class Reporter {
     private final SiteLog log;
     private final CertificateStream stream;
     private final TickTimeCoder timeCoder;
-    private final LoadMeter loadMeter = new LoadMeter();
+    private final CertificateBuilder builder;
     private final LinkPacer pacer;
     private final List<Plan> pendingPlans = new ArrayList<>();
 
@@ -38,6 +36,7 @@ final class Reporter {
     Reporter(SiteSettings settings, SiteLog log, CertificateStream stream, Schedule schedule, long nowMs) {
         this.log = log;
         this.stream = stream;
+        builder = new CertificateBuilder(stream.getLatest());
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
         pacer = new LinkPacer(settings.linkBytesPerSecond(), nowMs);
         leaderClockOffsetMs = schedule.leaderTimeMs() - nowMs;
@@ -81,36 +80,28 @@ final class Reporter {
 
     private Report createReport(boolean isTick, long leaderTimeMs, long nowMs) {
         long byteBudget = pacer.refillBudget(nowMs);
-        Certificate draft = stream.getLatest().adopt(pendingPlans);
-        long eventsPerTick = draft.eventsPerTick();
-        Report.Kind kind = isTick ? Report.Kind.HELD_CUT : Report.Kind.REPLY;
-        boolean maySeal = !draft.limits().holdCut() && byteBudget > 0 && nowMs >= sealedAtMs + getMinIntervalMs(draft);
+        CertificateBuilder.CutKind kind = isTick ? CertificateBuilder.CutKind.HELD : CertificateBuilder.CutKind.SAME;
+        Report.Kind reportKind = isTick ? Report.Kind.HELD_CUT : Report.Kind.REPLY;
+        double elapsedTicks = (double) (nowMs - sealedAtMs) / tickMs;
+        boolean maySeal = !CertificateBuilder.holdsCut(stream.getLatest(), pendingPlans)
+                && byteBudget > 0
+                && nowMs >= sealedAtMs + getMinIntervalMs(stream.getLatest());
         if (cut == null || (isTick && maySeal)) {
-            boolean firstCut = cut == null;
+            kind = cut == null ? CertificateBuilder.CutKind.FIRST : CertificateBuilder.CutKind.NEW;
+            reportKind = Report.Kind.NEW_CUT;
             cut = log.sealCut();
-            if (!firstCut) {
-                eventsPerTick = loadMeter.update(
-                        eventsPerTick, cut.getWatermark() - draft.watermark(), (double) (nowMs - sealedAtMs) / tickMs);
-            }
             sealedAtMs = nowMs;
-            kind = Report.Kind.NEW_CUT;
         }
-        boolean unchanged = kind == Report.Kind.HELD_CUT && pendingPlans.isEmpty();
-        CertificateDiff diff = unchanged
-                ? CertificateDiff.createEmpty(draft)
-                : RuleChecker.computeDiff(draft, cut, eventsPerTick, byteBudget);
-        Certificate next = draft.apply(diff);
-        stream.append(next);
-        byte[] encodedDiff = DiffCodec.encode(draft, diff);
-        pacer.consume(encodedDiff.length);
-        if (!unchanged) {
-            boolean keysWaiting =
-                    next.raisedBorder() > 0 && !next.isAtCapacity(next.limits().capacity());
-            continueAtMs = keysWaiting
-                    ? Math.max(pacer.getRefilledAtMs(), nowMs + 2 * getMinIntervalMs(next))
+        CertificateBuilder.Result result = builder.build(pendingPlans, cut, kind, elapsedTicks, byteBudget);
+        stream.append(result.certificate());
+        pacer.consume(result.diff().length);
+        if (kind != CertificateBuilder.CutKind.HELD || !pendingPlans.isEmpty()) {
+            continueAtMs = result.hasWaitingKeys()
+                    ? Math.max(pacer.getRefilledAtMs(), nowMs + 2 * getMinIntervalMs(result.certificate()))
                     : Long.MAX_VALUE;
         }
-        Report report = new Report(kind, pendingPlans.size(), isTick ? timeCoder.encode(leaderTimeMs) : 0, encodedDiff);
+        Report report =
+                new Report(reportKind, pendingPlans.size(), isTick ? timeCoder.encode(leaderTimeMs) : 0, result.diff());
         pendingPlans.clear();
         return report;
     }

@@ -1,0 +1,109 @@
+package io.edgetopk.protocol.coordinator;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.planner.PlanBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The plans of one ranking in one session, from when they are sent until a committed certificate includes them. */
+final class PlanStream {
+    /** A site that has this many plans outstanding gets no more until it reports. */
+    private static final int MAX_UNADOPTED_PLANS = 4;
+
+    private final StreamId streamId;
+    private final int formatVersion;
+    private final int keyByteBudget;
+
+    /** The plans that the committed certificate does not include yet. */
+    private final List<Plan> plans = new ArrayList<>();
+
+    /** The last of those, as they were sent: the ones that the site has not adopted either. */
+    private final List<byte[]> unadoptedPlans = new ArrayList<>();
+
+    private Certificate committed;
+    private boolean planIncomplete;
+
+    /**
+     * Starts at the certificate that the session resumes from.
+     *
+     * @param keyByteBudget a plan has about this many bytes of new keys at most
+     */
+    PlanStream(StreamId streamId, Certificate base, int formatVersion, int keyByteBudget) {
+        this.streamId = streamId;
+        this.formatVersion = formatVersion;
+        this.keyByteBudget = keyByteBudget;
+        committed = base;
+    }
+
+    int getFormatVersion() {
+        return formatVersion;
+    }
+
+    boolean owesReply() {
+        return plans.subList(plans.size() - unadoptedPlans.size(), plans.size()).stream()
+                .anyMatch(Plan::urgent);
+    }
+
+    /**
+     * Returns the oldest {@code planCount} plans that the site had not adopted, as they were sent.
+     *
+     * @throws MalformedDataException if there are fewer
+     */
+    List<byte[]> takeAdoptedPlans(int planCount) {
+        checkRange("adoptedPlanCount", planCount, 0, unadoptedPlans.size());
+        List<byte[]> adopted = List.copyOf(unadoptedPlans.subList(0, planCount));
+        unadoptedPlans.subList(0, adopted.size()).clear();
+        return adopted;
+    }
+
+    /** Drops the plans that the replicated certificate now includes. */
+    void handleCommitted(RankedSite site) {
+        if (site.streamId.equals(streamId)) {
+            int committedCount = (int) (site.certificate.planEpoch() - committed.planEpoch());
+            plans.subList(0, committedCount).clear();
+            committed = site.certificate;
+        }
+    }
+
+    /** Returns the encoded plan that asks for the session's first report. */
+    byte[] createFirstPlan(RankingPlanner.Decision decision) {
+        return addPlan(computePlan(decision));
+    }
+
+    /** Returns the encoded plan with what the site lacks of the decision's targets, if that is anything. */
+    Optional<byte[]> createPlan(RankingPlanner.Decision decision) {
+        if (!decision.isChanged() && !decision.isUrgent() && !planIncomplete) {
+            return Optional.empty();
+        }
+        if (unadoptedPlans.size() >= MAX_UNADOPTED_PLANS || (planIncomplete && !unadoptedPlans.isEmpty())) {
+            planIncomplete = true;
+            return Optional.empty();
+        }
+        Plan plan = computePlan(decision);
+        boolean lastPlanWaitsForTick =
+                !unadoptedPlans.isEmpty() && !plans.get(plans.size() - 1).urgent();
+        return plan.isEmpty() && !(plan.urgent() && lastPlanWaitsForTick)
+                ? Optional.empty()
+                : Optional.of(addPlan(plan));
+    }
+
+    private Plan computePlan(RankingPlanner.Decision decision) {
+        PlanBuilder.Delta delta =
+                decision.builder().computeDelta(committed.adopt(plans), decision.isUrgent(), keyByteBudget);
+        planIncomplete = !delta.complete();
+        return delta.plan();
+    }
+
+    private byte[] addPlan(Plan plan) {
+        byte[] encoded = PlanCodec.encode(plan);
+        plans.add(plan);
+        unadoptedPlans.add(encoded);
+        return encoded;
+    }
+}

@@ -1,0 +1,38 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.message.Message.StreamId;
+
+/** The replicated state of one site in one ranking. Only {@link RankingState} and its snapshot codec write to it. */
+final class RankedSite {
+    /** A seal time from another leader's clock, or none at all. */
+    static final long UNKNOWN_TIME = Long.MIN_VALUE;
+
+    final SiteRecord site;
+    private final int rankingId;
+
+    StreamId streamId = StreamId.NONE;
+    long sequence;
+    Certificate certificate = Certificate.EMPTY;
+    long sealedAtMs = UNKNOWN_TIME;
+
+    RankedSite(SiteRecord site, int rankingId) {
+        this.site = site;
+        this.rankingId = rankingId;
+    }
+
+    String getId() {
+        return site.id;
+    }
+
+    /** Returns true if the site reports on this ranking now. */
+    boolean isReachable() {
+        return site.reachable && site.canServe(rankingId);
+    }
+
+    /** Rejects the rest of the stream, so that the site's next session starts from the empty certificate. */
+    void endStream() {
+        streamId = StreamId.NONE;
+        sequence = 0;
+    }
+}

@@ -1,0 +1,164 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
+import io.edgetopk.protocol.coordinator.Answer.RankedKey;
+import io.edgetopk.protocol.coordinator.Answer.SiteState;
+import io.edgetopk.protocol.coordinator.Publication.Position;
+import io.edgetopk.protocol.coordinator.Publication.Proof;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The answers and certificates of one ranking in a snapshot. Each tracked key is stored once, in a table. */
+final class RankingSnapshotCodec {
+    /**
+     * The JVM reaches no safepoint while it copies or hashes one array. With hundreds of megabytes of keys in one, all
+     * threads would stop for longer than the election timeout (journal/late-reports.md).
+     */
+    private static final int CHUNK_BYTES = 500_000;
+
+    private RankingSnapshotCodec() {}
+
+    /**
+     * Appends the mutable state to {@code writer} now. The certificates are immutable and most of the work, so the result
+     * adds them, on any thread, and returns all of the writer's content in consecutive chunks.
+     */
+    static Supplier<List<byte[]>> startEncoding(BitWriter writer, RankingState ranking, int formatVersion) {
+        writePublication(writer, ranking.publication, formatVersion);
+        writePublication(writer, ranking.reachablePublication, formatVersion);
+        List<Certificate> certificates =
+                ranking.sites.values().stream().map(site -> site.certificate).toList();
+        return () -> finishEncoding(writer, certificates);
+    }
+
+    /** Reads into {@code ranking}, which has its sites already. */
+    static void readRanking(BitReader reader, RankingState ranking, int formatVersion) {
+        readPublication(reader, ranking.publication, formatVersion);
+        readPublication(reader, ranking.reachablePublication, formatVersion);
+        List<Key> keys = reader.readList(reader::readKey);
+        for (RankedSite site : ranking.sites.values()) {
+            site.certificate = CertificateCodec.readCertificate(
+                    reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)));
+        }
+    }
+
+    /** A key ends at a byte boundary, so the next chunk can begin there. */
+    private static List<byte[]> finishEncoding(BitWriter header, List<Certificate> certificates) {
+        Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
+        for (Certificate certificate : certificates) {
+            certificate.getKeys().forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size()));
+        }
+        List<byte[]> chunks = new ArrayList<>();
+        BitWriter writer = header;
+        writer.writeUnsigned(keyIndexes.size());
+        for (Key key : keyIndexes.keySet()) {
+            writer.writeKey(key);
+            if (writer.getByteCount() > CHUNK_BYTES) {
+                chunks.add(writer.toByteArray());
+                writer = new BitWriter();
+            }
+        }
+        writeCertificates(writer, certificates, keyIndexes);
+        chunks.add(writer.toByteArray());
+        return chunks;
+    }
+
+    private static void writeCertificates(
+            BitWriter writer, List<Certificate> certificates, Map<Key, Integer> keyIndexes) {
+        for (Certificate certificate : certificates) {
+            CertificateCodec.writeCertificate(
+                    writer, certificate, key -> writer.writeUnsigned(Objects.requireNonNull(keyIndexes.get(key))));
+        }
+    }
+
+    /** The answer always shows the proof's ranking, so the ranking is stored once. */
+    private static void writePublication(BitWriter writer, Publication publication, int formatVersion) {
+        Proof proof = publication.getProof();
+        Answer answer = publication.getAnswer();
+        writer.writeBoolean(proof != null && answer != null);
+        if (proof == null || answer == null) {
+            return;
+        }
+        writer.writeUnsigned(proof.k());
+        writer.writeLong(proof.provedAtEpochMs());
+        writer.writeList(proof.ranking(), ranked -> {
+            writer.writeKey(ranked.key());
+            writer.writeLong(ranked.countMin());
+            writer.writeLong(ranked.countMax());
+        });
+        writer.writeList(proof.positions().entrySet(), entry -> {
+            writer.writeString(entry.getKey());
+            writer.writeUnsigned(entry.getValue().generation());
+            writer.writeUnsigned(entry.getValue().watermark());
+            writer.writeLong(entry.getValue().sealedAtMs());
+        });
+        writer.writeLong(answer.version());
+        writer.writeEnum(answer.status());
+        writer.writeList(answer.blockedBy(), writer::writeString);
+        writer.writeBoolean(answer.blockedReason() != null);
+        if (answer.blockedReason() != null) {
+            writer.writeEnum(answer.blockedReason());
+        }
+        writer.writeList(answer.sites(), site -> {
+            writer.writeString(site.id());
+            writer.writeUnsigned(site.generation());
+            writer.writeUnsigned(site.watermark());
+            writer.writeBoolean(site.stale());
+            writer.writeBoolean(site.reachable());
+            writer.writeEnum(site.state());
+            writer.writeLong(site.lagMs());
+            if (formatVersion > 1) {
+                writer.writeBoolean(site.forked());
+                writer.writeSigned(site.clockOffsetMs(), 0);
+            }
+        });
+        writer.writeList(answer.excludedSites(), writer::writeString);
+        writer.writeLong(publication.getNextExpiryMs());
+    }
+
+    private static void readPublication(BitReader reader, Publication publication, int formatVersion) {
+        if (!reader.readBoolean()) {
+            return;
+        }
+        Proof proof = new Proof(
+                reader.readInt("k"),
+                reader.readLong(),
+                reader.readList(() -> new RankedKey(reader.readKey(), reader.readLong(), reader.readLong())),
+                new TreeMap<>());
+        for (int remaining = reader.readInt("site count"); remaining > 0; remaining--) {
+            proof.positions()
+                    .put(
+                            reader.readString(),
+                            new Position(reader.readInt("generation"), reader.readUnsigned(), reader.readLong()));
+        }
+        Answer answer = new Answer(
+                reader.readLong(),
+                proof.k(),
+                reader.readEnum(Answer.Status.class),
+                proof.provedAtEpochMs(),
+                reader.readList(reader::readString),
+                reader.readBoolean() ? reader.readEnum(BlockedReason.class) : null,
+                proof.ranking(),
+                reader.readList(() -> new Answer.Site(
+                        reader.readString(),
+                        reader.readInt("generation"),
+                        reader.readUnsigned(),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
+                        reader.readEnum(SiteState.class),
+                        reader.readLong(),
+                        formatVersion > 1 && reader.readBoolean(),
+                        formatVersion > 1 ? reader.readSigned(0) : 0)),
+                reader.readList(reader::readString));
+        publication.restore(proof, answer, reader.readLong());
+    }
+}

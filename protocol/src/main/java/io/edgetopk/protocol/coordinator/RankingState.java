@@ -1,0 +1,168 @@
+package io.edgetopk.protocol.coordinator;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.Command.Certify;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The replicated state of one ranking: each site's latest certificate, and the answers that they prove. */
+final class RankingState {
+    /**
+     * The state of the cluster after a log entry.
+     *
+     * @param monotonicMs the leader's clock, on which seal times are measured
+     * @param minVersion a new version is at least this
+     * @param mayPublish false until the cluster is initialized and has its settings
+     * @param isRosterComplete false while a rebuilt cluster waits for a site
+     */
+    record Context(
+            int featureLevel,
+            CoordinatorSettings settings,
+            long monotonicMs,
+            long epochMs,
+            long minVersion,
+            boolean mayPublish,
+            boolean isRosterComplete) {}
+
+    final int id;
+
+    /** Every registered site, by id. */
+    final SortedMap<String, RankedSite> sites = new TreeMap<>();
+
+    final Publication publication = new Publication(true);
+    final Publication reachablePublication = new Publication(false);
+
+    /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
+    boolean needsVerification;
+
+    private final KeyPool keyPool = new KeyPool();
+    private Scope allScope = Scope.verify(List.of(), new Verifier(), new CoordinatorSettings(1, false, 1), 0);
+    private Scope reachableScope = allScope;
+
+    RankingState(int id) {
+        this.id = id;
+    }
+
+    Scope getAllScope() {
+        return allScope;
+    }
+
+    /** Returns the same instance as {@link #getAllScope()} while every site is reachable. */
+    Scope getReachableScope() {
+        return reachableScope;
+    }
+
+    RankedSite getSite(String siteId) {
+        return Objects.requireNonNull(sites.get(siteId), siteId);
+    }
+
+    long getEntryCount() {
+        return sites.values().stream()
+                .mapToLong(site -> site.certificate.entries().size())
+                .sum();
+    }
+
+    int getWatchedKeyCount() {
+        return reachableScope.sites().stream()
+                .limit(1)
+                .mapToInt(site -> (int) site.certificate.entries().stream()
+                        .filter(Entry::isWatched)
+                        .count())
+                .sum();
+    }
+
+    /** Returns when a stale flag is next due to change. */
+    long getNextExpiryMs() {
+        return Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs());
+    }
+
+    /** Returns the highest version that this ranking has published, or 0. */
+    long getMaxVersion() {
+        return Stream.of(publication.getAnswer(), reachablePublication.getAnswer())
+                .filter(Objects::nonNull)
+                .mapToLong(Answer::version)
+                .max()
+                .orElse(0);
+    }
+
+    /** Adds a site without a certificate, or discards the certificate that it has. */
+    void resetSite(SiteRecord site) {
+        sites.put(site.id, new RankedSite(site, id));
+    }
+
+    /**
+     * Applies a site's next certificate, and returns it.
+     *
+     * @throws MalformedDataException if the report does not follow the stored certificate, which then stays
+     */
+    Certificate applyReport(Certify certify, long monotonicMs) {
+        RankedSite site = getSite(certify.siteId());
+        boolean extendsStored = certify.streamId().equals(site.streamId) && certify.sequence() == site.sequence + 1;
+        if (!extendsStored && certify.sequence() != 1) {
+            throw new MalformedDataException(
+                    "sequence=" + certify.sequence() + " does not follow sequence=" + site.sequence);
+        }
+        Certificate draft = (extendsStored ? site.certificate : Certificate.EMPTY)
+                .adopt(certify.adoptedPlans().stream()
+                        .map(PlanCodec::decode)
+                        .map(keyPool::intern)
+                        .toList());
+        Certificate next = draft.apply(keyPool.intern(DiffCodec.decode(draft, certify.diff())));
+        checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
+        site.certificate = next;
+        site.streamId = certify.streamId();
+        site.sequence = certify.sequence();
+        site.sealedAtMs = Math.min(certify.sealedAtMs(), monotonicMs);
+        return next;
+    }
+
+    /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
+    void forgetSealTimes() {
+        sites.values().forEach(site -> site.sealedAtMs = RankedSite.UNKNOWN_TIME);
+        publication.forgetSealTimes();
+        reachablePublication.forgetSealTimes();
+    }
+
+    /** Verifies the certificates if they have changed, and publishes what differs from the current answers. */
+    void publish(Context context) {
+        boolean changed = needsVerification;
+        needsVerification = false;
+        if (changed) {
+            verifyScopes(context.settings());
+            if (context.mayPublish() && context.isRosterComplete()) {
+                publication.acceptIfProved(allScope, context.epochMs());
+            }
+            if (context.mayPublish()) {
+                reachablePublication.acceptIfProved(reachableScope, context.epochMs());
+            }
+        }
+        if (changed || context.monotonicMs() >= getNextExpiryMs()) {
+            publication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
+            reachablePublication.refresh(sites.values(), reachableScope, context.monotonicMs(), context.minVersion());
+        }
+    }
+
+    void verifyScopes(CoordinatorSettings settings) {
+        List<RankedSite> reachable =
+                sites.values().stream().filter(RankedSite::isReachable).toList();
+        Verifier verifier = new Verifier();
+        reachable.forEach(site -> verifier.add(site.certificate));
+        reachableScope = Scope.verify(reachable, verifier, settings, sites.size());
+        allScope = reachableScope;
+        if (reachable.size() < sites.size()) {
+            sites.values().stream().filter(site -> !site.isReachable()).forEach(site -> verifier.add(site.certificate));
+            allScope = Scope.verify(List.copyOf(sites.values()), verifier, settings, sites.size());
+        }
+        keyPool.retainTrackedKeys(allScope);
+    }
+}
