@@ -17,6 +17,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>api</module>
     <module>transport</module>
     <module>client</module>
     <module>site</module>
@@ -61,6 +62,11 @@
       <dependency>
         <groupId>io.edgetopk</groupId>
         <artifactId>edgetopk-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.edgetopk</groupId>
+        <artifactId>edgetopk-api</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

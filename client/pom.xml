@@ -7,12 +7,12 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>edgetopk-client</artifactId>
-  <description>Java producer and reader, log shipper and API types</description>
+  <description>Java producer and reader, and the log shipper</description>
 
   <dependencies>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
+      <groupId>io.edgetopk</groupId>
+      <artifactId>edgetopk-api</artifactId>
     </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>

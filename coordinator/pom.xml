@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.edgetopk</groupId>
-      <artifactId>edgetopk-client</artifactId>
+      <artifactId>edgetopk-api</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>
