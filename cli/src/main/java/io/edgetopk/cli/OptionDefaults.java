@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -23,6 +24,9 @@ import picocli.CommandLine.ParameterException;
 final class OptionDefaults implements IDefaultValueProvider {
     static final String CONFIG_OPTION = "--config";
     static final String VARIABLE_PREFIX = "EDGETOPK_";
+
+    private static final Pattern COMMENTED_OR_QUOTED_VALUE =
+            Pattern.compile("[\\w-]++\\s*+[=:]?+\\s*+(.+\\s[#;].*|\"[^\"]*\"|'[^']*')");
 
     private final Map<String, String> environment;
     private final Supplier<@Nullable Path> configFlag;
@@ -73,7 +77,9 @@ final class OptionDefaults implements IDefaultValueProvider {
         if (file != null && !file.equals(loadedFile)) {
             var properties = new Properties();
             try {
-                properties.load(new StringReader(TextFiles.readText(file)));
+                String text = TextFiles.readText(file);
+                checkLiteralValues(file, text.lines().toList());
+                properties.load(new StringReader(text));
             } catch (IOException | IllegalArgumentException e) {
                 throw new ParameterException(command, "Invalid --config: " + ErrorReporter.describeFailure(e), e);
             }
@@ -81,5 +87,16 @@ final class OptionDefaults implements IDefaultValueProvider {
             loadedFile = file;
         }
         return loadedProperties;
+    }
+
+    /** A properties file has neither trailing comments nor quoting, so both would silently change a value. */
+    private static void checkLiteralValues(Path file, List<String> lines) throws IOException {
+        for (int index = 0; index < lines.size(); index++) {
+            if (COMMENTED_OR_QUOTED_VALUE.matcher(lines.get(index).strip()).matches()) {
+                throw new IOException(
+                        file + ":" + (index + 1) + ": a trailing comment or enclosing quotes would be part"
+                                + " of the value; remove them, or put a backslash before a literal #, ; or quote");
+            }
+        }
     }
 }

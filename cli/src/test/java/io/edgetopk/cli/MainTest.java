@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -84,6 +86,25 @@ class MainTest {
         assertThat(execute(Map.of(), "sample", "--config", config)).isEqualTo(2);
 
         assertThat(err.toString()).hasLineCount(1).contains("'peer'", config);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node-id=|   # separator", "node-id=s1\t; first", "node-id=\"s1\"", "node-id = 's1' "})
+    void refusesTrailingCommentOrQuotesInConfigFile(String line) throws IOException {
+        assertThat(execute(Map.of(), "sample", "--config", writeConfig("# a # b\n" + line)))
+                .isEqualTo(2);
+
+        assertThat(err.toString()).hasLineCount(1).contains("edgetopk.conf:2", "part of the value");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"node-id = #|#", "node-id=a#b|a#b", "node-id=a \\#b|a #b", "node-id=\"$a\" \"$b\"|\"$a\" \"$b\""})
+    void keepsLiteralCommentCharactersAndQuotesInConfigFile(String line, String expected) throws IOException {
+        assertThat(execute(Map.of(), "sample", "--config", writeConfig(line))).isZero();
+
+        assertThat(sample.nodeId).isEqualTo(expected);
     }
 
     @Test
