@@ -5,9 +5,9 @@ import static io.edgetopk.site.LinkConnection.runUnchecked;
 import io.edgetopk.site.mirror.MirrorId;
 import io.edgetopk.site.mirror.MirrorProtocol;
 import io.edgetopk.site.mirror.Replica;
-import io.edgetopk.site.storage.Disk;
-import io.edgetopk.site.storage.FileDisk;
 import io.edgetopk.site.storage.StoreSettings;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.FileDisk;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
@@ -64,8 +64,8 @@ public final class MirrorServer {
         ExecutorService storeThreads = Executors.newCachedThreadPool(task -> new Thread(task, "store"));
         try (Disk disk = FileDisk.open(settings.dataDirectory());
                 var loop = new EventLoops("link", 1);
-                Replica replica = Replica.open(disk, STORE_SETTINGS, storeThreads, System::gc);
-                var protocol = new MirrorProtocol(siteId, disk, replica, new SecureRandom())) {
+                Replica replica = Replica.open(siteId, disk, STORE_SETTINGS, storeThreads);
+                var protocol = new MirrorProtocol(replica, new SecureRandom())) {
             status = protocol.getStatus();
             new LinkServer(loop, credentials, NodeRole.SITE, counters, inbox, Optional::empty)
                     .listen(settings.siteListenAddress());

@@ -4,9 +4,9 @@ import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.site.ingest.IngestHandler;
 import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.site.mirror.Replica;
-import io.edgetopk.site.storage.Disk;
-import io.edgetopk.site.storage.FileDisk;
 import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.FileDisk;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -75,18 +74,19 @@ public final class SiteServer {
         credentials.registerMetrics(metrics);
         ExecutorService storeThreads = Executors.newCachedThreadPool(task -> new Thread(task, "store"));
         try (Disk disk = FileDisk.open(settings.dataDirectory());
+                var replica = new Replica(siteId, disk, settings.store(), storeThreads);
                 var httpLoops = new EventLoops("http", settings.httpThreadCount());
                 var linkLoop = new EventLoops("link", 1)) {
             addressConsumer.accept(startHttpServer(httpLoops));
-            if (!waitForDiskSpace(disk, storeThreads)) {
+            if (!waitForDiskSpace(disk, replica)) {
                 return;
             }
             var client = new LinkClient(linkLoop, credentials, NodeRole.COORDINATOR, wan);
             if (settings.mirrors().isEmpty()) {
-                runWithoutMirrors(disk, storeThreads, client);
+                runWithoutMirrors(replica, client);
             } else {
                 var mirrorClient = new LinkClient(linkLoop, credentials, NodeRole.MIRROR, new LinkCounters());
-                runWithMirrors(disk, storeThreads, client, mirrorClient);
+                runWithMirrors(replica, client, mirrorClient);
             }
         } finally {
             storeThreads.shutdown();
@@ -131,28 +131,26 @@ public final class SiteServer {
     }
 
     /** Returns false if the site stops while its disk is full. */
-    private boolean waitForDiskSpace(Disk disk, Executor storeThreads) throws IOException, InterruptedException {
+    private boolean waitForDiskSpace(Disk disk, Replica replica) throws IOException, InterruptedException {
         if (DiskSpaceGate.findWriteFailure(disk).isEmpty()) {
             return true;
         }
         // A recovery needs no space, and deletes the unfinished files that may have filled the disk.
-        Replica.open(disk, settings.store(), storeThreads, System::gc).close();
-        System.gc(); // Frees the direct memory of its count table.
+        replica.recover();
         return DiskSpaceGate.waitUntilWritable(disk, queue, stopRequested::isDone);
     }
 
-    private void runWithoutMirrors(Disk disk, Executor storeThreads, LinkClient client)
-            throws IOException, InterruptedException {
+    private void runWithoutMirrors(Replica replica, LinkClient client) throws IOException, InterruptedException {
         var links = new CoordinatorLinks(client, settings.coordinators(), wakeup);
         // An earlier run with mirrors can leave a half-installed copy, which must replace the log before it grows.
-        try (SiteStore store =
-                Replica.open(disk, settings.store(), storeThreads, System::gc).promote(new SecureRandom())) {
+        replica.recover();
+        try (SiteStore store = replica.promote(new SecureRandom())) {
             runWriter(store, Committer.forLocalDisk(store), links);
         }
     }
 
     /** The coordinator hears of the site only when its log is complete, which can take any time. */
-    private void runWithMirrors(Disk disk, Executor storeThreads, LinkClient client, LinkClient mirrorClient)
+    private void runWithMirrors(Replica replica, LinkClient client, LinkClient mirrorClient)
             throws IOException, InterruptedException {
         List<LinkInbox> inboxes = new ArrayList<>();
         for (InetSocketAddress address : settings.mirrors()) {
@@ -160,8 +158,8 @@ public final class SiteServer {
             inboxes.add(mirrorInbox);
             mirrorClient.connectPersistently(address, mirrorInbox);
         }
-        Replica replica = Replica.open(disk, settings.store(), storeThreads, System::gc);
-        try (var primary = new PrimaryProtocol(siteId, formatMirrorAddresses(), disk, replica, new SecureRandom())) {
+        replica.recover();
+        try (var primary = new PrimaryProtocol(formatMirrorAddresses(), replica, new SecureRandom())) {
             var driver = new PrimaryDriver(primary, inboxes, mirrorApi);
             Optional<SiteStore> store = driver.recoverStore(queue, wakeup, stopRequested::isDone);
             if (store.isPresent()) {

@@ -2,7 +2,7 @@ package io.edgetopk.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

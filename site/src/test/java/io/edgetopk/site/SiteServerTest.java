@@ -10,10 +10,11 @@ import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.SiteStatus;
 import io.edgetopk.site.mirror.Replica;
-import io.edgetopk.site.storage.Disk;
-import io.edgetopk.site.storage.FileDisk;
 import io.edgetopk.site.storage.ReplicaStore;
 import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.site.storage.StoreSettings;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.FileDisk;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,9 +195,21 @@ class SiteServerTest extends SiteFixture {
 
         // A start with mirrors opens the directory in this way.
         try (Disk disk = FileDisk.open(data);
-                SiteStore store = Replica.open(disk, settings.store(), Runnable::run, () -> {})
+                SiteStore store = Replica.open("s1", disk, settings.store(), Runnable::run)
                         .promote(new SplittableRandom(1))) {
             assertThat(store.getWatermark()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void refusesTheDirectoryOfAnotherSite() throws Exception {
+        startReadySite();
+        stopSite();
+
+        try (Disk disk = FileDisk.open(directory.resolve("data"))) {
+            StoreSettings settings = StoreSettings.forMemoryLimit(64 << 20);
+            assertThatThrownBy(() -> Replica.open("s3", disk, settings, Runnable::run))
+                    .hasMessageContaining("belongs to site s1, not to site s3");
         }
     }
 

@@ -2,8 +2,8 @@ package io.edgetopk.benchmarks.ingest;
 
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.EventBatch;
-import io.edgetopk.site.storage.MemoryDisk;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.workload.stream.SiteStream;

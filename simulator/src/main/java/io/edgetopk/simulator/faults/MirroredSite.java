@@ -6,6 +6,7 @@ import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.DeadlineTimer;
 import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
 import io.edgetopk.simulator.network.Network;
@@ -13,7 +14,6 @@ import io.edgetopk.simulator.network.Route;
 import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.site.mirror.Replica;
-import io.edgetopk.site.storage.MemoryDisk;
 import io.edgetopk.site.storage.SiteStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -52,10 +52,10 @@ final class MirroredSite extends SimulatedSite {
     @Override
     void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
         lanHost.powerOn();
-        Replica replica = Replica.open(disk, drawSettings(), createBackgroundExecutor(process), () -> {});
+        Replica replica = Replica.open(getNode().getId(), disk, drawSettings(), createBackgroundExecutor(process));
         List<String> addresses =
                 mirrors.stream().map(mirror -> mirror.getNode().getId()).toList();
-        var protocol = new PrimaryProtocol(getNode().getId(), addresses, disk, replica, random);
+        var protocol = new PrimaryProtocol(addresses, replica, random);
         latestProtocol = protocol;
         isSkipPermitted = false;
         new Driver(process, protocol).start();

@@ -3,11 +3,11 @@ package io.edgetopk.simulator.faults;
 import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.simulator.network.Network;
 import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.mirror.MirrorProtocol;
 import io.edgetopk.site.mirror.Replica;
-import io.edgetopk.site.storage.MemoryDisk;
 import io.edgetopk.site.storage.ReplicatedLog.Point;
 import java.io.IOException;
 import java.util.Objects;
@@ -27,8 +27,8 @@ final class SimulatedMirror extends StorageServer {
 
     @Override
     void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
-        Replica replica = Replica.open(disk, drawSettings(), createBackgroundExecutor(process), () -> {});
-        protocol = new MirrorProtocol(siteId, disk, replica, random);
+        Replica replica = Replica.open(siteId, disk, drawSettings(), createBackgroundExecutor(process));
+        protocol = new MirrorProtocol(replica, random);
         process.repeat(Scheduler.SECOND_US, toRunnable(protocol::maintain));
     }
 

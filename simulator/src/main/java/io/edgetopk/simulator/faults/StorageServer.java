@@ -5,9 +5,9 @@ import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
 
 import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.core.SimulatedProcess;
-import io.edgetopk.site.storage.CorruptDataException;
-import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.StoreSettings;
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;

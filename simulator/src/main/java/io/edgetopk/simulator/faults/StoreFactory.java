@@ -1,8 +1,8 @@
 package io.edgetopk.simulator.faults;
 
-import io.edgetopk.site.storage.Disk;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
+import io.edgetopk.site.storage.disk.Disk;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;

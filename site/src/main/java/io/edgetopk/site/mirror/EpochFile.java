@@ -1,6 +1,6 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.storage.Disk;
+import io.edgetopk.site.storage.disk.Disk;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
@@ -35,7 +35,8 @@ final class EpochFile {
             if (matcher.matches()) {
                 if (!matcher.group(2).equals(siteId)) {
                     throw new IOException("data directory " + disk + " belongs to site " + matcher.group(2)
-                            + ", not to site " + siteId);
+                            + ", not to site " + siteId
+                            + ": its events would count twice. Start a new site on an empty directory");
                 }
                 epoch = Math.max(epoch, HexFormat.fromHexDigitsToLong(matcher.group(1)));
             }
@@ -46,6 +47,10 @@ final class EpochFile {
         }
         disk.syncDirectory();
         return file;
+    }
+
+    String getSiteId() {
+        return siteId;
     }
 
     long getEpoch() {

@@ -9,7 +9,6 @@ import io.edgetopk.site.mirror.Message.Fetch;
 import io.edgetopk.site.mirror.Message.Heartbeat;
 import io.edgetopk.site.mirror.Message.Hello;
 import io.edgetopk.site.mirror.Message.State;
-import io.edgetopk.site.storage.Disk;
 import io.edgetopk.site.storage.ReplicaStore;
 import io.edgetopk.site.storage.ReplicatedLog.Point;
 import java.io.Closeable;
@@ -42,11 +41,11 @@ public final class MirrorProtocol implements Closeable {
     private final Set<Connection> awaitingHello = new LinkedHashSet<>();
     private @Nullable Session session;
 
-    /** {@code replica} must be open on {@code disk}, and stays open after {@link #close()}. */
-    public MirrorProtocol(String siteId, Disk disk, Replica replica, RandomGenerator random) throws IOException {
-        this.siteId = siteId;
+    /** {@code replica} stays open after {@link #close()}. */
+    public MirrorProtocol(Replica replica, RandomGenerator random) {
         this.replica = replica;
-        epochFile = EpochFile.open(disk, siteId);
+        epochFile = replica.getEpochFile();
+        siteId = epochFile.getSiteId();
         processId = random.nextLong();
     }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.client.api.MirrorList.State;
 import io.edgetopk.site.mirror.Message.Ack;
-import io.edgetopk.site.storage.Disk;
 import io.edgetopk.site.storage.SiteStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -43,15 +42,14 @@ public final class PrimaryProtocol implements Closeable {
     private boolean isSuperseded;
     private long nextHeartbeatMs;
 
-    /** Takes ownership of {@code replica}, which must be open on {@code disk}. */
-    public PrimaryProtocol(String siteId, List<String> addresses, Disk disk, Replica replica, RandomGenerator random)
-            throws IOException {
-        this.siteId = siteId;
+    /** Takes ownership of {@code replica}. */
+    public PrimaryProtocol(List<String> addresses, Replica replica, RandomGenerator random) throws IOException {
         this.replica = replica;
         this.random = random;
         peers = addresses.stream().map(MirrorPeer::new).toList();
         recovery = new Recovery(replica, peers);
-        epochFile = EpochFile.open(disk, siteId);
+        epochFile = replica.getEpochFile();
+        siteId = epochFile.getSiteId();
         raiseEpochAbove(epochFile.getEpoch());
     }
 

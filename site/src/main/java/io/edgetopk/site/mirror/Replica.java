@@ -1,10 +1,10 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.storage.Disk;
 import io.edgetopk.site.storage.ReplicaStore;
 import io.edgetopk.site.storage.ReplicatedLog.Point;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
+import io.edgetopk.site.storage.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
@@ -21,31 +21,45 @@ public final class Replica implements Closeable {
     private final Disk disk;
     private final StoreSettings settings;
     private final Executor backgroundExecutor;
-    private final Runnable garbageCollector;
+    private final EpochFile epochFile;
     private final StagingArea staging;
     private @Nullable ReplicaStore store;
 
-    private Replica(Disk disk, StoreSettings settings, Executor backgroundExecutor, Runnable garbageCollector) {
+    /**
+     * Binds the directory to {@code siteId}. {@link #recover()} must be called next.
+     *
+     * @throws IOException if the directory belongs to another site
+     */
+    public Replica(String siteId, Disk disk, StoreSettings settings, Executor backgroundExecutor) throws IOException {
         this.disk = disk;
         this.settings = settings;
         this.backgroundExecutor = backgroundExecutor;
-        this.garbageCollector = garbageCollector;
+        epochFile = EpochFile.open(disk, siteId);
         staging = new StagingArea(disk);
     }
 
+    /** Returns a replica that has recovered its log. */
+    public static Replica open(String siteId, Disk disk, StoreSettings settings, Executor backgroundExecutor)
+            throws IOException {
+        var replica = new Replica(siteId, disk, settings, backgroundExecutor);
+        replica.recover();
+        return replica;
+    }
+
     /**
-     * Recovers the log on {@code disk}, if there is one, without adding to it.
+     * Opens the log on the disk, if there is one and it is not open yet, without adding to it.
      *
-     * @param garbageCollector frees the direct memory of a closed store, so that only one count table is resident
      * @throws IOException if the log is corrupt
      */
-    public static Replica open(
-            Disk disk, StoreSettings settings, Executor backgroundExecutor, Runnable garbageCollector)
-            throws IOException {
-        var replica = new Replica(disk, settings, backgroundExecutor, garbageCollector);
-        replica.staging.recover();
-        replica.openStore();
-        return replica;
+    public void recover() throws IOException {
+        if (store == null) {
+            staging.recover();
+            openStore();
+        }
+    }
+
+    EpochFile getEpochFile() {
+        return epochFile;
     }
 
     /** Returns nothing if no site has ever run on the log, which then holds no event. */
@@ -73,11 +87,11 @@ public final class Replica implements Closeable {
     /** Replaces the log with the staged copy, if that is intact, ends at {@code expectedEnd} and contains the log. */
     void installCopy(Point expectedEnd) throws IOException, TransferException {
         Optional<Point> currentEnd = getEnd();
-        releaseStore();
+        closeStore();
         try {
             openCopy(expectedEnd, currentEnd);
         } catch (TransferException e) {
-            releaseStore();
+            closeStore();
             openStore();
             throw e;
         }
@@ -117,11 +131,6 @@ public final class Replica implements Closeable {
         } else if (!containsLog(currentEnd)) {
             throw new TransferException("the copy does not contain the log that it would replace");
         }
-    }
-
-    private void releaseStore() throws IOException {
-        closeStore();
-        garbageCollector.run();
     }
 
     private void openStore() throws IOException {

@@ -1,8 +1,8 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.storage.Disk;
-import io.edgetopk.site.storage.DiskFile;
 import io.edgetopk.site.storage.ReplicaStore;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.CorruptDataException;
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.IOException;
 
 /** Reads consecutive blocks that {@link BlockFileWriter} wrote. */

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 

@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import org.slf4j.Logger;

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.site.SiteLog.Registration;
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import java.io.IOException;
 import java.util.Arrays;
 

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Executor;

@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.DiskFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Closeable;

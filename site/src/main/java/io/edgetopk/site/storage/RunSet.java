@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.site.SiteLog;
+import io.edgetopk.site.storage.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;

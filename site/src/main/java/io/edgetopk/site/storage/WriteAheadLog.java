@@ -1,5 +1,8 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.CorruptDataException;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

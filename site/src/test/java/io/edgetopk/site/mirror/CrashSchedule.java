@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.client.api.MirrorList.State;
-import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreFixture;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.storage.Disk;
-import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.StoreSettings;
+import io.edgetopk.site.storage.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 /** A disk, and the process that runs protocol {@code P} on it. Background tasks run only when the test says so. */
 final class Machine<P> {
     interface Starter<P> {
-        P start(Disk disk, Replica replica) throws IOException;
+        P start(Replica replica) throws IOException;
     }
 
     interface Action<P> {
@@ -40,8 +40,8 @@ final class Machine<P> {
     void startIfDown() {
         if (protocol == null) {
             runOrExit(unused -> {
-                Disk decorated = diskDecorator.apply(disk);
-                protocol = starter.start(decorated, Replica.open(decorated, settings, tasks::add, () -> {}));
+                protocol = starter.start(
+                        Replica.open(MirroredSite.SITE_ID, diskDecorator.apply(disk), settings, tasks::add));
             });
         }
     }

@@ -3,8 +3,8 @@ package io.edgetopk.site.mirror;
 import static io.edgetopk.site.storage.StoreFixture.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.AppendResult;
-import io.edgetopk.site.storage.MemoryDisk;
 import io.edgetopk.site.storage.StoreFixture;
 import java.util.List;
 import java.util.SplittableRandom;

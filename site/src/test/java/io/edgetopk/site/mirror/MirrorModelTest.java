@@ -3,8 +3,8 @@ package io.edgetopk.site.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.client.api.MirrorList;
-import io.edgetopk.site.storage.Disk;
-import io.edgetopk.site.storage.DiskFile;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;

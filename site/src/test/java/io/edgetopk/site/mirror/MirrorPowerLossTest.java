@@ -4,7 +4,7 @@ import static io.edgetopk.site.storage.StoreFixture.createBatch;
 import static io.edgetopk.site.storage.StoreFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgetopk.site.storage.MemoryDisk;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.ReplicatedLog.Point;
 import io.edgetopk.site.storage.StoreFixture;
 import io.edgetopk.site.storage.StoreSettings;
@@ -115,6 +115,6 @@ final class MirrorPowerLossTest {
     }
 
     private static Replica openReplica(MemoryDisk disk, StoreSettings settings) throws IOException {
-        return Replica.open(disk, settings, task -> {}, () -> {});
+        return Replica.open(MirroredSite.SITE_ID, disk, settings, task -> {});
     }
 }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.client.api.MirrorList.State;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.AppendResult;
-import io.edgetopk.site.storage.MemoryDisk;
 import io.edgetopk.site.storage.StoreFixture;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -193,8 +193,8 @@ final class MirrorProtocolTest {
 
     @Test
     void mirrorRefusesACopyThatHasLessThanItsOwnLog() throws Exception {
-        var shorter =
-                Replica.open(second.disk.copy(), StoreFixture.createSettings(100, 4096, 4096), Runnable::run, () -> {});
+        var shorter = Replica.open(
+                MirroredSite.SITE_ID, second.disk.copy(), StoreFixture.createSettings(100, 4096, 4096), Runnable::run);
         saveKeys(List.of("b"));
         Pipe toSite = connectToFirstMirror();
         var toMirror = new Pipe();

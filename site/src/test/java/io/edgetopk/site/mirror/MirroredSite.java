@@ -39,7 +39,7 @@ final class MirroredSite {
         this.settings = settings;
         this.random = random;
         for (int index = 0; index < mirrorCount; index++) {
-            mirrors.add(new Machine<>(settings, (disk, replica) -> new MirrorProtocol(SITE_ID, disk, replica, random)));
+            mirrors.add(new Machine<>(settings, replica -> new MirrorProtocol(replica, random)));
         }
         site = createSiteMachine();
     }
@@ -48,8 +48,7 @@ final class MirroredSite {
         List<String> addresses = IntStream.range(0, mirrors.size())
                 .mapToObj(index -> "host" + index + ":1")
                 .toList();
-        return new Machine<>(
-                settings, (disk, replica) -> new PrimaryProtocol(SITE_ID, addresses, disk, replica, random));
+        return new Machine<>(settings, replica -> new PrimaryProtocol(addresses, replica, random));
     }
 
     List<Machine<?>> listMachines() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -6,6 +6,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.SiteLog.Registration;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.site.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,6 +6,9 @@ import static io.edgetopk.site.storage.StoreFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.disk.CorruptDataException;
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.zip.CRC32C;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

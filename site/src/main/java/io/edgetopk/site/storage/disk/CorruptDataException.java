@@ -1,4 +1,4 @@
-package io.edgetopk.site.storage;
+package io.edgetopk.site.storage.disk;
 
 import java.io.IOException;
 
@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class CorruptDataException extends IOException {
     private static final long serialVersionUID = 1L;
 
-    CorruptDataException(String cause) {
+    public CorruptDataException(String cause) {
         super("saved data is corrupt: " + cause
                 + ". Restore the data directory from a mirror, or empty it and run `edgetopk sites reset`");
     }

@@ -1,4 +1,4 @@
-package io.edgetopk.site.storage;
+package io.edgetopk.site.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.edgetopk.site.storage;
+package io.edgetopk.simulator.disk;
 
 import java.util.ArrayList;
 import java.util.Arrays;

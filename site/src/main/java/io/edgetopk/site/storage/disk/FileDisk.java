@@ -1,4 +1,4 @@
-package io.edgetopk.site.storage;
+package io.edgetopk.site.storage.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;

@@ -1,5 +1,7 @@
-package io.edgetopk.site.storage;
+package io.edgetopk.simulator.disk;
 
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
