@@ -81,7 +81,7 @@ class CertsCommandTest {
         runCerts("--site", "s1,s2");
         Files.write(directory.resolve("s1/node.key"), Files.readAllBytes(directory.resolve("s2/node.key")));
         assertThatThrownBy(() -> NodeCredentials.load(directory.resolve("s1"), SITE))
-                .hasMessageContaining("node.key is not its key");
+                .hasMessageContaining("node.key is not the key of");
     }
 
     @Test

@@ -7,15 +7,10 @@ import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.http.Scope;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The rankings over HTTP. Each response is a linearizable read. */
 final class ReadApi {
-    /** The coding {@code gzip} in an Accept-Encoding header, unless its weight is 0. */
-    private static final Pattern ACCEPTS_GZIP =
-            Pattern.compile("\\bgzip\\b(?!\\s*;\\s*q=0(?:\\.0*)?\\s*(?:,|$))", Pattern.CASE_INSENSITIVE);
-
     private final ConsistentReader reader;
     private final StreamHub streams;
 
@@ -38,7 +33,7 @@ final class ReadApi {
     private CompletableFuture<Response> serveAnswer(
             Request request, Function<AppliedState, @Nullable PublishedAnswer> selector) {
         Function<PublishedAnswer, Response> encoder =
-                acceptsGzip(request) ? PublishedAnswer::getGzipResponse : PublishedAnswer::getPlainResponse;
+                request.acceptsGzip() ? PublishedAnswer::getGzipResponse : PublishedAnswer::getPlainResponse;
         return readAnswer(selector).thenApplyAsync(encoder, request.getExecutor());
     }
 
@@ -48,7 +43,7 @@ final class ReadApi {
                 .map(ReadApi::parseVersion)
                 .orElse(Long.MIN_VALUE);
         Response plainResponse = Response.eventStream(stream -> streams.addStream(stream, lastSeenVersion));
-        Response response = acceptsGzip(request) ? plainResponse.withGzipEncoding() : plainResponse;
+        Response response = request.acceptsGzip() ? plainResponse.withGzipEncoding() : plainResponse;
         return readAnswer(AppliedState::answer).thenApply(answer -> response);
     }
 
@@ -61,12 +56,6 @@ final class ReadApi {
             }
             return answer;
         });
-    }
-
-    private static boolean acceptsGzip(Request request) {
-        return request.getHeader("Accept-Encoding")
-                .filter(ACCEPTS_GZIP.asPredicate())
-                .isPresent();
     }
 
     private static long parseVersion(String text) {

@@ -110,6 +110,7 @@ public final class SiteServer {
                         "/v1/events",
                         Scope.INGEST,
                         new IngestHandler(siteId, () -> getMonitor().getLogIdText(), queue, metrics))
+                .acceptParameters(IngestHandler.PARAMETER_NAMES)
                 .addRoute(
                         "GET", "/v1/status", Scope.ANY, request -> getMonitor().getStatus())
                 .addMonitoringRoutes(metrics, queue::getNotReadyReason);

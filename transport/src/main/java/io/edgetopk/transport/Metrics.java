@@ -1,26 +1,21 @@
 package io.edgetopk.transport;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.DoubleAdder;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
@@ -30,28 +25,11 @@ import java.util.function.Supplier;
  */
 public final class Metrics {
     private final List<Supplier<MetricSnapshot>> collectors = new CopyOnWriteArrayList<>();
+    private final Map<String, Map<String, Number>> constantGauges = new ConcurrentHashMap<>();
 
     /** A thread-safe histogram with fixed buckets. */
-    public static final class Histogram {
-        private final double[] upperBounds;
-        private final LongAdder[] counts;
-        private final DoubleAdder sum = new DoubleAdder();
-
-        private Histogram(double[] finiteBounds) {
-            upperBounds = Arrays.copyOf(finiteBounds, finiteBounds.length + 1);
-            upperBounds[finiteBounds.length] = Double.POSITIVE_INFINITY;
-            counts = new LongAdder[upperBounds.length];
-            Arrays.setAll(counts, index -> new LongAdder());
-        }
-
-        public void recordValue(double value) {
-            int index = 0;
-            while (value > upperBounds[index]) {
-                index++;
-            }
-            counts[index].increment();
-            sum.add(value);
-        }
+    public interface Histogram {
+        void recordValue(double value);
     }
 
     public void addCounter(String name, String help, DoubleSupplier value) {
@@ -72,22 +50,28 @@ public final class Metrics {
         addGaugeFamily(name, help, () -> toLabeledValues(label, values.get()));
     }
 
+    /** Adds one series with a fixed value to a gauge, which other callers may extend with other label values. */
+    public void addConstantGauge(String name, String help, String label, String labelValue, long value) {
+        constantGauges
+                .computeIfAbsent(name, key -> {
+                    Map<String, Number> series = new ConcurrentHashMap<>();
+                    addGauge(name, help, label, () -> series);
+                    return series;
+                })
+                .put(labelValue, value);
+    }
+
     /** Adds a histogram with the given ascending, finite bucket bounds. */
     public Histogram addHistogram(String name, String help, double... upperBounds) {
-        Histogram histogram = new Histogram(upperBounds);
-        collectors.add(() -> {
-            long[] counts =
-                    Arrays.stream(histogram.counts).mapToLong(LongAdder::sum).toArray();
-            return HistogramSnapshot.builder()
-                    .name(name)
-                    .help(help)
-                    .dataPoint(HistogramDataPointSnapshot.builder()
-                            .classicHistogramBuckets(ClassicHistogramBuckets.of(histogram.upperBounds, counts))
-                            .sum(histogram.sum.sum())
-                            .build())
-                    .build();
-        });
-        return histogram;
+        var histogram = io.prometheus.metrics.core.metrics.Histogram.builder()
+                .name(name)
+                .help(help)
+                .classicOnly()
+                .classicUpperBounds(upperBounds)
+                .withoutExemplars()
+                .build();
+        collectors.add(histogram::collect);
+        return histogram::observe;
     }
 
     /** Returns all metrics in the Prometheus text format. */

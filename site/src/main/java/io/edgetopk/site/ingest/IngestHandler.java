@@ -10,6 +10,7 @@ import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
 /** {@code POST /v1/events}: parses a body on the I/O thread, and answers when its batch is durable. */
 public final class IngestHandler implements Router.Handler {
     public static final int MAX_BODY_BYTES = 32 << 20;
+    public static final List<String> PARAMETER_NAMES = IngestOptions.PARAMETER_NAMES;
 
     private final String siteId;
     private final Supplier<String> logId;

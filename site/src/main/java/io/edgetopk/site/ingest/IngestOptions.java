@@ -23,6 +23,9 @@ record IngestOptions(
     private static final List<String> JSON_PARAMETERS =
             List.of("key_field", "source_field", "offset_field", "length_field");
 
+    static final List<String> PARAMETER_NAMES =
+            List.of("format", "key_part", "key_field", "source_field", "offset_field", "length_field");
+
     enum Syntax {
         LINES,
         JSON_LINES,
@@ -41,13 +44,8 @@ record IngestOptions(
     static IngestOptions fromRequest(Request request) {
         Syntax syntax = parseContentType(request.getHeader("Content-Type").orElse(""));
         for (String name : request.getQueryParameterNames()) {
-            if (JSON_PARAMETERS.contains(name)) {
-                if (syntax == Syntax.LINES) {
-                    throw createError(name + " needs Content-Type application/json or application/x-ndjson");
-                }
-            } else if (!name.equals("format") && !name.equals("key_part")) {
-                throw createError("unknown query parameter '" + name + "'; expected format, key_part, "
-                        + String.join(", ", JSON_PARAMETERS));
+            if (JSON_PARAMETERS.contains(name) && syntax == Syntax.LINES) {
+                throw createError(name + " needs Content-Type application/json or application/x-ndjson");
             }
         }
         return new IngestOptions(

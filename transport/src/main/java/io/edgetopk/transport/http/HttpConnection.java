@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -23,10 +24,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +46,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final Duration MAX_TIMER_INTERVAL = Duration.ofSeconds(15);
     private static final Duration OVER_LIMIT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^https?://[^/?]*/?", Pattern.CASE_INSENSITIVE);
 
     private final HttpServer server;
     private final Channel channel;
@@ -52,6 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange exchange;
     private long phaseStartNanos = System.nanoTime();
     private boolean isDraining;
+    private boolean isInputShutDown;
 
     /** One request and its response. It ends when the request is read and the response is written. */
     private static final class Exchange {
@@ -66,6 +72,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean isRequestRead;
         boolean isHandlerRunning;
         boolean isResponseWritten;
+        boolean isStreaming;
 
         Exchange(HttpRequest head) {
             this.head = head;
@@ -97,6 +104,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         pipelinedMessages.add((HttpObject) message);
         drainMessages();
+    }
+
+    /** A client may close its direction of the connection and still wait for the responses. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            isInputShutDown = true;
+            drainMessages();
+        }
     }
 
     @Override
@@ -136,7 +152,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } finally {
             isDraining = false;
         }
-        channel.config().setAutoRead(pipelinedMessages.isEmpty());
+        if (!isInputShutDown) {
+            channel.config().setAutoRead(pipelinedMessages.isEmpty());
+        } else if (exchange == null || !exchange.isRequestRead || exchange.isStreaming) {
+            channel.close();
+        }
     }
 
     private void handleMessage(HttpObject message) {
@@ -181,7 +201,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
         try {
             checkAdmission(current);
-            current.body = server.createBody(head);
+            current.body = server.createBody(head, () -> channel.eventLoop().execute(() -> abortUpload(current)));
         } catch (HttpException e) {
             // The client may or may not send the body now, so the position of its next request is unknown.
             current.keepsAlive &= !expectsContinue;
@@ -204,8 +224,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 && "cross-site".equals(head.headers().get("Sec-Fetch-Site"))) {
             throw new HttpException(403, "forbidden", "cross-site browser requests are not allowed");
         }
+        QueryStringDecoder target = decodeTarget(head);
         current.route = server.getRouter()
-                .findRoute(head.method().name(), decodeTarget(head).path());
+                .findRoute(
+                        head.method().name(), target.path(), target.parameters().keySet());
         server.getSettings()
                 .tokens()
                 .checkAccess(current.route.scope(), head.headers().get(HttpHeaderNames.AUTHORIZATION));
@@ -214,7 +236,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void dispatchRequest(Exchange current) {
         Router.Match route = requireNonNull(current.route);
         RequestBody body = requireNonNull(current.body);
-        body.decode();
         var request = new Request(
                 current.head.headers(),
                 route.pathParameters(),
@@ -222,7 +243,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 body,
                 channel.eventLoop());
         current.isHandlerRunning = true;
-        route.handler().handleRequest(request).whenComplete((response, failure) -> {
+        CompletionStage<Response> handled = body.decodeIfSmall()
+                ? route.handler().handleRequest(request)
+                : CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(
+                                large -> {
+                                    body.decode();
+                                    return route.handler().handleRequest(large);
+                                },
+                                server.getLargeBodyWorkers());
+        handled.whenComplete((response, failure) -> {
             Response result = failure == null ? response : toErrorResponse(failure);
             if (channel.eventLoop().inEventLoop()) {
                 sendResponse(current, result);
@@ -230,6 +260,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 channel.eventLoop().execute(() -> sendResponse(current, result));
             }
         });
+    }
+
+    private void abortUpload(Exchange current) {
+        if (current.body != null && !current.isRequestRead) {
+            current.keepsAlive = false;
+            current.isRequestRead = true;
+            sendResponse(
+                    current,
+                    Response.error(
+                            408,
+                            "upload_stalled",
+                            "the body has stopped arriving, and other requests need its memory"));
+        }
     }
 
     private void sendResponse(Exchange current, Response routeResponse) {
@@ -244,11 +287,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         server.countResponse(response.getStatus());
         Consumer<EventStream> streamConsumer = response.getStreamConsumer();
         current.keepsAlive &= streamConsumer == null;
-        HttpResponse message = response.toMessage();
+        HttpResponse message = response.toMessage(current.head.protocolVersion());
         HttpUtil.setKeepAlive(message.headers(), current.head.protocolVersion(), current.keepsAlive);
         ChannelFuture written = channel.writeAndFlush(message);
         if (streamConsumer != null && !current.head.method().equals(HttpMethod.HEAD)) {
             timer.cancel(false);
+            current.isStreaming = true;
             streamConsumer.accept(new EventStream(channel, response.isGzip(), timeoutNanos));
             return;
         }
@@ -278,7 +322,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private static QueryStringDecoder decodeTarget(HttpRequest head) {
-        var target = new QueryStringDecoder(head.uri());
+        String originForm = head.uri().startsWith("/")
+                ? head.uri()
+                : SCHEME_AND_AUTHORITY.matcher(head.uri()).replaceFirst("/");
+        QueryStringDecoder target =
+                QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm);
         try {
             target.path();
             target.parameters();

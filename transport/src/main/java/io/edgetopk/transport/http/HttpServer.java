@@ -4,7 +4,10 @@ import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.ThreadPools;
+import io.edgetopk.transport.tls.CertifiedKey;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -15,6 +18,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,9 @@ public final class HttpServer {
     /** Connections above the limit that are kept briefly to receive a 503; further ones are closed at once. */
     private static final int MAX_REFUSED_CONNECTIONS = 256;
 
+    /** The memory budget holds about two of the largest bodies, so more threads would only cause more refusals. */
+    private static final int MAX_LARGE_BODY_THREADS = 2;
+
     private final HttpSettings settings;
     private final Router router;
     private final @Nullable SslContext tlsContext;
@@ -34,12 +41,15 @@ public final class HttpServer {
     private final MemoryBudget budget;
     private final Map<Integer, LongAdder> responseCounts = new ConcurrentHashMap<>();
 
-    private HttpServer(HttpSettings settings, Router router) throws IOException {
+    /** Its queue is bounded by the connections, each of which has one request in progress. */
+    private final Executor largeBodyWorkers = ThreadPools.createOnDemandPool("large-body", MAX_LARGE_BODY_THREADS);
+
+    private HttpServer(HttpSettings settings, Router router, Metrics metrics) throws IOException {
         this.settings = settings;
         this.router = router;
         budget = new MemoryBudget(settings.limits().maxBufferedBytes());
         tlsContext =
-                settings.https().isPresent() ? createTlsContext(settings.https().get()) : null;
+                settings.https().isPresent() ? createTlsContext(settings.https().get(), metrics) : null;
     }
 
     /**
@@ -57,7 +67,7 @@ public final class HttpServer {
                     "refusing to serve HTTP on non-loopback address " + Addresses.format(settings.address())
                             + " without --https and a token; add both, or --allow-insecure-http on a trusted network");
         }
-        var server = new HttpServer(settings, router);
+        var server = new HttpServer(settings, router, metrics);
         server.registerMetrics(metrics);
         return loops.listen(settings.address(), server::acceptConnection);
     }
@@ -70,8 +80,12 @@ public final class HttpServer {
         return router;
     }
 
-    RequestBody createBody(HttpRequest request) {
-        return new RequestBody(request, settings.limits(), budget);
+    RequestBody createBody(HttpRequest request, Runnable stallHandler) {
+        return new RequestBody(request, settings.limits(), budget, stallHandler);
+    }
+
+    Executor getLargeBodyWorkers() {
+        return largeBodyWorkers;
     }
 
     void countResponse(int status) {
@@ -86,6 +100,7 @@ public final class HttpServer {
             channel.close();
             return;
         }
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         }
@@ -107,14 +122,11 @@ public final class HttpServer {
         });
     }
 
-    private static SslContext createTlsContext(HttpSettings.HttpsFiles files) throws IOException {
-        try {
-            return SslContextBuilder.forServer(
-                            files.certificateFile().toFile(), files.keyFile().toFile())
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
-        } catch (IllegalArgumentException e) {
-            throw new IOException("cannot enable HTTPS: " + e.getMessage(), e);
-        }
+    private static SslContext createTlsContext(HttpSettings.HttpsFiles files, Metrics metrics) throws IOException {
+        CertifiedKey key = CertifiedKey.load(files.certificateFile(), files.keyFile());
+        key.registerMetrics(metrics, "https");
+        return SslContextBuilder.forServer(key.privateKey(), key.chain())
+                .protocols("TLSv1.3", "TLSv1.2")
+                .build();
     }
 }

@@ -6,9 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 
 /** A complete HTTP request. */
 public final class Request {
+    /** The coding {@code gzip} in an Accept-Encoding header, unless its quality value is 0. */
+    private static final Pattern ACCEPTS_GZIP =
+            Pattern.compile("\\bgzip\\b(?!\\s*;\\s*q=0(?:\\.0*)?\\s*(?:,|$))", Pattern.CASE_INSENSITIVE);
+
     private final HttpHeaders headers;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> queryParameters;
@@ -36,6 +41,10 @@ public final class Request {
     /** Returns the header's value, or throws 400 if it is repeated. */
     public Optional<String> getHeader(String name) {
         return getOnlyValue("header", name, headers.getAll(name));
+    }
+
+    public boolean acceptsGzip() {
+        return headers.getAll("Accept-Encoding").stream().anyMatch(ACCEPTS_GZIP.asPredicate());
     }
 
     /** Returns the parameter's decoded value, or throws 400 if it is repeated. */
@@ -72,6 +81,10 @@ public final class Request {
     /** Charges {@code byteCount} more bytes to the server's memory limit until the response completes, or throws 429. */
     public void reserveMemory(long byteCount) {
         body.reserveMemory(byteCount);
+    }
+
+    Optional<String> getMemoryRefusal() {
+        return body.getBudget().getRefusal();
     }
 
     private static Optional<String> getOnlyValue(String kind, String name, List<String> values) {

@@ -21,31 +21,36 @@ final class RequestBody {
     /** How far the buffer of a body with a declared length may exceed the bytes received. */
     private static final int MAX_GROWTH_FACTOR = 8;
 
+    /** A body up to this size takes an I/O thread a few milliseconds to decode and parse. */
+    private static final int MAX_SMALL_BYTES = 2 << 20;
+
     private static final long MAX_REQUEST_BYTES = Runtime.getRuntime().maxMemory() / 2;
     private static final int GZIP_BUFFER_BYTES = 16 << 10;
     private static final int EXPECTED_GZIP_RATIO = 4;
 
     private final HttpLimits limits;
     private final MemoryBudget budget;
+    private final MemoryBudget.Account account;
     private final long declaredLength;
-    private final boolean isGzip;
+    private boolean isCompressed;
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private long reservedBytes;
 
     /** Throws 413 or 415 if the headers already show that the body is unacceptable. */
-    RequestBody(HttpRequest request, HttpLimits limits, MemoryBudget budget) {
+    RequestBody(HttpRequest request, HttpLimits limits, MemoryBudget budget, Runnable stallHandler) {
         this.limits = limits;
         this.budget = budget;
         declaredLength = HttpUtil.getContentLength(request, -1L);
         checkLength(declaredLength);
         String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "");
-        isGzip = switch (encoding.toLowerCase(Locale.ROOT)) {
+        isCompressed = switch (encoding.toLowerCase(Locale.ROOT)) {
             case "", "identity" -> false;
             case "gzip", "x-gzip" -> true;
             default ->
                 throw new HttpException(
                         415, "unsupported_encoding", "Content-Encoding='" + encoding + "' must be gzip or identity");
         };
+        account = budget.openAccount(stallHandler);
     }
 
     void append(ByteBuf chunk) {
@@ -54,19 +59,46 @@ final class RequestBody {
             checkLength(required);
             resize(declaredLength >= required ? Math.min(MAX_GROWTH_FACTOR * required, declaredLength) : 2 * required);
         }
+        account.recordReceived(chunk.readableBytes());
         bytes.writeBytes(chunk);
     }
 
-    /** Replaces a compressed body with its content. Call it once, after the last chunk. */
+    /** Ends the upload. Returns false, and leaves the body to {@link #decode}, if its content is large. */
+    boolean decodeIfSmall() {
+        account.endUpload();
+        int length = bytes.readableBytes();
+        // A gzip member ends with the length of its content. That saves an attempt, but the sender may have falsified
+        // it.
+        boolean isDeclaredLarge = isCompressed
+                && length > Integer.BYTES
+                && bytes.getUnsignedIntLE(length - Integer.BYTES) > MAX_SMALL_BYTES;
+        return length <= MAX_SMALL_BYTES && !isDeclaredLarge && decodeUpTo(MAX_SMALL_BYTES);
+    }
+
     void decode() {
-        if (!isGzip || !bytes.isReadable()) {
-            return;
+        decodeUpTo(Integer.MAX_VALUE);
+    }
+
+    MemoryBudget getBudget() {
+        return budget;
+    }
+
+    /** Replaces a compressed body with its content. Returns false if it gives up after {@code maxBytes}. */
+    private boolean decodeUpTo(int maxBytes) {
+        if (!isCompressed || !bytes.isReadable()) {
+            return true;
         }
         ByteBuf compressed = bytes;
         int length = compressed.readableBytes();
         bytes = Unpooled.EMPTY_BUFFER;
-        try (var input = new GZIPInputStream(new ByteBufInputStream(compressed), Math.min(length, GZIP_BUFFER_BYTES))) {
+        try (var input = new GZIPInputStream(
+                new ByteBufInputStream(compressed.duplicate()), Math.min(length, GZIP_BUFFER_BYTES))) {
             for (int next = input.read(); next >= 0; next = input.read()) {
+                if (bytes.writerIndex() >= maxBytes) {
+                    bytes.release();
+                    bytes = compressed.retain();
+                    return false;
+                }
                 if (!bytes.isWritable()) {
                     checkLength(bytes.writerIndex() + 1L);
                     resize(Math.max(2L * bytes.capacity(), (long) EXPECTED_GZIP_RATIO * length));
@@ -74,6 +106,8 @@ final class RequestBody {
                 bytes.writeByte(next);
                 bytes.writeBytes(input, bytes.writableBytes());
             }
+            isCompressed = false;
+            return true;
         } catch (IOException e) {
             String cause = e.getMessage() != null ? e.getMessage() : "unexpected end of input";
             throw new HttpException(400, "invalid_gzip", "the body is not valid gzip: " + cause);
@@ -94,12 +128,12 @@ final class RequestBody {
                     "the request needs more than " + MAX_REQUEST_BYTES + " bytes, half of the server's heap limit;"
                             + " send smaller batches, or raise -Xmx");
         }
-        budget.reserveBytes(this, byteCount);
+        account.reserve(byteCount);
         reservedBytes += byteCount;
     }
 
     void release() {
-        budget.releaseBytes(this, reservedBytes);
+        account.release();
         reservedBytes = 0;
         bytes.release();
         bytes = Unpooled.EMPTY_BUFFER;

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -97,7 +98,7 @@ public final class Response {
         return streamConsumer;
     }
 
-    HttpResponse toMessage() {
+    HttpResponse toMessage(HttpVersion clientVersion) {
         HttpResponseStatus statusLine = HttpResponseStatus.valueOf(status);
         HttpResponse message;
         if (streamConsumer == null) {
@@ -105,7 +106,7 @@ public final class Response {
             message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         } else {
             message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, statusLine);
-            message.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+            HttpUtil.setTransferEncodingChunked(message, !clientVersion.equals(HttpVersion.HTTP_1_0));
         }
         message.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)

@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maps methods and paths to handlers. A path may hold {@code {name}} segments, and a GET route also answers HEAD. Add
- * all routes before the server starts. Handlers run on an I/O thread and must not block.
+ * all routes before the server starts. Handlers must be thread-safe and must not block: they run on an I/O thread, or on a worker thread if the body is large.
  */
 public final class Router {
     private static final String CONTENT_SECURITY_POLICY =
@@ -38,10 +40,10 @@ public final class Router {
 
     record Match(Scope scope, Handler handler, Map<String, String> pathParameters) {}
 
-    private record Route(String method, String path, Scope scope, Handler handler) {}
+    private record Route(String method, String path, Scope scope, Handler handler, List<String> parameterNames) {}
 
     public Router addAsyncRoute(String method, String path, Scope scope, Handler handler) {
-        routes.add(new Route(method, path, scope, handler));
+        routes.add(new Route(method, path, scope, handler, new ArrayList<>()));
         return this;
     }
 
@@ -49,15 +51,13 @@ public final class Router {
         return addAsyncRoute(method, path, scope, request -> CompletableFuture.completedFuture(handler.apply(request)));
     }
 
-    /** Serves a class-path resource of {@code owner} without a token. Pages may not use inline scripts or styles. */
-    public Router addResource(String path, Class<?> owner, String resourceName, String contentType) {
-        Response response = loadResource(owner, resourceName, contentType)
-                .orElseThrow(
-                        () -> new IllegalArgumentException("resourceName=" + resourceName + " not found for " + owner));
-        return addRoute("GET", path, Scope.PUBLIC, request -> response);
+    /** Declares the query parameters of the route that was added last. A request with any other gets 400. */
+    public Router acceptParameters(Collection<String> names) {
+        routes.get(routes.size() - 1).parameterNames().addAll(names);
+        return this;
     }
 
-    /** Returns the response that {@link #addResource} would serve, or empty if there is no such resource. */
+    /** Returns a class-path resource of {@code owner}, if it exists. Pages may not use inline scripts or styles. */
     public static Optional<Response> loadResource(Class<?> owner, String resourceName, String contentType) {
         try (InputStream input = owner.getResourceAsStream(resourceName)) {
             if (input == null) {
@@ -81,6 +81,7 @@ public final class Router {
                 Scope.PUBLIC,
                 request -> notReadyReason
                         .get()
+                        .or(request::getMemoryRefusal)
                         .map(reason -> Response.error(503, "not_ready", reason))
                         .orElse(ok));
         return addRoute(
@@ -105,15 +106,15 @@ public final class Router {
         return (isPreflight ? PREFLIGHT_RESPONSE : response).withHeader("Access-Control-Allow-Origin", origin);
     }
 
-    /** Returns the route, or one that answers 404 or 405. */
-    Match findRoute(String method, String path) {
+    /** Returns the route, or one that answers 400, 404 or 405. */
+    Match findRoute(String method, String path, Set<String> queryNames) {
         String routeMethod = method.equals("HEAD") ? "GET" : method;
         List<String> allowedMethods = new ArrayList<>();
         for (Route route : routes) {
             Map<String, String> parameters = matchPath(route.path(), path);
             if (parameters != null) {
                 if (route.method().equals(routeMethod)) {
-                    return new Match(route.scope(), route.handler(), parameters);
+                    return new Match(route.scope(), selectHandler(route, queryNames), parameters);
                 }
                 allowedMethods.add(route.method());
             }
@@ -124,6 +125,20 @@ public final class Router {
                 : Response.error(405, "method_not_allowed", "method=" + method + " is not allowed; use " + allowed)
                         .withHeader("Allow", allowed);
         return new Match(Scope.PUBLIC, request -> CompletableFuture.completedFuture(refusal), Map.of());
+    }
+
+    private static Handler selectHandler(Route route, Set<String> queryNames) {
+        List<String> accepted = route.parameterNames();
+        for (String name : queryNames) {
+            if (!accepted.contains(name)) {
+                String hint =
+                        accepted.isEmpty() ? "this resource takes none" : "expected " + String.join(", ", accepted);
+                Response refusal =
+                        Response.error(400, "invalid_parameter", "unknown query parameter '" + name + "'; " + hint);
+                return request -> CompletableFuture.completedFuture(refusal);
+            }
+        }
+        return route.handler();
     }
 
     private static @Nullable Map<String, String> matchPath(String template, String path) {

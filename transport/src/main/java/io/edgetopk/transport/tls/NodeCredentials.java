@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -44,18 +42,14 @@ public final class NodeCredentials {
             LINK_PROTOCOL);
 
     private final NodeIdentity identity;
-    private final X509Certificate[] chain;
-    private final PrivateKey privateKey;
+    private final CertifiedKey key;
     private final X509TrustManager chainValidator;
 
     private NodeCredentials(Path directory) throws IOException, GeneralSecurityException {
         chainValidator = createChainValidator(PemFiles.readCertificates(directory.resolve(AUTHORITY_FILE)));
-        chain = PemFiles.readCertificates(directory.resolve(CERTIFICATE_FILE)).toArray(X509Certificate[]::new);
-        privateKey = PemFiles.readPrivateKey(
-                directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
-        identity = NodeIdentity.fromCertificate(chain[0]);
-        chain[0].checkValidity();
-        checkKeyMatchesCertificate();
+        key = CertifiedKey.load(directory.resolve(CERTIFICATE_FILE), directory.resolve(KEY_FILE));
+        identity = NodeIdentity.fromCertificate(key.chain().get(0));
+        key.chain().get(0).checkValidity();
     }
 
     /**
@@ -81,14 +75,11 @@ public final class NodeCredentials {
     }
 
     public Instant getExpiryTime() {
-        return chain[0].getNotAfter().toInstant();
+        return key.getExpiryTime();
     }
 
     public void registerMetrics(Metrics metrics) {
-        metrics.addGauge(
-                "edgetopk_certificate_expiry_timestamp_seconds",
-                "When this node's certificate expires.",
-                getExpiryTime()::getEpochSecond);
+        key.registerMetrics(metrics, "node");
     }
 
     /** Returns a key manager for TLS stacks other than this module's. */
@@ -96,7 +87,7 @@ public final class NodeCredentials {
         try {
             char[] password = {};
             KeyStore store = createEmptyKeyStore();
-            store.setKeyEntry("node", privateKey, password, chain);
+            store.setKeyEntry("node", key.privateKey(), password, key.chain().toArray(X509Certificate[]::new));
             KeyManagerFactory factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             factory.init(store, password);
             return factory.getKeyManagers()[0];
@@ -111,7 +102,7 @@ public final class NodeCredentials {
     }
 
     public SslContext createServerContext(NodeRole clientRole) throws SSLException {
-        return SslContextBuilder.forServer(privateKey, chain)
+        return SslContextBuilder.forServer(key.privateKey(), key.chain())
                 .protocols(PROTOCOL)
                 .applicationProtocolConfig(ALPN)
                 .clientAuth(ClientAuth.REQUIRE)
@@ -123,22 +114,10 @@ public final class NodeCredentials {
         return SslContextBuilder.forClient()
                 .protocols(PROTOCOL)
                 .applicationProtocolConfig(ALPN)
-                .keyManager(privateKey, chain)
+                .keyManager(key.privateKey(), key.chain())
                 .trustManager(createTrustManager(serverRole))
                 .endpointIdentificationAlgorithm(null)
                 .build();
-    }
-
-    /** Otherwise a half-copied renewal would show only as failing handshakes. */
-    private void checkKeyMatchesCertificate() throws GeneralSecurityException {
-        String algorithm = privateKey.getAlgorithm();
-        Signature signature = Signature.getInstance("SHA256with" + (algorithm.equals("EC") ? "ECDSA" : algorithm));
-        signature.initSign(privateKey);
-        byte[] signed = signature.sign();
-        signature.initVerify(chain[0].getPublicKey());
-        if (!signature.verify(signed)) {
-            throw new CertificateException(KEY_FILE + " is not its key");
-        }
     }
 
     private static X509TrustManager createChainValidator(List<X509Certificate> authorities)

@@ -16,8 +16,10 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Reads and writes certificates and PKCS#8 keys as PEM files. */
@@ -43,14 +45,17 @@ final class PemFiles {
         }
     }
 
+    /** Returns the first unencrypted key in {@code file}, in PKCS#8 or OpenSSL's traditional form. */
     static PrivateKey readPrivateKey(Path file, String algorithm) throws IOException {
         checkExists(file);
-        try (var reader = new PemReader(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
-            PemObject pem = reader.readPemObject();
-            if (pem == null || !pem.getType().equals(PRIVATE_KEY_TYPE)) {
-                throw new IOException(file + " is not an unencrypted PKCS#8 PEM key (BEGIN PRIVATE KEY)");
+        try (var parser = new PEMParser(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
+            for (Object object = parser.readObject(); object != null; object = parser.readObject()) {
+                if ((object instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : object)
+                        instanceof PrivateKeyInfo key) {
+                    return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(key.getEncoded()));
+                }
             }
-            return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(pem.getContent()));
+            throw new IOException(file + " contains no unencrypted PEM private key");
         } catch (GeneralSecurityException e) {
             throw new IOException(file + " is not a valid " + algorithm + " private key", e);
         }

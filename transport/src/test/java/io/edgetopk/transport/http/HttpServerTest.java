@@ -1,6 +1,7 @@
 package io.edgetopk.transport.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +23,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HttpServerTest {
@@ -46,8 +51,10 @@ class HttpServerTest {
     private final EventLoops loops = new EventLoops("test", 1);
     private final Metrics metrics = new Metrics();
     private final BlockingQueue<CompletableFuture<Response>> pendingResponses = new LinkedBlockingQueue<>();
+    private final List<Socket> sockets = new ArrayList<>();
+    private volatile Optional<String> notReadyReason = Optional.of("starting");
     private final Router router = new Router()
-            .addMonitoringRoutes(metrics, () -> Optional.of("starting"))
+            .addMonitoringRoutes(metrics, () -> notReadyReason)
             .addRoute("POST", "/echo", Scope.INGEST, request -> Response.of(200, "text/plain", request.copyBody()))
             .addRoute("GET", "/items/{id}", Scope.READ, request -> Response.text(200, request.getPathParameter("id")))
             .addAsyncRoute("POST", "/pending", Scope.ADMIN, request -> {
@@ -60,7 +67,10 @@ class HttpServerTest {
     private String scheme = "http";
 
     @AfterEach
-    void closeLoops() {
+    void closeLoops() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
         loops.close();
     }
 
@@ -116,7 +126,7 @@ class HttpServerTest {
     void declaredLengthAloneHoldsLittleMemory() throws Exception {
         startServer(PLAIN);
         try (Socket stalled = openSocket("POST /echo HTTP/1.1\r\nContent-Length: 1000\r\n\r\nx")) {
-            await().until(() -> new String(metrics.scrape(), UTF_8).contains("edgetopk_http_buffered_bytes 8.0"));
+            waitUntilBuffered(8);
             assertThat(sendPost(new byte[1000]).statusCode()).isEqualTo(200);
         }
     }
@@ -157,7 +167,7 @@ class HttpServerTest {
         startServer(PLAIN.withLimits(new HttpLimits(1000, 1500, 10, Duration.ofMillis(500))));
         assertThat(exchangeRaw("POST /echo HTTP/1.1\r\nContent-Length: 900\r\n\r\nx"))
                 .isEmpty();
-        await().until(() -> new String(metrics.scrape(), UTF_8).contains("edgetopk_http_buffered_bytes 0.0"));
+        waitUntilBuffered(0);
     }
 
     @Test
@@ -184,6 +194,142 @@ class HttpServerTest {
     }
 
     @Test
+    void refusesUndeclaredQueryParameters() throws Exception {
+        router.addRoute(
+                        "GET",
+                        "/search",
+                        Scope.READ,
+                        request -> Response.text(
+                                200, request.getQueryParameter("key").orElse("")))
+                .acceptParameters(List.of("key", "limit"));
+        startServer(PLAIN);
+        assertThat(sendGet("/items/a?window=5m").body())
+                .contains("invalid_parameter", "unknown query parameter 'window'; this resource takes none");
+        assertThat(sendGet("/healthz?x").statusCode()).isEqualTo(400);
+        assertThat(sendGet("/missing?x").statusCode()).isEqualTo(404);
+        assertThat(sendGet("/search?key=a;b&limit=1").body()).isEqualTo("a;b");
+        assertThat(sendGet("/search?key=a&Limit=1").body()).contains("'Limit'; expected key, limit");
+    }
+
+    @Test
+    void stalledUploadsNeitherRefuseSmallRequestsNorKeepTheirMemory() throws Exception {
+        startServer(PLAIN);
+        String head = "POST /echo HTTP/1.1\r\nContent-Length: 790\r\n\r\n" + "x".repeat(700);
+        try (Socket first = openSocket(head);
+                Socket second = openSocket(head)) {
+            waitUntilBuffered(1580);
+            assertThat(sendPost(new byte[20]).statusCode()).isEqualTo(200);
+            await().until(() -> sendPost(new byte[900]).statusCode() == 200);
+            assertThat(readAll(first)).contains(" 408 ", "upload_stalled");
+        }
+        waitUntilBuffered(0);
+    }
+
+    @Test
+    void isNotReadyWhileSmallRequestsAreRefused() throws Exception {
+        notReadyReason = Optional.empty();
+        startServer(PLAIN);
+        List<CompletableFuture<Response>> pending = new ArrayList<>();
+        for (int length : new int[] {790, 790, 50, 50, 50, 50}) {
+            sockets.add(openSocket(
+                    "POST /pending HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\n" + "x".repeat(length)));
+            pending.add(requireNonNull(pendingResponses.poll(5, TimeUnit.SECONDS)));
+        }
+        assertThat(sendPost(new byte[20]).statusCode()).isEqualTo(429);
+        assertThat(sendGet("/readyz").body()).contains("not_ready", "memory limit");
+        pending.forEach(response -> response.complete(Response.text(200, "")));
+        await().until(() -> sendGet("/readyz").statusCode() == 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "gzip", "gzip with a small last member"})
+    void answersSmallRequestsWhileALargeBodyIsHandled(String encoding) throws Exception {
+        var started = new CompletableFuture<Void>();
+        var released = new CompletableFuture<Void>().completeOnTimeout(null, 5, TimeUnit.SECONDS);
+        router.addRoute("POST", "/slow", Scope.INGEST, request -> {
+            started.complete(null);
+            released.join();
+            return Response.text(200, "length=" + request.getBody().remaining());
+        });
+        startServer(PLAIN.withLimits(HttpLimits.DEFAULT.withBodyLimits(8 << 20, 64 << 20)));
+        var body = new ByteArrayOutputStream();
+        body.write(encoding.equals("identity") ? new byte[5_000_000] : compress(new byte[5_000_000]));
+        body.write(encoding.endsWith("member") ? compress(new byte[0]) : new byte[0]);
+        var large = client.sendAsync(
+                createRequest("/slow")
+                        .header("Content-Encoding", encoding.split(" ", -1)[0])
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+        started.join();
+        assertThat(sendPost(compress(new byte[10]), "Content-Encoding", "gzip").body())
+                .hasSize(10);
+        assertThat(released.complete(null))
+                .as("the large handler was still running")
+                .isTrue();
+        assertThat(large.join().body()).isEqualTo("length=5000000");
+    }
+
+    @Test
+    void answersHalfClosedPostAndClosesIncompleteOne() throws Exception {
+        startServer(PLAIN);
+        try (Socket socket = openSocket("POST /pending HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi");
+                Socket incomplete = openSocket("POST /echo HTTP/1.1\r\nContent-Length: 2\r\n\r\nh")) {
+            socket.shutdownOutput();
+            incomplete.shutdownOutput();
+            assertThat(readAll(incomplete)).doesNotContain(" 200 ");
+            pendingResponses.take().complete(Response.text(200, "saved"));
+            assertThat(readAll(socket)).endsWith("saved");
+        }
+    }
+
+    @Test
+    void acceptsAbsoluteFormTargetAndStreamsWithoutChunksToHttp10() throws Exception {
+        router.addRoute(
+                "GET",
+                "/stream",
+                Scope.READ,
+                request -> Response.eventStream(stream -> {
+                    stream.sendEvent(Event.of(1, "a".getBytes(UTF_8)));
+                    stream.close();
+                }));
+        startServer(PLAIN);
+        assertThat(exchangeRaw("GET HTTP://example.org:80/items/a HTTP/1.0\r\n\r\n"))
+                .endsWith("\r\n\r\na");
+        assertThat(exchangeRaw("GET /stream HTTP/1.0\r\n\r\n"))
+                .doesNotContainIgnoringCase("chunked")
+                .endsWith("\r\n\r\nid: 1\ndata: a\n\n");
+    }
+
+    @Test
+    void combinesRepeatedAcceptEncodingHeaders() throws Exception {
+        router.addRoute("GET", "/gzip", Scope.READ, request -> Response.text(200, "gzip=" + request.acceptsGzip()));
+        startServer(PLAIN);
+        String head = "GET /gzip HTTP/1.0\r\nAccept-Encoding: br\r\nAccept-Encoding: ";
+        assertThat(exchangeRaw(head + "gzip;q=0.5\r\n\r\n")).endsWith("gzip=true");
+        assertThat(exchangeRaw(head + "gzip;q=0\r\n\r\n")).endsWith("gzip=false");
+    }
+
+    @Test
+    void checksHttpsKeyAndExportsCertificateExpiry(@TempDir Path directory) throws Exception {
+        var authority = CertificateAuthority.openOrCreate(directory);
+        var identity = new NodeIdentity(NodeRole.SITE, "s1");
+        authority.issueCertificate(identity, directory.resolve("node"));
+        authority.issueCertificate(identity, List.of(), Duration.ofDays(3), directory.resolve("web"));
+        Path certificate = directory.resolve("web/node.crt");
+        assertThatThrownBy(() -> startHttpsServer(certificate, directory.resolve("node/node.key")))
+                .hasMessageContaining("node/node.key is not the key of " + certificate);
+        NodeCredentials.load(directory.resolve("node"), identity).registerMetrics(metrics);
+        startHttpsServer(certificate, directory.resolve("web/node.key"));
+        long expirySeconds = NodeCredentials.load(directory.resolve("web"), identity)
+                .getExpiryTime()
+                .getEpochSecond();
+        assertThat(new String(metrics.scrape(), UTF_8))
+                .contains("_expiry_timestamp_seconds{certificate=\"https\"} " + (double) expirySeconds)
+                .contains("_expiry_timestamp_seconds{certificate=\"node\"} ");
+    }
+
+    @Test
     void refusesCrossSiteBrowserPost() throws Exception {
         startServer(PLAIN);
         assertThat(sendPost(new byte[1], "Sec-Fetch-Site", "cross-site").statusCode())
@@ -197,6 +343,15 @@ class HttpServerTest {
                 .hasMessageContainingAll("cannot listen on 127.0.0.1:" + address.getPort(), "already in use");
         assertThatThrownBy(() -> startServer(HttpSettings.createPlain(Addresses.parse("0.0.0.0:0"))))
                 .hasMessageContaining("non-loopback");
+    }
+
+    private void startHttpsServer(Path certificateFile, Path keyFile) throws IOException {
+        var files = new HttpSettings.HttpsFiles(certificateFile, keyFile);
+        startServer(new HttpSettings(PLAIN.address(), Optional.of(files), AccessTokens.NONE, false, PLAIN.limits()));
+    }
+
+    private void waitUntilBuffered(double byteCount) {
+        await().until(() -> new String(metrics.scrape(), UTF_8).contains("edgetopk_http_buffered_bytes " + byteCount));
     }
 
     private void startServer(HttpSettings settings) throws IOException {

@@ -1,0 +1,56 @@
+package io.edgetopk.transport.tls;
+
+import io.edgetopk.transport.Metrics;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+
+/** A certificate chain and the private key of its first certificate. */
+public record CertifiedKey(List<X509Certificate> chain, PrivateKey privateKey) {
+    /** Reads two PEM files, and checks that they match: a half-copied renewal would otherwise only fail handshakes. */
+    public static CertifiedKey load(Path certificateFile, Path keyFile) throws IOException {
+        List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
+        PrivateKey key =
+                PemFiles.readPrivateKey(keyFile, chain.get(0).getPublicKey().getAlgorithm());
+        if (!isKeyOf(chain.get(0), key)) {
+            throw new IOException(keyFile + " is not the key of " + certificateFile);
+        }
+        return new CertifiedKey(chain, key);
+    }
+
+    public Instant getExpiryTime() {
+        return chain.get(0).getNotAfter().toInstant();
+    }
+
+    /** {@code purpose} is the value of the label {@code certificate}. */
+    public void registerMetrics(Metrics metrics, String purpose) {
+        metrics.addConstantGauge(
+                "edgetopk_certificate_expiry_timestamp_seconds",
+                "When a certificate of this node expires.",
+                "certificate",
+                purpose,
+                getExpiryTime().getEpochSecond());
+    }
+
+    private static boolean isKeyOf(X509Certificate certificate, PrivateKey key) {
+        try {
+            Signature signature = Signature.getInstance(
+                    switch (key.getAlgorithm()) {
+                        case "EC" -> "SHA256withECDSA";
+                        case "RSA" -> "SHA256withRSA";
+                        default -> key.getAlgorithm();
+                    });
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(signed);
+        } catch (GeneralSecurityException e) {
+            return false; // As for keys of different sizes.
+        }
+    }
+}
