@@ -9,11 +9,13 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
+import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +63,11 @@ final class Endpoints {
             throw new IllegalArgumentException("url=" + url + " must be http://HOST:PORT or https://HOST:PORT");
         }
         return url.toString().replaceFirst("/+$", "");
+    }
+
+    /** Percent-encodes a path segment or a query value. */
+    static String encodeComponent(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
     /** Returns whether a request that is safe to repeat should be repeated after {@code failure}. */

@@ -1,41 +1,93 @@
 package io.edgetopk.client;
 
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.KeyHistory;
+import io.edgetopk.client.api.KeyTotal;
+import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the ranking from the first coordinator that answers. A call never returns a version older than one that this
+ * Reads one ranking from the first coordinator that answers. A call never returns a version older than one that this
  * reader had delivered when the call began, even through a caching proxy. Thread-safe.
  */
 public final class TopKReader {
     private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(3);
+    private static final String DEFAULT_RANKING = "default";
 
     private final Endpoints endpoints;
     private final ClientOptions options;
+    private final String rankingPath;
+
+    /** Coordinators of version 0.1 serve the default ranking only as {@code /v1/topk}. */
+    private final String answerPath;
+
     private final AtomicLong newestVersion = new AtomicLong(-1);
     private final AtomicLong newestReachableVersion = new AtomicLong(-1);
+    private final AtomicLong newestPrefixVersion = new AtomicLong(-1);
 
-    /** Creates a reader of the replicas at the base URLs {@code coordinatorUrls}. */
+    /** Creates a reader of the ranking {@code default} from the replicas at the base URLs {@code coordinatorUrls}. */
     public TopKReader(List<URI> coordinatorUrls, ClientOptions options) {
+        this(coordinatorUrls, options, DEFAULT_RANKING);
+    }
+
+    /** If no ranking is named {@code rankingName}, the calls throw an {@link ApiException} with status 404. */
+    public TopKReader(List<URI> coordinatorUrls, ClientOptions options, String rankingName) {
         this.endpoints = new Endpoints(coordinatorUrls, options, DEFAULT_REQUEST_TIMEOUT);
         this.options = options;
+        this.rankingPath = "/v1/rankings/" + Endpoints.encodeComponent(rankingName);
+        this.answerPath = rankingName.equals(DEFAULT_RANKING) ? "/v1/topk" : rankingPath;
+    }
+
+    /** Returns the definition and status of every ranking of the cluster. */
+    public RankingList listRankings() throws IOException {
+        return endpoints.get("/v1/rankings", RankingList.class);
     }
 
     /** Returns the current ranking over all sites. */
     public TopK getTopK() throws IOException {
-        return getNewest("/v1/topk", newestVersion);
+        return getNewest(answerPath, newestVersion);
     }
 
     /** Returns the current ranking over the reachable sites only. */
     public TopK getReachableTopK() throws IOException {
-        return getNewest("/v1/topk/reachable", newestReachableVersion);
+        return getNewest(answerPath + "/reachable", newestReachableVersion);
+    }
+
+    /** Returns the longest leading part of the ranking over all sites that is proved at current watermarks. */
+    public TopK getPrefix() throws IOException {
+        return getNewest(rankingPath + "/prefix", newestPrefixVersion);
+    }
+
+    /** Returns the last stored answer at or before {@code time}. The error code is {@code no_history} if there is none. */
+    public TopK getTopKAt(Instant time) throws IOException {
+        return endpoints.get(rankingPath + "/history?at=" + time, TopK.class);
+    }
+
+    /** Returns the rank and count of {@code key} in each answer that was stored between {@code from} and {@code to}. */
+    public KeyHistory getKeyHistory(String key, Instant from, Instant to) throws IOException {
+        return endpoints.get(
+                rankingPath + "/history?key=" + Endpoints.encodeComponent(key) + "&from=" + from + "&to=" + to,
+                KeyHistory.class);
+    }
+
+    /** Returns the count of {@code key}, ranked or not, in total and at each site. */
+    public KeyTotal countKey(String key) throws IOException {
+        return countKey(key, null);
+    }
+
+    /** Like {@link #countKey(String)}, and also sums the sites by their value of a non-null {@code groupLabel}. */
+    public KeyTotal countKey(String key, @Nullable String groupLabel) throws IOException {
+        String grouping = groupLabel == null ? "" : "&group_by=" + Endpoints.encodeComponent(groupLabel);
+        return endpoints.get(rankingPath + "/count?key=" + Endpoints.encodeComponent(key) + grouping, KeyTotal.class);
     }
 
     /**
@@ -67,7 +119,7 @@ public final class TopKReader {
 
     private EventStream openStream(String baseUrl) throws IOException {
         HttpRequest request = endpoints
-                .createRequest(baseUrl + "/v1/topk/stream")
+                .createRequest(baseUrl + answerPath + "/stream")
                 .header("Accept", "text/event-stream")
                 .build();
         return EventStream.open(options.httpClient, request, endpoints.getRequestTimeout());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.KeyTotal;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
@@ -54,6 +56,31 @@ class TopKReaderTest {
         assertThat(reader.getTopK().version()).isEqualTo(5);
         version.set(4);
         assertThat(reader.getTopK().version()).isEqualTo(6);
+    }
+
+    @Test
+    void addressesANamedRankingAndKeepsCountsExactBeyondTwoToThe53() throws IOException {
+        long count = (1L << 53) + 1;
+        var total = new KeyTotal("/a b&é+", count, count, List.of(), null);
+        var targets = new CopyOnWriteArrayList<String>();
+        List<URI> urls = startServers(exchange -> {
+            targets.add(exchange.getRequestURI().toString());
+            FakeServer.sendJson(
+                    exchange, 200, exchange.getRequestURI().getPath().endsWith("/count") ? total : createAnswer(1));
+        });
+        var reader = new TopKReader(urls, OPTIONS, "bytes");
+
+        assertThat(reader.countKey(total.key(), "region")).isEqualTo(total);
+        reader.getTopK();
+        reader.getPrefix();
+        reader.getTopKAt(Instant.EPOCH);
+
+        assertThat(targets)
+                .containsExactly(
+                        "/v1/rankings/bytes/count?key=%2Fa%20b%26%C3%A9%2B&group_by=region",
+                        "/v1/rankings/bytes",
+                        "/v1/rankings/bytes/prefix",
+                        "/v1/rankings/bytes/history?at=1970-01-01T00:00:00Z");
     }
 
     @Test
