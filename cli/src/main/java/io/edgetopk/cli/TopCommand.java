@@ -5,6 +5,7 @@ import static io.edgetopk.cli.ErrorReporter.describeFailure;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.cli.terminal.RankingText;
+import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.Json;
@@ -76,7 +77,9 @@ final class TopCommand implements Callable<Integer> {
         } else if (output == Output.TABLE) {
             try (var display = RankingDisplay.open(out, limit, Thread.currentThread()::interrupt)) {
                 watchAnswers(
-                        out, display::showAnswer, failure -> display.showConnectionError(describeFailure(failure)));
+                        out,
+                        next -> display.showSections(List.of(new Section("All sites", next, true))),
+                        failure -> display.showConnectionError(describeFailure(failure)));
             }
         } else {
             watchAnswers(
@@ -132,7 +135,7 @@ final class TopCommand implements Callable<Integer> {
 
     private void printAnswer(PrintWriter out, TopK answer) {
         List<String> lines = switch (output) {
-            case TABLE -> RankingText.formatTable(answer);
+            case TABLE -> RankingText.formatTables(List.of(new Section("All sites", answer, true)), limit);
             case JSON -> List.of(formatJson(answer));
             case CSV -> {
                 RankingText.formatWarnings(answer).forEach(LOG::warn); // CSV has no field for them.

@@ -7,6 +7,7 @@ import io.edgetopk.cli.cluster.LocalCluster;
 import io.edgetopk.cli.cluster.NodeSpec;
 import io.edgetopk.cli.cluster.TemporaryDirectory;
 import io.edgetopk.cli.terminal.RankingDisplay;
+import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.history.AnalysisSettings;
 import io.edgetopk.workload.history.Figures;
@@ -124,7 +125,7 @@ public final class DemoCommand implements Callable<Integer> {
                     if (answer.version() > shownVersion) {
                         shownVersion = answer.version();
                         display.showNotes(formatNotes(coordinatorUrls.get(0), workload, elapsed, run));
-                        display.showAnswer(answer);
+                        display.showSections(List.of(new Section("All time", answer, true)));
                     }
                 }
             }

@@ -1,6 +1,5 @@
 package io.edgetopk.cli.terminal;
 
-import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,8 +41,8 @@ final class FullScreenDisplay implements RankingDisplay {
     }
 
     @Override
-    public synchronized void showAnswer(TopK answer) {
-        view.setAnswer(answer);
+    public synchronized void showSections(List<Section> sections) {
+        view.setSections(sections);
         redraw();
     }
 

@@ -1,6 +1,5 @@
 package io.edgetopk.cli.terminal;
 
-import io.edgetopk.client.api.TopK;
 import java.io.PrintWriter;
 import java.util.List;
 
@@ -17,10 +16,10 @@ final class PlainDisplay implements RankingDisplay {
     }
 
     @Override
-    public synchronized void showAnswer(TopK answer) {
+    public synchronized void showSections(List<Section> sections) {
         isDisconnected = false;
         notes.forEach(note -> out.println(TerminalText.escape(note)));
-        out.println(String.join("\n", RankingText.formatTable(answer.limitRanking(rowLimit))) + "\n");
+        out.println(String.join("\n", RankingText.formatTables(sections, rowLimit)) + "\n");
         out.flush();
     }
 

@@ -1,6 +1,5 @@
 package io.edgetopk.cli.terminal;
 
-import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -31,8 +30,8 @@ public interface RankingDisplay extends AutoCloseable {
         return FullScreenDisplay.open(terminal, quitListener);
     }
 
-    /** Shows a new version, and removes the connection error. */
-    void showAnswer(TopK answer);
+    /** Shows one table for each section, with the status of the first, and removes the connection error. */
+    void showSections(List<Section> sections);
 
     /** Replaces the lines of text above the table. */
     void showNotes(List<String> notes);

@@ -26,8 +26,20 @@ public final class RankingText {
 
     private RankingText() {}
 
+    /** Returns the first {@code rowLimit} keys of each section, under its title if there are several. */
+    public static List<String> formatTables(List<Section> sections, int rowLimit) {
+        var lines = new ArrayList<String>();
+        for (Section section : sections) {
+            if (sections.size() > 1) {
+                lines.add((lines.isEmpty() ? "" : "\n") + section.title());
+            }
+            lines.addAll(formatTable(section.answer().limitRanking(rowLimit)));
+        }
+        return lines;
+    }
+
     /** Returns a summary, the warnings and the ranking. */
-    public static List<String> formatTable(TopK answer) {
+    private static List<String> formatTable(TopK answer) {
         List<TopK.Entry> entries = RankingTrend.raiseLowerBounds(answer.ranking(), Map.of());
         var lines = new ArrayList<String>();
         lines.add(answer.status() + "  " + formatTotals(answer) + "  " + formatVersion(answer));
@@ -66,6 +78,8 @@ public final class RankingText {
         }
         List<String> staleSites = answer.sites().stream()
                 .filter(site -> site.stale() && site.state() != TopK.SiteState.RETIRED)
+                // A blocked answer is stale at every site, also at those that report in time.
+                .filter(site -> answer.status() != TopK.Status.BLOCKED || !site.reachable())
                 .map(TopK.Site::id)
                 .toList();
         if (!staleSites.isEmpty()) {

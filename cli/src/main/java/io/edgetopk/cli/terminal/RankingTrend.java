@@ -5,12 +5,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * What successive answers prove together: lower bounds that do not fall, bounds on rates, and rank changes.
@@ -21,30 +21,42 @@ final class RankingTrend {
     /** A rate's error falls with this interval, and its delay rises. */
     private static final Duration WINDOW = Duration.ofSeconds(30);
 
-    /** Oldest first. All have the same {@link Sample#getCountedRange()}, so a key's count only grows along them. */
+    /** Oldest first. All have the same site set. */
     private final Deque<Sample> samples = new ArrayDeque<>();
 
-    private record Sample(TopK answer, Map<String, TopK.Entry> entries) {
-        /** Identifies the events that the counts start from. */
-        List<?> getCountedRange() {
-            return answer.sites().stream()
-                    .map(site -> List.of(site.id(), site.generation()))
-                    .toList();
-        }
-
-        List<?> getStaleWatermarks() {
-            return answer.sites().stream()
-                    .filter(TopK.Site::stale)
-                    .map(site -> List.of(site.id(), site.watermark()))
-                    .toList();
-        }
-
-        /** Returns the largest age of a fresh site's cut, or nothing if no site is fresh. */
-        Optional<Long> findMaxLagMs() {
-            return answer.sites().stream()
-                    .filter(site -> !site.stale())
-                    .map(TopK.Site::lagMs)
-                    .max(Long::compare);
+    /**
+     * @param siteSet watermarks only grow while this is the same
+     * @param rangeStarts counts only grow while this is the same too
+     * @param maxLagMs the largest age of a fresh site's cut, or -1 if no site is fresh
+     */
+    private record Sample(
+            TopK answer,
+            Map<String, TopK.Entry> entries,
+            List<?> siteSet,
+            List<?> rangeStarts,
+            List<?> staleWatermarks,
+            long maxLagMs) {
+        /** Returns a sample whose entries are still to be added. */
+        static Sample of(TopK answer) {
+            List<TopK.Site> sites = answer.sites();
+            return new Sample(
+                    answer,
+                    new HashMap<>(),
+                    sites.stream()
+                            .map(site -> List.of(site.id(), site.generation()))
+                            .toList(),
+                    sites.stream()
+                            .map(site -> List.of(site.first(), Optional.ofNullable(site.windowStart())))
+                            .toList(),
+                    sites.stream()
+                            .filter(TopK.Site::stale)
+                            .map(site -> List.of(site.id(), site.watermark()))
+                            .toList(),
+                    sites.stream()
+                            .filter(site -> !site.stale())
+                            .mapToLong(TopK.Site::lagMs)
+                            .max()
+                            .orElse(-1));
         }
 
         long getMillisUntil(Sample later) {
@@ -58,18 +70,19 @@ final class RankingTrend {
 
     /** Adds {@code answer}, and returns its ranking with the lower bounds that earlier answers have raised. */
     List<TopK.Entry> addAnswer(TopK answer) {
-        var received = new Sample(answer, Map.of());
+        var received = Sample.of(answer);
         Sample previous = samples.peekLast();
         if (previous == null
                 || previous.getMillisUntil(received) < 0
-                || !previous.getCountedRange().equals(received.getCountedRange())) {
+                || !previous.siteSet().equals(received.siteSet())) {
             samples.clear();
             previous = received;
         }
-        List<TopK.Entry> ranking = raiseLowerBounds(answer.ranking(), previous.entries());
+        boolean hasOnlyGrown = previous.rangeStarts().equals(received.rangeStarts());
+        List<TopK.Entry> ranking = raiseLowerBounds(answer.ranking(), hasOnlyGrown ? previous.entries() : Map.of());
         samples.removeIf(sample -> sample.getMillisUntil(received) > WINDOW.toMillis());
-        samples.addLast(
-                new Sample(answer, ranking.stream().collect(Collectors.toMap(TopK.Entry::key, Function.identity()))));
+        ranking.forEach(entry -> received.entries().put(entry.key(), entry));
+        samples.addLast(received);
         return ranking;
     }
 
@@ -96,7 +109,9 @@ final class RankingTrend {
 
     /** Returns the increase per second of {@code key} at the fresh sites. */
     Optional<RateBounds> findKeyRate(String key) {
-        return findRate(sample -> Optional.ofNullable(sample.entries().get(key)));
+        List<?> rangeStarts = samples.getLast().rangeStarts();
+        return findRate(sample -> Optional.ofNullable(sample.entries().get(key))
+                .filter(entry -> sample.rangeStarts().equals(rangeStarts)));
     }
 
     /** Returns the number of ranks that {@code entry} has gained, or nothing if it has entered the ranking. */
@@ -108,26 +123,22 @@ final class RankingTrend {
     /** Compares the latest sample with the oldest one that has the count, and after which no stale site advanced. */
     private Optional<RateBounds> findRate(Function<Sample, Optional<TopK.Entry>> countSelector) {
         Sample latest = samples.getLast();
-        Optional<Long> latestLagMs = latest.findMaxLagMs();
         Optional<TopK.Entry> latestCount = countSelector.apply(latest);
-        if (latestLagMs.isEmpty() || latestCount.isEmpty()) {
+        if (latest.maxLagMs() < 0 || latestCount.isEmpty()) {
             return Optional.empty();
         }
-        List<?> staleWatermarks = latest.getStaleWatermarks();
         for (Sample sample : samples) {
             Optional<TopK.Entry> count = countSelector.apply(sample);
             long elapsedMs = sample.getMillisUntil(latest);
             if (count.isPresent()
-                    && elapsedMs > latestLagMs.get()
-                    && sample.getStaleWatermarks().equals(staleWatermarks)) {
+                    && elapsedMs > latest.maxLagMs()
+                    && sample.staleWatermarks().equals(latest.staleWatermarks())) {
                 long minIncrease =
                         Math.max(0, latestCount.get().countMin() - count.get().countMax());
                 long maxIncrease = latestCount.get().countMax() - count.get().countMin();
                 return Optional.of(new RateBounds(
-                        1000.0
-                                * (double) minIncrease
-                                / (double) (elapsedMs + sample.findMaxLagMs().orElseThrow()),
-                        1000.0 * (double) maxIncrease / (double) (elapsedMs - latestLagMs.get())));
+                        1000.0 * (double) minIncrease / (double) (elapsedMs + sample.maxLagMs()),
+                        1000.0 * (double) maxIncrease / (double) (elapsedMs - latest.maxLagMs())));
             }
         }
         return Optional.empty();

@@ -6,10 +6,10 @@ import static org.jline.utils.AttributedStyle.DEFAULT;
 
 import io.edgetopk.client.api.TopK;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.jline.utils.AttributedString;
 import org.jline.utils.AttributedStringBuilder;
 import org.jline.utils.AttributedStyle;
@@ -21,24 +21,25 @@ final class RankingView {
     private static final AttributedStyle GREEN = DEFAULT.foreground(AttributedStyle.GREEN);
     private static final AttributedStyle YELLOW = DEFAULT.foreground(AttributedStyle.YELLOW);
     private static final AttributedStyle RED = DEFAULT.foreground(AttributedStyle.RED);
-    private static final AttributedStyle CYAN = DEFAULT.foreground(AttributedStyle.CYAN);
 
-    private static final String RATE_FORMAT = "%14s  ";
-
-    private final RankingTrend trend = new RankingTrend();
-    private @Nullable TopK answer;
+    private Map<String, SectionView> sections = new LinkedHashMap<>();
     private @Nullable String connectionError;
-    private List<TopK.Entry> ranking = List.of();
     private List<String> notes = List.of();
     private String filter = "";
     private boolean isEditingFilter;
     private int firstRowIndex;
     private int pageRowCount = 1;
 
-    void setAnswer(TopK answer) {
-        this.answer = answer;
+    /** The first section's answer gives the status. */
+    void setSections(List<Section> next) {
+        Map<String, SectionView> views = new LinkedHashMap<>();
+        for (Section section : next) {
+            SectionView view = sections.computeIfAbsent(section.title(), title -> new SectionView(section));
+            view.update(section);
+            views.put(section.title(), view);
+        }
+        sections = views;
         connectionError = null;
-        ranking = trend.addAnswer(answer);
     }
 
     void setConnectionError(String message) {
@@ -69,7 +70,7 @@ final class RankingView {
                 case 'b', Keys.PAGE_UP -> firstRowIndex -= pageRowCount;
                 case ' ', Keys.PAGE_DOWN -> firstRowIndex += pageRowCount;
                 case 'g', Keys.HOME -> firstRowIndex = 0;
-                case 'G', Keys.END -> firstRowIndex = ranking.size();
+                case 'G', Keys.END -> firstRowIndex = Integer.MAX_VALUE / 2; // Rendering limits it.
                 default -> {}
             }
         }
@@ -91,7 +92,7 @@ final class RankingView {
     List<AttributedString> render(int width, int height) {
         var lines = new ArrayList<AttributedString>();
         renderHeader(lines, width);
-        String position = answer == null ? "" : renderTable(lines, width, height - lines.size() - 2);
+        String position = sections.isEmpty() ? "" : renderTables(lines, width, height - lines.size() - 1);
         while (lines.size() < height) {
             lines.add(AttributedString.EMPTY);
         }
@@ -100,6 +101,8 @@ final class RankingView {
     }
 
     private void renderHeader(List<AttributedString> lines, int width) {
+        Optional<SectionView> first = sections.values().stream().findFirst();
+        TopK answer = first.map(view -> view.getSection().answer()).orElse(null);
         var title = new AttributedStringBuilder().append("edgetopk ", BOLD);
         if (connectionError != null) {
             title.append(" DISCONNECTED ", RED.inverse().bold());
@@ -113,7 +116,8 @@ final class RankingView {
         if (answer != null) {
             title.append("  " + RankingText.formatTotals(answer));
             if (connectionError == null) {
-                trend.findEventRate().ifPresent(rate -> title.append(", " + rate.format() + " a second"));
+                first.flatMap(SectionView::findEventRate)
+                        .ifPresent(rate -> title.append(", " + rate.format() + " a second"));
             }
         }
         lines.add(title.toAttributedString());
@@ -131,33 +135,30 @@ final class RankingView {
         lines.add(AttributedString.EMPTY);
     }
 
-    /** Adds a header and at most {@code rowLimit} rows. Returns a description of the visible range. */
-    private String renderTable(List<AttributedString> lines, int width, int rowLimit) {
-        String lowerCaseFilter = filter.toLowerCase(Locale.ROOT);
-        List<TopK.Entry> entries = ranking.stream()
-                .filter(entry -> entry.key().toLowerCase(Locale.ROOT).contains(lowerCaseFilter))
-                .toList();
-        if (entries.isEmpty()) {
+    /**
+     * Adds the tables in at most {@code lineLimit} lines, in equal shares, and returns a description of the visible
+     * range. They scroll together.
+     */
+    private String renderTables(List<AttributedString> lines, int width, int lineLimit) {
+        int entryCount = sections.values().stream()
+                .mapToInt(view -> view.findEntries(filter).size())
+                .max()
+                .orElse(0);
+        if (entryCount == 0) {
             lines.add(new AttributedString(filter.isEmpty() ? "No events yet." : "No key matches.", FAINT));
             return "";
         }
-        pageRowCount = Math.max(1, rowLimit);
-        firstRowIndex = Math.max(0, Math.min(firstRowIndex, entries.size() - pageRowCount));
-        int endRowIndex = Math.min(entries.size(), firstRowIndex + pageRowCount);
-        var counts = new CountColumn(entries);
-        String header = " RANK  MOVE  " + counts.formatHeader() + RATE_FORMAT.formatted("RATE/S") + "KEY";
-        lines.add(new AttributedString(header + " ".repeat(Math.max(0, width - header.length())), DEFAULT.inverse()));
-        for (TopK.Entry entry : entries.subList(firstRowIndex, endRowIndex)) {
-            Optional<RateBounds> rate = connectionError == null ? trend.findKeyRate(entry.key()) : Optional.empty();
-            lines.add(new AttributedStringBuilder()
-                    .append(String.format(Locale.ROOT, "%5d ", entry.rank()))
-                    .append(renderMovement(trend.findRankGain(entry)))
-                    .append("  " + counts.format(entry))
-                    .append(RATE_FORMAT.formatted(rate.map(RateBounds::format).orElse("")), CYAN)
-                    .append(escape(entry.key()))
-                    .toAttributedString());
+        pageRowCount = Math.max(1, lineLimit / sections.size() - 1);
+        firstRowIndex = Math.max(0, Math.min(firstRowIndex, entryCount - pageRowCount));
+        for (SectionView view : sections.values()) {
+            List<TopK.Entry> page = view.findEntries(filter).stream()
+                    .skip(firstRowIndex)
+                    .limit(pageRowCount)
+                    .toList();
+            lines.addAll(view.render(page, width, sections.size() > 1, connectionError == null));
         }
-        return (firstRowIndex + 1) + "-" + endRowIndex + " of " + entries.size() + "   ";
+        return (firstRowIndex + 1) + "-" + Math.min(entryCount, firstRowIndex + pageRowCount) + " of " + entryCount
+                + "   ";
     }
 
     private AttributedString renderFooter(String position) {
@@ -168,15 +169,6 @@ final class RankingView {
         }
         return footer.append(isEditingFilter ? "Enter done" : "q quit   / search   ↑↓ PgUp PgDn scroll", FAINT)
                 .toAttributedString();
-    }
-
-    private static AttributedString renderMovement(OptionalInt rankGain) {
-        if (rankGain.isEmpty()) {
-            return new AttributedString("  new", GREEN.bold());
-        }
-        int gain = rankGain.getAsInt();
-        String text = gain == 0 ? "" : (gain > 0 ? "↑" : "↓") + Math.abs(gain);
-        return new AttributedString("%5s".formatted(text), gain > 0 ? GREEN : RED);
     }
 
     private static AttributedStyle getStatusStyle(TopK shown) {

@@ -59,6 +59,15 @@ class RankingTrendTest {
     }
 
     @Test
+    void lowersACountAndKeepsTheEventRateWhenTheWindowMoves() {
+        addExactAnswer(0, 100, createSite(1, 100, 0));
+        var moved = new TopK.Site("s1", 1, 150, false, true, TopK.SiteState.ACTIVE, 0, 1, Instant.EPOCH, null);
+        assertThat(addExactAnswer(1000, 60, moved).countMin()).isEqualTo(60);
+        assertThat(trend.findKeyRate("/a")).isEmpty();
+        assertThat(trend.findEventRate()).contains(new RateBounds(50, 50));
+    }
+
+    @Test
     void formatsARateWithItsErrorOrAsAnUpperBound() {
         assertThat(new RateBounds(0, 0).format()).isEqualTo("0");
         assertThat(new RateBounds(64, 74).format()).isEqualTo("69.0 ±5.0");

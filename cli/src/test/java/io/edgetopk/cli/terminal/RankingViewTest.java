@@ -17,8 +17,8 @@ class RankingViewTest {
 
     @Test
     void showsRatesMovementBoundsAndWarnings() {
-        view.setAnswer(createAnswer(0, "/a", "/b", "/c"));
-        view.setAnswer(createAnswer(2, "/b", "/a", "/\033[2J" + "長".repeat(40)));
+        showAnswer(createAnswer(0, "/a", "/b", "/c"));
+        showAnswer(createAnswer(2, "/b", "/a", "/\033[2J" + "長".repeat(40)));
         assertThat(renderText(70, 9))
                 .containsExactly(
                         "edgetopk  DEGRADED   10,007 events at 2 sites, 5.00k ±50.0 a second",
@@ -34,7 +34,7 @@ class RankingViewTest {
 
     @Test
     void scrollsAndSearches() throws IOException {
-        view.setAnswer(createAnswer(0, "/a", "/b", "/q1", "/q2", "/z"));
+        showAnswer(createAnswer(0, "/a", "/b", "/q1", "/q2", "/z"));
         view.render(60, 8);
         view.handleKey(Keys.readKey(NonBlocking.nonBlocking("test", new StringReader("\033[6~")), 0));
         assertThat(renderText(60, 8)).last().asString().startsWith("3-4 of 5");
@@ -45,7 +45,7 @@ class RankingViewTest {
 
     @Test
     void fitsEveryTerminalSize() {
-        view.setAnswer(createAnswer(0, "長".repeat(50), "/b"));
+        showAnswer(createAnswer(0, "長".repeat(50), "/b"));
         view.setConnectionError("cannot connect");
         for (int width = 1; width < 70; width++) {
             for (int height = 1; height < 12; height++) {
@@ -58,6 +58,26 @@ class RankingViewTest {
                         .isLessThanOrEqualTo(width);
             }
         }
+    }
+
+    @Test
+    void sharesTheScreenBetweenSections() {
+        view.setSections(List.of(
+                new Section("All time", createAnswer(0, "/a", "/b", "/c"), true),
+                new Section("Last minute", createAnswer(0, "/c"), false)));
+        assertThat(renderText(60, 11).subList(4, 11))
+                .containsExactly(
+                        " RANK  MOVE  COUNT              RATE/S  All time",
+                        "    1        1,000                      /a",
+                        "    2          899 +0..2                /b",
+                        " RANK  MOVE  COUNT  Last minute",
+                        "    1        1,000  /c",
+                        "",
+                        "1-2 of 3   q quit   / search   ↑↓ PgUp PgDn scroll");
+    }
+
+    private void showAnswer(TopK answer) {
+        view.setSections(List.of(new Section("All time", answer, true)));
     }
 
     private List<String> renderText(int width, int height) {

@@ -1,0 +1,11 @@
+package io.edgetopk.cli.terminal;
+
+import io.edgetopk.client.api.TopK;
+
+/**
+ * One table of a display.
+ *
+ * @param title is shown if there are several tables, and identifies this one from one update to the next
+ * @param hasRates false for a sliding window, whose counts also fall
+ */
+public record Section(String title, TopK answer, boolean hasRates) {}

@@ -1,0 +1,79 @@
+package io.edgetopk.cli.terminal;
+
+import static io.edgetopk.cli.terminal.TerminalText.escape;
+import static org.jline.utils.AttributedStyle.DEFAULT;
+
+import io.edgetopk.client.api.TopK;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.jline.utils.AttributedString;
+import org.jline.utils.AttributedStringBuilder;
+import org.jline.utils.AttributedStyle;
+
+/** The rows of one {@link Section} in the full-screen view, with their trend. */
+final class SectionView {
+    private static final String RATE_FORMAT = "%14s  ";
+
+    private final RankingTrend trend = new RankingTrend();
+    private Section section;
+    private List<TopK.Entry> ranking;
+
+    SectionView(Section section) {
+        this.section = section;
+        ranking = trend.addAnswer(section.answer());
+    }
+
+    void update(Section next) {
+        if (next.answer().version() != section.answer().version()) {
+            ranking = trend.addAnswer(next.answer());
+        }
+        section = next;
+    }
+
+    Section getSection() {
+        return section;
+    }
+
+    Optional<RateBounds> findEventRate() {
+        return trend.findEventRate();
+    }
+
+    /** Returns the entries whose key contains {@code filter}, in any letter case. */
+    List<TopK.Entry> findEntries(String filter) {
+        String lowerCaseFilter = filter.strip().toLowerCase(Locale.ROOT);
+        return ranking.stream()
+                .filter(entry -> entry.key().toLowerCase(Locale.ROOT).contains(lowerCaseFilter))
+                .toList();
+    }
+
+    /** Returns a header and one line for each of {@code entries}. */
+    List<AttributedString> render(List<TopK.Entry> entries, int width, boolean isTitled, boolean isConnected) {
+        boolean hasRates = isConnected && section.hasRates();
+        var counts = new CountColumn(ranking);
+        String header = " RANK  MOVE  " + counts.formatHeader() + (hasRates ? RATE_FORMAT.formatted("RATE/S") : "  ")
+                + (isTitled ? section.title() : "KEY");
+        var lines = new ArrayList<AttributedString>();
+        lines.add(new AttributedString(header + " ".repeat(Math.max(0, width - header.length())), DEFAULT.inverse()));
+        for (TopK.Entry entry : entries) {
+            String rate = trend.findKeyRate(entry.key()).map(RateBounds::format).orElse("");
+            lines.add(new AttributedStringBuilder()
+                    .append(String.format(Locale.ROOT, "%5d ", entry.rank()))
+                    .append(renderMovement(trend.findRankGain(entry)))
+                    .append("  " + counts.format(entry))
+                    .append(hasRates ? RATE_FORMAT.formatted(rate) : "  ", DEFAULT.foreground(AttributedStyle.CYAN))
+                    .append(escape(entry.key()))
+                    .toAttributedString());
+        }
+        return lines;
+    }
+
+    private static AttributedString renderMovement(OptionalInt rankGain) {
+        int gain = rankGain.orElse(1);
+        String text = rankGain.isEmpty() ? "new" : gain == 0 ? "" : (gain > 0 ? "↑" : "↓") + Math.abs(gain);
+        return new AttributedString(
+                "%5s".formatted(text), DEFAULT.foreground(gain > 0 ? AttributedStyle.GREEN : AttributedStyle.RED));
+    }
+}
