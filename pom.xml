@@ -26,6 +26,7 @@
     <module>simulator</module>
     <module>benchmarks</module>
     <module>cli</module>
+    <module>loadtools</module>
   </modules>
 
   <properties>
@@ -102,6 +103,11 @@
       <dependency>
         <groupId>io.edgetopk</groupId>
         <artifactId>edgetopk-benchmarks</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.edgetopk</groupId>
+        <artifactId>edgetopk-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

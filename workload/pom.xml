@@ -15,10 +15,6 @@
       <artifactId>edgetopk-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.edgetopk</groupId>
-      <artifactId>edgetopk-transport</artifactId>
-    </dependency>
-    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

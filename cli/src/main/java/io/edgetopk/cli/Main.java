@@ -77,11 +77,16 @@ public final class Main {
 
     /** Creates a parser that is fit for {@code args}, with option defaults taken from {@code environment}. */
     static CommandLine createCommandLine(Map<String, String> environment, String... args) {
+        return createCommandLine(selectCommands(args), environment);
+    }
+
+    /** Creates a parser for {@code commands}, with the common options, converters and error reports. */
+    public static CommandLine createCommandLine(List<Class<?>> commands, Map<String, String> environment) {
         var main = new Main();
         var defaults = new OptionDefaults(environment, () -> main.configFile);
         var errorReporter = new ErrorReporter();
         var commandLine = new CommandLine(main);
-        selectCommands(args).forEach(commandLine::addSubcommand);
+        commands.forEach(commandLine::addSubcommand);
         var helpSections = new LinkedHashMap<>(commandLine.getHelpSectionMap());
         helpSections.put(UsageMessageSpec.SECTION_KEY_SYNOPSIS, new Synopsis());
         return commandLine

@@ -1,6 +1,9 @@
 package io.edgetopk.benchmarks.coordinator;
 
 import io.edgetopk.benchmarks.ProcessUsage;
+import io.edgetopk.benchmarks.readload.ReadLoad;
+import io.edgetopk.benchmarks.readload.ReadLoadReport;
+import io.edgetopk.benchmarks.readload.ReadLoadSettings;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.client.api.Admin;
@@ -8,9 +11,6 @@ import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
-import io.edgetopk.workload.readload.ReadLoad;
-import io.edgetopk.workload.readload.ReadLoadReport;
-import io.edgetopk.workload.readload.ReadLoadSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

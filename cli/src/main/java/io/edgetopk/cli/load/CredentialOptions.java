@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The credentials of a command that calls both sites and coordinators. */
-final class CredentialOptions {
+public final class CredentialOptions {
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 

@@ -23,11 +23,8 @@ import picocli.CommandLine.Spec;
         name = "load",
         description = {
             "Replay a seeded workload on a running cluster and check every answer.",
-            "Nodes may fail during the run. The exit code is 1 if a promise was broken. feed, read and check spread a"
-                    + " run over several machines."
-        },
-        synopsisSubcommandLabel = "[COMMAND]",
-        subcommands = {FeedCommand.class, ReadCommand.class, CheckCommand.class, QueryCommand.class})
+            "Nodes may fail during the run. The exit code is 1 if a promise was broken."
+        })
 public final class LoadCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(LoadCommand.class);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);

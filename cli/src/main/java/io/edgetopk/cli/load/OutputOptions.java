@@ -9,7 +9,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** The format in which a report is printed. */
-final class OutputOptions {
+public final class OutputOptions {
     enum Format {
         TEXT,
         JSON
@@ -19,7 +19,7 @@ final class OutputOptions {
     private Format format = Format.TEXT;
 
     /** Prints {@code report} as JSON, or its text form {@code lines}. */
-    void printReport(Object report, List<String> lines, PrintWriter out) throws IOException {
+    public void printReport(Object report, List<String> lines, PrintWriter out) throws IOException {
         if (format == Format.JSON) {
             out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report));
             out.flush();
@@ -33,7 +33,7 @@ final class OutputOptions {
         out.flush();
     }
 
-    static int getExitCode(boolean isPassed) {
+    public static int getExitCode(boolean isPassed) {
         return isPassed ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 }

@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say how a run is judged and reported. */
-final class ReportOptions {
+public final class ReportOptions {
     @Option(
             names = "--max-delay",
             paramLabel = "DURATION",
@@ -36,12 +36,12 @@ final class ReportOptions {
     @Mixin
     private OutputOptions output = new OutputOptions();
 
-    AnalysisSettings createSettings(Duration clockSkew) {
+    public AnalysisSettings createSettings(Duration clockSkew) {
         return new AnalysisSettings(warmup, reportInterval, maxDelay, clockSkew);
     }
 
     /** Prints {@code report}, and returns the exit code. */
-    int printReport(LoadReport report, PrintWriter out) throws IOException {
+    public int printReport(LoadReport report, PrintWriter out) throws IOException {
         List<String> lines = new ArrayList<>(ReportText.formatIntervals(report));
         lines.add("");
         lines.addAll(ReportText.formatSummary(report));

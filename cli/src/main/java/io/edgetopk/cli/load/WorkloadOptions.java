@@ -9,7 +9,7 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The options that define the events of a run, and how they are sent. */
-final class WorkloadOptions {
+public final class WorkloadOptions {
     @Option(names = "--workload", paramLabel = "KIND", description = "${COMPLETION-CANDIDATES}. Default: regional.")
     private WorkloadKind kind = WorkloadKind.REGIONAL;
 
@@ -46,11 +46,11 @@ final class WorkloadOptions {
             description = "Longest wait for the cluster, before the first batch and after the last. Default: 60s.")
     private Duration recoveryTimeout = LoadSettings.DEFAULT_RECOVERY_TIMEOUT;
 
-    Duration getDuration() {
+    public Duration getDuration() {
         return duration;
     }
 
-    LoadSettings createSettings(List<URI> siteUrls, List<URI> coordinatorUrls, CredentialOptions credentials) {
+    public LoadSettings createSettings(List<URI> siteUrls, List<URI> coordinatorUrls, CredentialOptions credentials) {
         var workload = new WorkloadSettings(
                 kind, seed, eventsPerSecond, keyCount, keyBytes, zipfExponent, Math.toIntExact(flashStart.toSeconds()));
         return new LoadSettings(

@@ -12,7 +12,6 @@ import io.edgetopk.cli.cluster.LocalCluster;
 import io.edgetopk.client.api.Json;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,45 +39,10 @@ class LoadCommandIT {
                             "--duration=2s"))
                     .contains("PASSED");
 
-            assertThat(runEdgetopk(
-                            directory,
-                            "load",
-                            "query",
-                            "--coordinator-urls="
-                                    + joinUrls(cluster.getManifest().coordinators()),
-                            "--rate=20",
-                            "--streams=5",
-                            "--warmup=1s",
-                            "--duration=2s"))
-                    .contains("Requests     40 answers", "PASSED");
-
             try (ProgramRun otherSeed =
                     startEdgetopk(directory, "load", "--cluster=data", "--workload=ties", "--seed=2")) {
                 assertThat(otherSeed.waitForError()).contains("events that this workload does not account for");
             }
-        }
-    }
-
-    @Test
-    void checksTheMergedRecordsOfSeparateProcesses() throws Exception {
-        try (LocalCluster cluster = startCluster()) {
-            ClusterManifest manifest = cluster.getManifest();
-            String coordinators = "--coordinator-urls=" + joinUrls(manifest.coordinators());
-            Instant start = Instant.now();
-            try (ProgramRun first = startFeeder(manifest.sites().get(0), coordinators, start);
-                    ProgramRun second = startFeeder(manifest.sites().get(1), coordinators, start)) {
-                runEdgetopk(directory, "load", "read", coordinators, "--duration=10s", "--history=during.gz");
-                first.waitForSuccess();
-                second.waitForSuccess();
-            }
-            runEdgetopk(directory, "load", "read", coordinators, "--duration=6s", "--history=after.gz");
-        }
-
-        assertThat(runEdgetopk(directory, "load", "check", "s1.gz", "s2.gz", "during.gz", "after.gz"))
-                .contains("PASSED");
-        try (ProgramRun withoutOneFeeder = startEdgetopk(directory, "load", "check", "s1.gz", "after.gz")) {
-            assertThat(withoutOneFeeder.waitForExit()).isEqualTo(1);
-            assertThat(withoutOneFeeder.readStdout()).contains("P1: ", "site=s2", "FAILED");
         }
     }
 
@@ -94,22 +58,6 @@ class LoadCommandIT {
                 .coordinatorCount(1)
                 .basePort(0)
                 .build());
-    }
-
-    private ProgramRun startFeeder(ClusterManifest.Node site, String coordinators, Instant start) throws IOException {
-        return startEdgetopk(
-                directory,
-                "load",
-                "feed",
-                "--site-urls=" + site.url(),
-                coordinators,
-                "--sites=2",
-                "--start-at=" + start,
-                "--duration=20s",
-                "--rate=2000",
-                "--workload=flash-crowd",
-                "--flash-start=2s",
-                "--history=" + site.id() + ".gz");
     }
 
     private static String joinUrls(List<ClusterManifest.Node> nodes) {

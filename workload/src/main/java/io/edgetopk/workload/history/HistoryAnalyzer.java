@@ -11,12 +11,9 @@ import io.edgetopk.workload.check.ReplayedEvents;
 import io.edgetopk.workload.check.SavedBatch;
 import io.edgetopk.workload.check.Violation;
 import io.edgetopk.workload.stream.WorkloadKind;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Turns the entries of a run, live or from files, into a {@link LoadReport}. Thread-safe. */
@@ -26,9 +23,6 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
 
     /** Below this rate a site's keepalives alone come close to 1% of its events, so P5 is not checked. */
     private static final long MIN_RATE_FOR_MESSAGE_BOUND = 1000;
-
-    /** The span of history that is read from files while the oracle checks the span before it. */
-    private static final long READ_AHEAD_MS = 5000;
 
     private static final long NO_TIME = Long.MIN_VALUE;
 
@@ -55,28 +49,6 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
         rankingChecker = new RankingChecker(events, threadCount);
         checker = new HistoryChecker(rankingChecker);
         savedEventCounts = new long[run.logs().size()];
-    }
-
-    /** Replays the seeded streams against the history files of all processes of a run. */
-    public static LoadReport analyzeFiles(List<Path> files, AnalysisSettings settings, int threadCount)
-            throws IOException {
-        try (HistoryFiles history = new HistoryFiles(files)) {
-            HistoryAnalyzer analyzer = new HistoryAnalyzer(history.getRun(), settings, threadCount);
-            CompletableFuture<?> checking = CompletableFuture.completedFuture(null);
-            long nextCheckMs = NO_TIME;
-            HistoryEntry entry;
-            while ((entry = history.readEntry()) != null) {
-                analyzer.accept(entry);
-                long timeMs = entry.timeMs();
-                if (timeMs >= nextCheckMs) {
-                    nextCheckMs = timeMs + READ_AHEAD_MS;
-                    checking.join();
-                    checking = CompletableFuture.runAsync(() -> analyzer.checkRankings(timeMs));
-                }
-            }
-            checking.join();
-            return analyzer.finish();
-        }
     }
 
     /** Returns whether {@code answer} is right if each site holds a prefix of its stream. Call it before any entry. */

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Two readers for each coordinator. A subscription receives the versions and gives their delay. A polling loop gives
  * reads with a known start time, which are what can prove that an answer is older or staler than promised.
  */
-final class AnswerReaders {
+public final class AnswerReaders {
     private static final Logger LOG = LoggerFactory.getLogger(AnswerReaders.class);
     private static final long MEAN_POLL_INTERVAL_MS = 250;
 
@@ -29,7 +29,7 @@ final class AnswerReaders {
 
     private AnswerReaders() {}
 
-    static void startReading(
+    public static void startReading(
             Workers workers, List<URI> urls, LoadSettings.ClientFactory clients, Consumer<HistoryEntry> history)
             throws IOException {
         ClientOptions streamOptions =

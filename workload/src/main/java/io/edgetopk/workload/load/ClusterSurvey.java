@@ -21,7 +21,7 @@ import java.util.Optional;
  * @param answer counts all events that {@code sites} hold
  * @param sites the sites to feed
  */
-record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
+public record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
     private static final long POLL_INTERVAL_MS = 200;
 
     /** An answer for thousands of sites takes seconds over a site's link. */
@@ -31,11 +31,12 @@ record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
     private static final Comparator<String> SITE_ORDER =
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
-    /** @param index the index of the site's stream: its rank among all registered sites, by ID */
-    record Site(URI url, int index, SiteStatus status) {}
+    /** A site to feed. {@code index} selects its stream, and is its rank among all registered sites, by ID */
+    public record Site(URI url, int index, SiteStatus status) {}
 
     /** Waits until an answer lists at least {@code minSiteCount} sites, and counts the events of the sites to feed. */
-    static ClusterSurvey fetch(LoadSettings settings, int minSiteCount) throws IOException, InterruptedException {
+    public static ClusterSurvey fetch(LoadSettings settings, int minSiteCount)
+            throws IOException, InterruptedException {
         ClientOptions siteOptions = settings.siteClients()
                 .createBuilder()
                 .retryTimeout(settings.recoveryTimeout())

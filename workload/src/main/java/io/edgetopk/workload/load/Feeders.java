@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** The feeders of all sites of one process. */
-final class Feeders {
+public final class Feeders {
     /** The JDK's HTTP client does all socket I/O of an instance on one thread. */
     private static final int SITES_PER_HTTP_CLIENT = 8;
 
@@ -21,7 +21,7 @@ final class Feeders {
     private final ClusterSurvey survey;
     private final long batchIntervalMs;
 
-    Feeders(LoadSettings settings, ClusterSurvey survey, Consumer<HistoryEntry> history) throws IOException {
+    public Feeders(LoadSettings settings, ClusterSurvey survey, Consumer<HistoryEntry> history) throws IOException {
         this.survey = survey;
         batchIntervalMs = settings.batchInterval().toMillis();
         Workload workload = survey.run().createWorkload();
@@ -46,7 +46,7 @@ final class Feeders {
     }
 
     /** Starts the feeders, with their batches spread over the batch interval. Stream time is 0 at {@code originMs}. */
-    void startFeeding(Workers workers, long originMs) {
+    public void startFeeding(Workers workers, long originMs) {
         long startMs = Math.max(originMs, RunClock.getTimeMs());
         for (int index = 0; index < feeders.size(); index++) {
             SiteFeeder feeder = feeders.get(index);

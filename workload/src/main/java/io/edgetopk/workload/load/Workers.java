@@ -13,10 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs tasks on threads of their own until they are stopped, and records their failures in the history. */
-final class Workers {
+public final class Workers {
     private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
-    interface Task {
+    public interface Task {
         void run() throws IOException, InterruptedException;
     }
 
@@ -26,11 +26,11 @@ final class Workers {
     private volatile boolean isInterrupting;
     private volatile boolean hasFailed;
 
-    Workers(Consumer<HistoryEntry> history) {
+    public Workers(Consumer<HistoryEntry> history) {
         this.history = history;
     }
 
-    void startTask(String name, Task task) {
+    public void startTask(String name, Task task) {
         Thread thread = new Thread(() -> runTask(name, task), name);
         thread.setDaemon(true);
         threads.add(thread);
@@ -55,17 +55,17 @@ final class Workers {
         history.accept(new HistoryEntry.Failure(RunClock.getTimeMs(), message));
     }
 
-    boolean hasFailed() {
+    public boolean hasFailed() {
         return hasFailed;
     }
 
     /** Sleeps until {@code timeMs}, and returns true. Returns false at once when the tasks are asked to stop. */
-    boolean sleepUntil(long timeMs) throws InterruptedException {
+    public boolean sleepUntil(long timeMs) throws InterruptedException {
         return !stopSignal.await(timeMs - RunClock.getTimeMs(), TimeUnit.MILLISECONDS);
     }
 
     /** Lets the tasks finish their current step for at most {@code timeout}, and then interrupts them. */
-    void stopTasks(Duration timeout) throws InterruptedException {
+    public void stopTasks(Duration timeout) throws InterruptedException {
         stopSignal.countDown();
         long deadlineMs = RunClock.getTimeMs() + timeout.toMillis();
         for (Thread thread : threads) {

@@ -1,0 +1,22 @@
+package io.edgetopk.loadtools;
+
+import io.edgetopk.cli.Main;
+import java.util.List;
+import picocli.CommandLine;
+
+/** The program that {@code loadtools/run} starts. It has the option syntax of {@code edgetopk}. */
+public final class LoadTools {
+    private LoadTools() {}
+
+    public static void main(String[] args) {
+        System.exit(createCommandLine().execute(args));
+    }
+
+    static CommandLine createCommandLine() {
+        List<Class<?>> commands = List.of(FeedCommand.class, ReadCommand.class, CheckCommand.class, QueryCommand.class);
+        CommandLine commandLine =
+                Main.createCommandLine(commands, System.getenv()).setCommandName("loadtools/run");
+        commandLine.getCommandSpec().usageMessage().description("Load tests on several machines, and read load.");
+        return commandLine;
+    }
+}
