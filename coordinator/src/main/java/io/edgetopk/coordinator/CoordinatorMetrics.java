@@ -73,6 +73,18 @@ final class CoordinatorMetrics {
                         .count());
         addSiteGauge("edgetopk_answer_site_stale", "1 if the site is stale.", site -> site.stale() ? 1 : 0);
         addSiteGauge(
+                "edgetopk_site_unreachable",
+                "1 if the leader receives no reports from the site.",
+                site -> site.reachable() ? 0 : 1);
+        addSiteGauge(
+                "edgetopk_site_late",
+                "1 if the site reports, but is stale although the answer is not blocked.",
+                site -> site.reachable()
+                                && site.stale()
+                                && getAnswer().orElseThrow().status() != Answer.Status.BLOCKED
+                        ? 1
+                        : 0);
+        addSiteGauge(
                 "edgetopk_answer_site_lag_seconds",
                 "Age of the site's watermark when the latest version was made; NaN if it is unknown.",
                 site -> site.lagMs() < 0 ? Double.NaN : site.lagMs() / 1e3);
@@ -123,6 +135,10 @@ final class CoordinatorMetrics {
                 "edgetopk_raft_term",
                 "The Raft term.",
                 () -> replica.getLeadership().term());
+        metrics.addGauge(
+                "edgetopk_coordinator_disk_free_bytes",
+                "Free space for the data directory. Below 64 MiB the replica stops serving.",
+                replica::getFreeDiskBytes);
         metrics.addGauge("edgetopk_raft_applied_index", "The last applied log index.", replica::getAppliedIndex);
         metrics.addGauge(
                 "edgetopk_raft_members",

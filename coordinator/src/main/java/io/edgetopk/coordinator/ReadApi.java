@@ -44,7 +44,16 @@ final class ReadApi {
                 .orElse(Long.MIN_VALUE);
         Response plainResponse = Response.eventStream(stream -> streams.addStream(stream, lastSeenVersion));
         Response response = request.acceptsGzip() ? plainResponse.withGzipEncoding() : plainResponse;
-        return readAnswer(AppliedState::answer).thenApply(answer -> response);
+        return readAnswer(AppliedState::answer).thenApply(answer -> {
+            if (lastSeenVersion > answer.getVersion()) {
+                throw new HttpException(
+                        409,
+                        "version_ahead",
+                        "Last-Event-ID=" + lastSeenVersion + " is above the current version=" + answer.getVersion()
+                                + ", so it is from another ranking or cluster: reconnect without it");
+            }
+            return response;
+        });
     }
 
     private CompletableFuture<PublishedAnswer> readAnswer(Function<AppliedState, @Nullable PublishedAnswer> selector) {

@@ -113,6 +113,9 @@ class CoordinatorServerTest {
             assertThat(cluster.sendGet("c1", "/metrics").body())
                     .contains(
                             "edgetopk_sites_unreachable 1.0",
+                            "edgetopk_site_unreachable{site=\"s1\"} 0.0",
+                            "edgetopk_site_unreachable{site=\"s2\"} 1.0",
+                            "edgetopk_site_late{site=\"s2\"} 0.0",
                             "edgetopk_answer_site_stale{site=\"s2\"} 1.0",
                             "edgetopk_answer_events 7.0");
 
@@ -182,6 +185,11 @@ class CoordinatorServerTest {
             assertError(cluster.sendPost("c1", "/v1/admin/force-recovery", ""), 409, "recovered already");
             cluster.awaitAnswer("c1", TOPK, answer -> true);
             assertThat(cluster.sendGet("c1", "/readyz").statusCode()).isEqualTo(200);
+            assertError(
+                    sendRequest(cluster.createRequest("c1", TOPK + "/stream", READ_TOKEN)
+                            .header("Last-Event-ID", Long.toString(Long.MAX_VALUE))),
+                    409,
+                    "version_ahead");
             var compressed = cluster.createRequest("c1", TOPK, READ_TOKEN).header("Accept-Encoding", "br, gzip;q=0.5");
             try (var body = new GZIPInputStream(
                     HTTP.send(compressed.build(), BodyHandlers.ofInputStream()).body())) {

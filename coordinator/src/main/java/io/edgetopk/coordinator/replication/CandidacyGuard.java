@@ -1,12 +1,11 @@
 package io.edgetopk.coordinator.replication;
 
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a replica from standing for election while its log's membership lacks it, because Ratis closes such a
+ * Keeps a replica from starting an election while its log's membership lacks it, because Ratis closes such a
  * candidate. The group can need its vote: it may be joining, or its removal may never commit.
  */
 final class CandidacyGuard {
@@ -26,7 +25,7 @@ final class CandidacyGuard {
 
     /** Call it before the restart gate opens, which is when the old membership can arrive. */
     synchronized void handleReports(ReplicaReport self, Collection<ReplicaReport> peers) {
-        Map<String, String> previous = self.memberships().get(self.memberships().size() - 1);
+        Map<String, String> previous = self.membership().previous();
         hasBetterCandidate = peers.stream()
                 .anyMatch(peer ->
                         previous.containsKey(peer.id()) && peer.lastEntry().compareTo(self.lastEntry()) >= 0);
@@ -35,19 +34,19 @@ final class CandidacyGuard {
                 && !self.isRecovered()
                 && !newest.collectMembers().containsKey(selfId)) {
             excludedAt = newest.lastEntry();
-            updateElections();
+            node.setElectionsPaused(true);
         }
     }
 
     /** An empty log has the configured peers as its membership, so the log must have passed the exclusion too. */
-    synchronized void updateElections() {
-        List<Map<String, String>> memberships = node.getMemberships();
-        boolean isMember = memberships.get(0).containsKey(selfId);
+    synchronized void updateElections(boolean canWrite) {
+        Membership membership = node.getMembership();
+        boolean isMember = membership.current().containsKey(selfId);
         if (excludedAt != null && isMember && node.getLastEntry().compareTo(excludedAt) > 0) {
             excludedAt = null;
         }
         // Members that lack the addition refuse this replica, while each pre-vote resets the timers of the others.
-        boolean isBeingAdded = !memberships.get(memberships.size() - 1).containsKey(selfId);
-        node.setElectionsPaused(!isMember || excludedAt != null || (isBeingAdded && hasBetterCandidate));
+        boolean isBeingAdded = !membership.previous().containsKey(selfId);
+        node.setElectionsPaused(!canWrite || !isMember || excludedAt != null || (isBeingAdded && hasBetterCandidate));
     }
 }

@@ -1,25 +1,39 @@
 package io.edgetopk.coordinator.replication;
 
 import java.lang.reflect.Method;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.LifeCycle;
 
 /**
- * Pauses and resumes a replica's candidacy, and keeps it a voter meanwhile. Two states of Ratis end only at a leader's
- * append, so a group that needs this replica for its election would never have one. No public method ends them.
+ * Role changes for which Ratis has no public method. Some of its states end only at a leader's append, so a group that
+ * needs this replica for its election would never have a leader.
  */
 final class ElectionSwitch {
     private final RaftServer.Division division;
     private final Consumer<Boolean> setPausedInRatis;
+    private final long maxCandidacyMs;
+    private final Method startAsPeer;
+    private final Method changeToFollower;
     private boolean isPaused;
+    private long candidacyTerm = -1;
+    private long candidacyStartMs;
 
-    /** @param setPausedInRatis blocks until Ratis has set its flag */
-    ElectionSwitch(RaftServer.Division division, Consumer<Boolean> setPausedInRatis) {
+    /**
+     * Resolves the private methods, so that another version of Ratis fails the start and not a later election.
+     *
+     * @param setPausedInRatis blocks until Ratis has set its flag
+     * @param maxCandidacyMs longer than an election lasts
+     */
+    ElectionSwitch(RaftServer.Division division, Consumer<Boolean> setPausedInRatis, long maxCandidacyMs) {
         this.division = division;
         this.setPausedInRatis = setPausedInRatis;
+        this.maxCandidacyMs = maxCandidacyMs;
+        startAsPeer = resolveMethod("startAsPeer", RaftPeerRole.class);
+        changeToFollower = resolveMethod("changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
     }
 
     /** A replica that restarts during its addition or removal stays in STARTING, where it refuses votes. */
@@ -27,7 +41,7 @@ final class ElectionSwitch {
         // The division's lock holds back the election timer until the elections are paused.
         synchronized (division) {
             if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
-                callPrivateMethod("startAsPeer", List.of(RaftPeerRole.class), RaftPeerRole.FOLLOWER);
+                invokeMethod(startAsPeer, RaftPeerRole.FOLLOWER);
                 setPaused(true);
             }
         }
@@ -35,30 +49,52 @@ final class ElectionSwitch {
 
     /** A timer that expires during a pause leaves a candidate that holds no election, so a resume restarts the timer. */
     synchronized void setPaused(boolean shouldPause) {
-        if (shouldPause == isPaused) {
-            return;
-        }
-        setPausedInRatis.accept(shouldPause);
-        isPaused = shouldPause;
-        synchronized (division) {
-            if (!isPaused && division.getInfo().isCandidate()) {
-                callPrivateMethod(
-                        "changeToFollowerAndPersistMetadata",
-                        List.of(long.class, boolean.class, Object.class),
-                        division.getInfo().getCurrentTerm(),
-                        false,
-                        "elections resumed");
+        if (shouldPause != isPaused) {
+            setPausedInRatis.accept(shouldPause);
+            isPaused = shouldPause;
+            if (!isPaused) {
+                becomeFollowerIf(DivisionInfo::isCandidate, "elections resumed");
             }
         }
     }
 
-    private void callPrivateMethod(String name, List<Class<?>> parameterTypes, Object... arguments) {
+    /** Call it periodically. A candidate that fails to write its term never holds another election (RATIS-2645). */
+    synchronized void restartStalledCandidate() {
+        DivisionInfo info = division.getInfo();
+        long term = info.isCandidate() && !isPaused ? info.getCurrentTerm() : -1;
+        long nowMs = MonotonicClock.getNowMs();
+        if (term != candidacyTerm) {
+            candidacyTerm = term;
+            candidacyStartMs = nowMs;
+        } else if (term >= 0 && nowMs - candidacyStartMs > maxCandidacyMs) {
+            becomeFollowerIf(DivisionInfo::isCandidate, "election stalled");
+        }
+    }
+
+    /** Keeps the term, and so writes nothing. */
+    void becomeFollowerIf(Predicate<DivisionInfo> condition, String reason) {
+        synchronized (division) {
+            if (condition.test(division.getInfo())) {
+                invokeMethod(changeToFollower, division.getInfo().getCurrentTerm(), false, reason);
+            }
+        }
+    }
+
+    private Method resolveMethod(String name, Class<?>... parameterTypes) {
         try {
-            Method method = division.getClass().getDeclaredMethod(name, parameterTypes.toArray(Class<?>[]::new));
+            Method method = division.getClass().getDeclaredMethod(name, parameterTypes);
             method.setAccessible(true);
+            return method;
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError("this version of Ratis has no method " + name + " in " + division.getClass(), e);
+        }
+    }
+
+    private void invokeMethod(Method method, Object... arguments) {
+        try {
             method.invoke(division, arguments);
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot call " + name + " of " + division.getClass(), e);
+            throw new IllegalStateException("cannot call " + method, e);
         }
     }
 }

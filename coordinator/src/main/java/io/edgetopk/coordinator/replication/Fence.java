@@ -3,15 +3,14 @@ package io.edgetopk.coordinator.replication;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * An upper bound on all that a replica can have promised before it restarted, learned from its peers because its own
- * disk may be empty or old. A replica that obeys the bound breaks none of those promises. docs/internals/replication.md has the
- * argument.
+ * An upper bound on the votes and acknowledgements that a replica sent before it restarted, learned from its peers
+ * because its own disk may be empty or old. A replica within the bound contradicts none of them.
+ * docs/internals/replication.md has the argument.
  *
  * @param term the replica voted in no later term
  * @param lastEntry a log that ends here or later holds each committed entry that the replica acknowledged
@@ -24,21 +23,21 @@ public record Fence(long term, LogPosition lastEntry) {
      * @param mayOmitPeers whether every election that began before the restart has ended
      */
     static Optional<Fence> derive(ReplicaReport self, Collection<ReplicaReport> peers, boolean mayOmitPeers) {
-        Fence fence = cover(self, peers);
-        List<Map<String, String>> memberships = findNewest(self, peers).memberships();
+        Fence fence = coverReports(self, peers);
+        Membership membership = findNewest(self, peers).membership();
         // A group of two can grow to three in a term that one member only voted in, and then commit without that
         // member.
         boolean mayHaveUnknownMember =
-                memberships.size() == 1 && memberships.get(0).size() == 2 && fence.lastEntry.term() < fence.term;
+                !membership.isChanging() && membership.current().size() == 2 && fence.lastEntry.term() < fence.term;
         boolean isProved = !mayHaveUnknownMember
-                && memberships.stream()
-                        .allMatch(membership -> includesAllMembers(membership.keySet(), self, peers)
-                                || (mayOmitPeers && intersectsEveryQuorum(membership.keySet(), peers, fence.term())));
+                && membership.getConfigurations().stream()
+                        .allMatch(members -> includesAllMembers(members.keySet(), self, peers)
+                                || (mayOmitPeers && intersectsEveryQuorum(members.keySet(), peers, fence.term())));
         return isProved ? Optional.of(fence) : Optional.empty();
     }
 
     /** Returns the lowest fence that covers the reports, however few they are. */
-    static Fence cover(ReplicaReport self, Collection<ReplicaReport> peers) {
+    static Fence coverReports(ReplicaReport self, Collection<ReplicaReport> peers) {
         long term = peers.stream().mapToLong(ReplicaReport::term).reduce(self.term(), Math::max);
         return new Fence(term, findNewest(self, peers).lastEntry());
     }
@@ -54,7 +53,7 @@ public record Fence(long term, LogPosition lastEntry) {
         return leaderTerm >= term;
     }
 
-    /** A pre-vote binds nobody and carries the candidate's old term, so only its log is checked. */
+    /** A pre-vote changes no state and carries the candidate's old term, so only its log is checked. */
     boolean allowsCandidate(boolean isPreVote, long candidateTerm, LogPosition candidateLastEntry) {
         return (isPreVote || candidateTerm > term) && candidateLastEntry.compareTo(lastEntry) >= 0;
     }

@@ -37,7 +37,7 @@ final class MembershipChange {
         this.node = node;
         this.monitor = monitor;
         this.leader = leader;
-        this.current = leader.memberships().get(0);
+        this.current = leader.membership().current();
         this.requested = requested;
     }
 
@@ -95,7 +95,7 @@ final class MembershipChange {
                 requested.keySet(),
                 Comparator.<String, Boolean>comparing(id -> !current.containsKey(id) || reachableIds.contains(id))
                         .thenComparing(current::containsKey));
-        // A transfer fails if the leader appends a commit marker after it has told the successor to stand.
+        // A transfer fails if the leader appends a commit marker after it has told the successor to start an election.
         return Futures.retryOnFailure(
                 () -> node.getLeadership().isSelf()
                         ? node.transferLeadership(successorId).thenCompose(ignored -> sendRequest.get())
@@ -125,7 +125,7 @@ final class MembershipChange {
                         + " ms: " + Futures.unwrapError(error).getMessage()));
     }
 
-    /** Raft would take the logs of two groups for one wherever their terms and indexes coincide. */
+    /** Raft would treat the logs of two groups as identical wherever their terms and indexes coincide. */
     private Optional<String> describeForeignGroup(ReplicaReport added) {
         boolean isForeign = added.originEpochMs() == 0
                 ? Collections.disjoint(added.collectMembers().keySet(), current.keySet())

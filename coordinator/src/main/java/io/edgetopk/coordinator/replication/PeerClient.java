@@ -34,7 +34,7 @@ final class PeerClient implements AutoCloseable {
         if (isClosed) {
             return Futures.failAsUnavailable("the replica is closed");
         }
-        ManagedChannel channel = channels.computeIfAbsent(address, this::openChannel);
+        ManagedChannel channel = getChannel(address);
         if (method.equals(PeerMethods.PROBE)) {
             // gRPC would wait up to two minutes between connection attempts; the probes set the pace instead.
             channel.resetConnectBackoff();
@@ -59,6 +59,10 @@ final class PeerClient implements AutoCloseable {
             public void onCompleted() {}
         });
         return result;
+    }
+
+    synchronized ManagedChannel getChannel(String address) {
+        return channels.computeIfAbsent(address, this::openChannel);
     }
 
     /** Makes the next call use a new connection, because the current one may be dead without a reset. */

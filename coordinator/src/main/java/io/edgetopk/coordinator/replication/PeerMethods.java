@@ -29,13 +29,13 @@ final class PeerMethods {
             describeMethod("Submit", byte[].class, CommitResult.class);
 
     /** Changes the membership on the leader. */
-    static final MethodDescriptor<Membership, CommitResult> SET_MEMBERS =
-            describeMethod("SetMembers", Membership.class, CommitResult.class);
+    static final MethodDescriptor<MembershipRequest, CommitResult> SET_MEMBERS =
+            describeMethod("SetMembers", MembershipRequest.class, CommitResult.class);
 
     /** Takes the id of the replica that the caller expects. */
     static final MethodDescriptor<String, ReadState> READ = describeMethod("Read", String.class, ReadState.class);
 
-    record Membership(Map<String, String> addresses) {}
+    record MembershipRequest(Map<String, String> addresses) {}
 
     /**
      * A replica's part of a {@link ReadIndex}. A follower fills in {@code term} only.
@@ -51,7 +51,7 @@ final class PeerMethods {
             Function<String, CompletableFuture<ReplicaReport>> probe,
             Function<String, CompletableFuture<ReadState>> read,
             Function<byte[], CompletableFuture<CommitResult>> submit,
-            Function<Membership, CompletableFuture<CommitResult>> setMembers) {
+            Function<MembershipRequest, CompletableFuture<CommitResult>> setMembers) {
         return ServerServiceDefinition.builder(SERVICE_NAME)
                 .addMethod(PROBE, createHandler(probe))
                 .addMethod(READ, createHandler(read))

@@ -68,28 +68,34 @@ final class RaftNode implements Closeable {
             ReplicaSettings settings,
             Path raftDirectory,
             ReplicatedStateMachine delegate,
-            Runnable onRoleChanged,
             GrpcServices.Customizer customizer)
             throws IOException {
         ExitUtils.disableSystemExit();
         configuredAddresses = settings.peers();
-        stateMachine = new RatisStateMachine(
-                delegate, settings.snapshotThresholdBytes(), onRoleChanged, this::requestSnapshot);
+        stateMachine = new RatisStateMachine(delegate, settings.snapshotThresholdBytes(), this::requestSnapshot);
+        var appendGuard = new AppendGuard(this::getDivision, settings.getRequestTimeoutMs());
+        // The interceptor that is added first runs last.
+        GrpcServices.Customizer guardedCustomizer =
+                (builder, types) -> customizer.customize(builder.intercept(appendGuard), types);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(settings.id()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(settings.peers())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisConfiguration.createProperties(settings, raftDirectory))
-                .setParameters(RatisConfiguration.createParameters(settings, customizer))
+                .setParameters(RatisConfiguration.createParameters(settings, guardedCustomizer))
                 .setStateMachine(stateMachine)
                 .build();
         division = server.getDivision(GROUP_ID);
-        electionSwitch = new ElectionSwitch(division, this::submitElectionPause);
+        electionSwitch = new ElectionSwitch(division, this::submitElectionPause, settings.getRequestTimeoutMs());
     }
 
     void start() throws IOException {
         server.start();
         electionSwitch.finishStart();
+    }
+
+    RaftServer.Division getDivision() {
+        return division;
     }
 
     boolean isAlive() {
@@ -124,10 +130,10 @@ final class RaftNode implements Closeable {
     }
 
     /**
-     * Returns the current membership, followed by the previous one during a change. A new leader's first entry drops the
-     * previous one from Ratis's view, although it can still elect and commit, so the uncommitted entries are searched too.
+     * A new leader's first entry drops the previous membership from Ratis's view, although it can still elect and
+     * commit, so the uncommitted entries are searched too.
      */
-    List<Map<String, String>> getMemberships() {
+    Membership getMembership() {
         long commitIndex = division.getRaftLog().getLastCommittedIndex();
         RaftConfiguration configuration = division.getRaftConf();
         Collection<RaftPeer> previous = configuration.getPreviousPeers();
@@ -135,7 +141,7 @@ final class RaftNode implements Closeable {
             previous = readPreviousPeers(index);
         }
         Map<String, String> current = toAddresses(configuration.getCurrentPeers());
-        return previous.isEmpty() ? List.of(current) : List.of(current, toAddresses(previous));
+        return new Membership(current, previous.isEmpty() ? current : toAddresses(previous));
     }
 
     CompletableFuture<Void> awaitApplied(long logIndex) {
@@ -160,7 +166,8 @@ final class RaftNode implements Closeable {
                 .setGroupId(GROUP_ID)
                 .setCallId(CallId.getAndIncrement())
                 .setType(RaftClientRequest.writeRequestType())
-                .setMessage(RatisStateMachine.createEntry(command))
+                .setMessage(
+                        RatisStateMachine.createEntry(MonotonicClock.getNowMs(), System.currentTimeMillis(), command))
                 .build()));
     }
 
@@ -193,9 +200,15 @@ final class RaftNode implements Closeable {
                         && follower.getLastRpcElapsedTimeMs() <= maxAgeMs);
     }
 
-    /** Sets whether this replica starts no election when the leader is silent. Blocks. */
+    /** Sets whether this replica starts no election when the leader is silent. Call it periodically. Blocks. */
     void setElectionsPaused(boolean isPaused) {
         electionSwitch.setPaused(isPaused);
+        electionSwitch.restartStalledCandidate();
+    }
+
+    /** Gives up the leadership, if this replica has it. */
+    void stepDown(String reason) {
+        electionSwitch.becomeFollowerIf(DivisionInfo::isLeader, reason);
     }
 
     /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
@@ -204,7 +217,7 @@ final class RaftNode implements Closeable {
     }
 
     /**
-     * Sends a pre-vote for an empty log, which binds nobody. Followers have no other reason to talk to each other, so
+     * Sends a pre-vote for an empty log, which changes no state. Followers have no other reason to talk to each other, so
      * the first election would otherwise pay for the TLS handshake and for class loading. Blocks.
      */
     void warmUpVotePath(String peerId) {

@@ -11,6 +11,8 @@ import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
@@ -33,7 +35,14 @@ final class RatisConfiguration {
 
     static Parameters createParameters(ReplicaSettings settings, GrpcServices.Customizer customizer) {
         var parameters = new Parameters();
-        GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(settings.keyManager(), settings.trustManager(), true));
+        GrpcTlsConfig tls = GrpcTlsConfig.newBuilder()
+                .setKeyManager(settings.keyManager())
+                .setTrustManager(settings.trustManager())
+                .setMutualTls(true)
+                // The native library does not load from a temporary directory that is mounted noexec.
+                .setSslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+                .build();
+        GrpcConfigKeys.TLS.setConf(parameters, tls);
         GrpcConfigKeys.Server.setServicesCustomizer(parameters, customizer);
         return parameters;
     }
@@ -42,7 +51,7 @@ final class RatisConfiguration {
         TimeDuration maxElectionTimeout = toDuration(settings.getMaxElectionTimeoutMs());
         Rpc.setTimeoutMin(properties, toDuration(settings.electionTimeoutMs()));
         Rpc.setTimeoutMax(properties, maxElectionTimeout);
-        // By default a leader that lost its majority stands for no election for 10 s.
+        // By default a leader that lost its majority starts no election for 10 s.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, maxElectionTimeout);
         // By default a pause of 60 s closes the server.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
@@ -54,6 +63,8 @@ final class RatisConfiguration {
     }
 
     private static void configureLog(RaftProperties properties) {
+        // By default a follower appends on another thread, outside the lock of AppendGuard.
+        Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, toSize(MAX_ENTRY_MIB));
         Log.setWriteBufferSize(properties, toSize(MAX_ENTRY_MIB + 1));
         Log.setSegmentSizeMax(properties, toSize(MAX_ENTRY_MIB));

@@ -3,7 +3,6 @@ package io.edgetopk.coordinator.replication;
 import io.edgetopk.coordinator.replication.SnapshotStore.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +15,6 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftGroupMemberId;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -57,7 +54,6 @@ final class RatisStateMachine extends BaseStateMachine {
     private final NavigableMap<Long, CompletableFuture<Void>> indexWaiters = new ConcurrentSkipListMap<>();
     private final ReplicatedStateMachine delegate;
     private final long snapshotThresholdBytes;
-    private final Runnable onRoleChanged;
     private final Runnable requestSnapshot;
     private Future<?> pendingSnapshot = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
@@ -67,23 +63,17 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile long originEpochMs;
     private volatile boolean isPaused;
 
-    RatisStateMachine(
-            ReplicatedStateMachine delegate,
-            long snapshotThresholdBytes,
-            Runnable onRoleChanged,
-            Runnable requestSnapshot) {
+    RatisStateMachine(ReplicatedStateMachine delegate, long snapshotThresholdBytes, Runnable requestSnapshot) {
         this.delegate = delegate;
         this.snapshotThresholdBytes = snapshotThresholdBytes;
-        this.onRoleChanged = onRoleChanged;
         this.requestSnapshot = requestSnapshot;
     }
 
-    /** Returns the entry for {@code command}, stamped with the clocks of this process. */
-    static Message createEntry(byte[] command) {
+    static Message createEntry(long monotonicMs, long epochMs, byte[] command) {
         ByteBuffer entry = ByteBuffer.allocate(ENTRY_HEADER_BYTES + command.length)
                 .put(FORMAT_VERSION)
-                .putLong(MonotonicClock.getNowMs())
-                .putLong(System.currentTimeMillis())
+                .putLong(monotonicMs)
+                .putLong(epochMs)
                 .put(command);
         return Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.array()));
     }
@@ -160,21 +150,6 @@ final class RatisStateMachine extends BaseStateMachine {
     public void notifyTermIndexUpdated(long term, long index) {
         super.notifyTermIndexUpdated(term, index);
         completeIndexWaiters();
-    }
-
-    @Override
-    public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId leaderId) {
-        onRoleChanged.run();
-    }
-
-    @Override
-    public void notifyLeaderReady() {
-        onRoleChanged.run();
-    }
-
-    @Override
-    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
-        onRoleChanged.run();
     }
 
     @Override

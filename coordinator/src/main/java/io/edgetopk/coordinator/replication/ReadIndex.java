@@ -48,9 +48,10 @@ final class ReadIndex {
             // As a follower, this replica may have applied a command that the new leader has not.
             return Futures.failAsUnavailable("replica " + settings.id() + " no longer leads");
         }
-        List<Map<String, String>> memberships = node.getMemberships();
-        List<String> members =
-                memberships.size() == 1 ? List.copyOf(memberships.get(0).keySet()) : List.of();
+        Membership membership = node.getMembership();
+        List<String> members = membership.isChanging()
+                ? List.of()
+                : List.copyOf(membership.current().keySet());
         return CompletableFuture.completedFuture(new ReadState(leadership.term(), lastCommandIndex, nowMs, members));
     }
 
@@ -60,7 +61,7 @@ final class ReadIndex {
      * @return empty if the membership is changing, which proves nothing
      */
     CompletableFuture<Optional<ReadPoint>> awaitReadPoint(long term, String leaderId) {
-        Map<String, String> members = node.getMemberships().get(0);
+        Map<String, String> members = node.getMembership().current();
         if (!members.containsKey(leaderId) || !members.containsKey(settings.id())) {
             return CompletableFuture.completedFuture(Optional.empty());
         }

@@ -83,12 +83,12 @@ final class Recovery {
                 isRecovered ? Optional.of("has recovered already") : describeOriginConflict(self, peers);
         if (refusal.isEmpty()) {
             LOG.warn("An operator forced recovery with the reports of {} peers", peers.size());
-            installFence(Fence.cover(self, peers));
+            installFence(Fence.coverReports(self, peers));
         }
         return refusal.map(reason -> "replica " + self.id() + " " + reason);
     }
 
-    /** Raft would take the logs of two groups for one wherever their terms and indexes coincide. */
+    /** Raft would treat the logs of two groups as identical wherever their terms and indexes coincide. */
     private static Optional<String> describeOriginConflict(ReplicaReport self, Collection<ReplicaReport> peers) {
         var origins = new TreeMap<String, Instant>();
         Stream.concat(Stream.of(self), peers.stream())

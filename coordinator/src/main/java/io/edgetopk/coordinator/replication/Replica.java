@@ -1,7 +1,7 @@
 package io.edgetopk.coordinator.replication;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.edgetopk.coordinator.replication.PeerMethods.Membership;
+import io.edgetopk.coordinator.replication.PeerMethods.MembershipRequest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,7 +22,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
@@ -35,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * with {@link UnavailableException}; a command whose future failed may still be committed.
  */
 public final class Replica implements Closeable {
-    /** Ratis reports a new leader, but not the loss of the old one on a follower. */
-    private static final long LEADERSHIP_POLL_MS = 25;
+    /** Ratis has no callback for a follower's loss of its leader. This adds at most 1% to a failover. */
+    private static final long LEADERSHIP_POLL_MS = 10;
 
     private static final long RECOVERY_PROBE_INTERVAL_MS = 100;
     private static final long PROBE_INTERVAL_MS = 1_000;
@@ -52,6 +54,8 @@ public final class Replica implements Closeable {
     private final RestartGate gate = new RestartGate(this::fetchCandidateFence);
     private final SharedBarrier<Long> barrier = new SharedBarrier<>(this::commitBarrier, Runnable::run);
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
+    private final ProgressWatchdog watchdog = new ProgressWatchdog();
+    private final DiskSpaceMonitor diskSpace;
     private final Recovery recovery;
     private final RaftNode node;
     private final CandidacyGuard candidacyGuard;
@@ -73,7 +77,12 @@ public final class Replica implements Closeable {
      */
     public Replica(ReplicaSettings settings, ReplicatedStateMachine stateMachine, Supplier<JsonNode> details)
             throws IOException {
-        this(settings, stateMachine, details, List.of());
+        this(
+                settings,
+                stateMachine,
+                details,
+                List.of(),
+                settings.dataDirectory().toFile()::getUsableSpace);
     }
 
     /** @param interceptors see each request from a peer before the restart gate does */
@@ -81,19 +90,20 @@ public final class Replica implements Closeable {
             ReplicaSettings settings,
             ReplicatedStateMachine stateMachine,
             Supplier<JsonNode> details,
-            List<ServerInterceptor> interceptors)
+            List<ServerInterceptor> interceptors,
+            LongSupplier measureFreeBytes)
             throws IOException {
         this.settings = settings;
         this.stateMachine = stateMachine;
         this.details = details;
         client = new PeerClient(settings);
         directory = DataDirectory.open(settings.dataDirectory(), settings.id());
+        diskSpace = new DiskSpaceMonitor(settings.dataDirectory(), measureFreeBytes);
         recovery = new Recovery(gate, settings);
         node = new RaftNode(
                 settings,
                 directory.getRaftDirectory(),
                 stateMachine,
-                () -> leadershipThread.execute(this::refreshLeadership),
                 (builder, types) -> addServices(builder, interceptors));
         candidacyGuard = new CandidacyGuard(node, settings.id());
         monitor = new PeerMonitor(settings, node, client, blockingExecutor);
@@ -134,6 +144,10 @@ public final class Replica implements Closeable {
                         : Optional.of("replica " + settings.id() + " is catching up"));
     }
 
+    public long getFreeDiskBytes() {
+        return diskSpace.getFreeBytes();
+    }
+
     public long getAppliedIndex() {
         return node.getAppliedIndex();
     }
@@ -149,7 +163,7 @@ public final class Replica implements Closeable {
                 current.isSelf(),
                 recovery.isRecovered(),
                 gate.getFence(),
-                node.getMemberships(),
+                node.getMembership(),
                 new FeatureLevels(stateMachine.getSupportedFeatureLevel(), stateMachine.getFeatureLevel()),
                 details.get());
     }
@@ -177,7 +191,9 @@ public final class Replica implements Closeable {
      */
     public CompletableFuture<Optional<ReadPoint>> awaitReadPoint() {
         Leadership current = leadership;
-        return current.leaderId() == null || !recovery.isRecovered()
+        return current.leaderId() == null
+                        || !recovery.isRecovered()
+                        || diskSpace.findShortage().isPresent()
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : limitRead(readIndex.awaitReadPoint(current.term(), current.leaderId()));
     }
@@ -190,7 +206,10 @@ public final class Replica implements Closeable {
     /** Replaces the membership with {@code addresses}. The added replicas must be running. */
     public CompletableFuture<CommitResult> setMembers(Map<String, String> addresses) {
         return callLeader(
-                PeerMethods.SET_MEMBERS, new Membership(addresses), this::changeMembership, MEMBERSHIP_TIMEOUT_MS);
+                PeerMethods.SET_MEMBERS,
+                new MembershipRequest(addresses),
+                this::changeMembership,
+                MEMBERSHIP_TIMEOUT_MS);
     }
 
     /**
@@ -229,14 +248,23 @@ public final class Replica implements Closeable {
                         expectedId -> readIndex.describeSelf(expectedId),
                         this::proposeCommand,
                         this::changeMembership))
-                .intercept(gate);
+                .intercept(new RequestFilter(this::findRefusal));
         interceptors.forEach(builder::intercept);
         return builder;
     }
 
-    private CompletableFuture<CommitResult> changeMembership(Membership membership) {
-        LOG.info("Changing the replicas to {}", membership.addresses());
-        var change = new MembershipChange(node, monitor, createReport(), membership.addresses());
+    /** Only Raft's own requests are Protocol Buffers messages, so probes still pass on a full disk. */
+    private Optional<String> findRefusal(Object request) {
+        return diskSpace
+                .findShortage()
+                .filter(reason -> request instanceof MessageLite)
+                .map(reason -> "replica " + settings.id() + " " + reason)
+                .or(() -> gate.findRefusal(request));
+    }
+
+    private CompletableFuture<CommitResult> changeMembership(MembershipRequest request) {
+        LOG.info("Changing the replicas to {}", request.addresses());
+        var change = new MembershipChange(node, monitor, createReport(), request.addresses());
         return Futures.limitDuration(change.run(this::setMembers), MEMBERSHIP_TIMEOUT_MS, "the membership change");
     }
 
@@ -261,7 +289,9 @@ public final class Replica implements Closeable {
 
     /** Returns why no request can be sent to a leader. */
     private Optional<String> findNoLeaderReason(Leadership current) {
-        return recovery.getWaitReason()
+        return diskSpace
+                .findShortage()
+                .or(recovery::getWaitReason)
                 .or(() -> isLeaving() ? Optional.of("is being removed from the group") : Optional.empty())
                 .or(() -> current.leaderId() == null
                         ? Optional.of("knows no leader in term " + current.term())
@@ -271,9 +301,9 @@ public final class Replica implements Closeable {
 
     /** The joint membership is the last entry that a removed replica receives, so this stays true for it. */
     private boolean isLeaving() {
-        List<Map<String, String>> memberships = node.getMemberships();
-        return !memberships.get(0).containsKey(settings.id())
-                && memberships.get(memberships.size() - 1).containsKey(settings.id());
+        Membership membership = node.getMembership();
+        return !membership.current().containsKey(settings.id())
+                && membership.previous().containsKey(settings.id());
     }
 
     private CompletableFuture<Long> commitBarrier() {
@@ -296,13 +326,14 @@ public final class Replica implements Closeable {
     }
 
     private void refreshLeadership() {
-        if (!node.isAlive() && !isClosed) {
+        if (!node.isAlive()) {
             leadershipThread.shutdown();
-            stateMachine.handleFatalError(
-                    new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed"));
-            return;
+            throw new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed");
         }
-        candidacyGuard.updateElections();
+        diskSpace.refresh();
+        Optional<String> shortage = diskSpace.findShortage();
+        candidacyGuard.updateElections(shortage.isEmpty());
+        shortage.ifPresent(node::stepDown);
         Leadership current = node.getLeadership();
         Leadership previous = leadership;
         if (current.equals(previous)) {
@@ -329,6 +360,7 @@ public final class Replica implements Closeable {
             });
         }
         FeatureLevels.findGroupLevel(self, reports).ifPresent(stateMachine::handleGroupFeatureLevel);
+        checkProgress(self, reports);
         candidacyGuard.handleReports(self, reports.values());
         recovery.handleReports(self, reports, startMs);
         if (!recovery.isRecovered()) {
@@ -338,6 +370,15 @@ public final class Replica implements Closeable {
         boolean isSettled = recovery.isRecovered() && leadership.leaderId() != null;
         long delayMs = isSettled ? PROBE_INTERVAL_MS : RECOVERY_PROBE_INTERVAL_MS;
         var unused = probeThread.schedule(() -> runOrFail(this::runProbeRound), delayMs, TimeUnit.MILLISECONDS);
+    }
+
+    private void checkProgress(ReplicaReport self, Map<String, ReplicaReport> peers) {
+        Leadership current = leadership;
+        ReplicaReport leader =
+                findNoLeaderReason(current).isPresent() ? null : peers.getOrDefault(current.leaderId(), self);
+        long leaderLastIndex =
+                leader != null && leader.isLeader() ? leader.lastEntry().index() : -1;
+        watchdog.checkProgress(node.getAppliedIndex(), leaderLastIndex, MonotonicClock.getNowMs());
     }
 
     /** An executor would swallow the exception and end the periodic task. */
@@ -360,13 +401,13 @@ public final class Replica implements Closeable {
                             .collectMembers());
             addresses.putAll(settings.peers());
         } else {
-            node.getMemberships().forEach(addresses::putAll);
+            addresses.putAll(node.getMembership().collectMembers());
         }
         return addresses;
     }
 
     private Optional<Fence> fetchCandidateFence(String candidateId) {
-        return monitor.fetchFence(candidateId, createReport().collectMembers());
+        return monitor.fetchFence(candidateId, node.getMembership().collectMembers());
     }
 
     private static ScheduledExecutorService createScheduler(String threadName) {

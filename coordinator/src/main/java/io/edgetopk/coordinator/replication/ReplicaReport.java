@@ -1,10 +1,9 @@
 package io.edgetopk.coordinator.replication;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param isLeader whether the replica believes that it leads {@code term}
  * @param isRecovered whether it has applied an entry that was committed after its process started
  * @param fence null until it has heard from enough peers
- * @param memberships Raft addresses by id: the current membership, then the previous one during a change
  * @param details what the application adds for its peers
  */
 public record ReplicaReport(
@@ -25,7 +23,7 @@ public record ReplicaReport(
         boolean isLeader,
         boolean isRecovered,
         @Nullable Fence fence,
-        List<Map<String, String>> memberships,
+        @JsonProperty("memberships") Membership membership,
         FeatureLevels featureLevels,
         JsonNode details) {
 
@@ -33,10 +31,7 @@ public record ReplicaReport(
         featureLevels = Objects.requireNonNullElse(featureLevels, FeatureLevels.INITIAL);
     }
 
-    /** Returns the Raft address of each replica that is in any of {@link #memberships}. */
     public Map<String, String> collectMembers() {
-        var members = new TreeMap<String, String>();
-        memberships.forEach(members::putAll);
-        return members;
+        return membership.collectMembers();
     }
 }

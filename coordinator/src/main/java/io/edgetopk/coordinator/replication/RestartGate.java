@@ -7,12 +7,6 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
-import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A candidate votes for itself without a request, and Ratis has no hook that stops it. Each voter therefore asks
  * the candidate for its fence and enforces that one too.
  */
-final class RestartGate implements ServerInterceptor {
+final class RestartGate {
     private final Function<String, Optional<Fence>> fetchCandidateFence;
     private volatile @Nullable Fence fence;
 
@@ -40,34 +34,9 @@ final class RestartGate implements ServerInterceptor {
         this.fence = fence;
     }
 
-    @Override
-    public <Q, R> ServerCall.Listener<Q> interceptCall(
-            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-            private boolean isRefused;
-
-            @Override
-            public void onMessage(Q request) {
-                if (isRefused) {
-                    return;
-                }
-                if (allowsRequest(request)) {
-                    super.onMessage(request);
-                } else {
-                    isRefused = true;
-                    call.close(
-                            Status.UNAVAILABLE.withDescription("refused by the restart gate, fence=" + fence),
-                            new Metadata());
-                }
-            }
-
-            @Override
-            public void onHalfClose() {
-                if (!isRefused) {
-                    super.onHalfClose();
-                }
-            }
-        };
+    /** Returns why Ratis must not see {@code request}, or empty. */
+    Optional<String> findRefusal(Object request) {
+        return allowsRequest(request) ? Optional.empty() : Optional.of("refused by the restart gate, fence=" + fence);
     }
 
     private boolean allowsRequest(Object request) {

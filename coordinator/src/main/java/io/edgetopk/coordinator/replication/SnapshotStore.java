@@ -99,6 +99,9 @@ final class SnapshotStore extends SimpleStateMachineStorage {
             for (byte[] chunk : stateChunks) {
                 output.write(chunk);
             }
+        } catch (IOException e) {
+            Files.deleteIfExists(file); // It may have filled the disk.
+            throw e;
         }
         syncPath(file);
         staged = new Staged(lastEntry, MD5Hash.newInstance(digest.digest()));

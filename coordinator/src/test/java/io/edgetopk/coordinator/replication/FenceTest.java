@@ -101,7 +101,7 @@ class FenceTest {
                 role == Role.LEADER,
                 role != Role.RECOVERING,
                 null,
-                addresses,
+                Membership.fromConfigurations(addresses),
                 FeatureLevels.INITIAL,
                 NullNode.getInstance());
     }

@@ -150,8 +150,8 @@ class InterruptedMembershipChangeTest {
         startGroup("a", "b");
         List.of("a", "b").forEach(group::blockAppendsAtChange);
         startChange(followers);
-        waitUntil(() -> getReport("a").memberships().size()
-                        + getReport("b").memberships().size()
+        waitUntil(() -> getReport("a").membership().getConfigurations().size()
+                        + getReport("b").membership().getConfigurations().size()
                 > 2);
         waitUntil(() -> !getReport("a").isLeader() && !getReport("b").isLeader());
 
@@ -167,7 +167,7 @@ class InterruptedMembershipChangeTest {
         String removed = followers.get(1);
         group.blockAppendsAtChange(kept);
         startChange(List.of(leader, kept));
-        waitUntil(() -> getReport(removed).memberships().size() == 2);
+        waitUntil(() -> getReport(removed).membership().getConfigurations().size() == 2);
         group.stopReplica(leader);
         group.healPartitions();
         assertContinuously(() -> group.getStateMachine(removed).fatalErrors.isEmpty());
@@ -181,8 +181,8 @@ class InterruptedMembershipChangeTest {
     void replicaStandsAfterItsTimerExpiredDuringAPause() throws Exception {
         group.setPeers(List.of("a"));
         ReplicaSettings settings = group.createSettings("a", NodeRole.COORDINATOR);
-        try (var node = new RaftNode(
-                settings, settings.dataDirectory(), new ListStateMachine(), () -> {}, (builder, types) -> builder)) {
+        try (var node =
+                new RaftNode(settings, settings.dataDirectory(), new ListStateMachine(), (builder, types) -> builder)) {
             node.start();
             node.setElectionsPaused(true);
             assertContinuously(() -> !node.getLeadership().isSelf());

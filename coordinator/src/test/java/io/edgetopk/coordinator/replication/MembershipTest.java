@@ -165,7 +165,7 @@ class MembershipTest {
     }
 
     private List<Map<String, String>> getMemberships(String id) {
-        return group.getReplica(id).createReport().memberships();
+        return group.getReplica(id).createReport().membership().getConfigurations();
     }
 
     private void awaitMembership(List<String> members) {

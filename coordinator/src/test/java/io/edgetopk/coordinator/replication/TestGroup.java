@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -26,13 +27,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.util.FileUtils;
 
 /** Real replicas in one process, on loopback, with partitions and disks that a test can copy or delete. */
@@ -47,6 +46,7 @@ final class TestGroup implements AutoCloseable {
     private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Set<String> appendBlockedIds = ConcurrentHashMap.newKeySet();
     private final Set<String> changeBlockedIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
     private int electionTimeoutMs = ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS;
     private long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
     private List<String> peerIds = List.of();
@@ -62,6 +62,10 @@ final class TestGroup implements AutoCloseable {
 
     void setElectionTimeoutMs(int timeoutMs) {
         electionTimeoutMs = timeoutMs;
+    }
+
+    void setFreeBytes(String id, long byteCount) {
+        freeBytes.put(id, byteCount);
     }
 
     /** Sets the peers that replicas are started with from now on. */
@@ -84,7 +88,8 @@ final class TestGroup implements AutoCloseable {
                 createSettings(id, NodeRole.COORDINATOR),
                 stateMachine,
                 NullNode::getInstance,
-                List.of(new Partition(id)));
+                List.of(new Partition(id)),
+                () -> freeBytes.getOrDefault(id, Long.MAX_VALUE));
         stateMachines.put(id, stateMachine);
         replicas.put(id, replica);
         replica.start();
@@ -260,31 +265,18 @@ final class TestGroup implements AutoCloseable {
         public <Q, R> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
             List<String> direction = List.of(getCallerId(call), targetId);
-            return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-                private boolean isDropped;
+            return new RequestFilter(request -> findRefusal(request, direction)).interceptCall(call, headers, next);
+        }
 
-                @Override
-                public void onMessage(Q request) {
-                    if (containsUncommittedChange(request) && changeBlockedIds.remove(targetId)) {
-                        blockAppends(targetId);
-                    }
-                    boolean isBlockedAppend =
-                            request instanceof AppendEntriesRequestProto && appendBlockedIds.contains(targetId);
-                    if (!isDropped && (isBlockedAppend || blockedDirections.contains(direction))) {
-                        isDropped = true;
-                        call.close(Status.UNAVAILABLE.withDescription("partitioned"), new Metadata());
-                    } else if (!isDropped) {
-                        super.onMessage(request);
-                    }
-                }
-
-                @Override
-                public void onHalfClose() {
-                    if (!isDropped) {
-                        super.onHalfClose();
-                    }
-                }
-            };
+        private Optional<String> findRefusal(Object request, List<String> direction) {
+            if (containsUncommittedChange(request) && changeBlockedIds.remove(targetId)) {
+                blockAppends(targetId);
+            }
+            boolean isBlockedAppend =
+                    request instanceof AppendEntriesRequestProto && appendBlockedIds.contains(targetId);
+            return isBlockedAppend || blockedDirections.contains(direction)
+                    ? Optional.of("partitioned")
+                    : Optional.empty();
         }
 
         private static boolean containsUncommittedChange(Object request) {

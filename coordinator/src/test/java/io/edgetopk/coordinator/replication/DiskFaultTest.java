@@ -1,0 +1,86 @@
+package io.edgetopk.coordinator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A group continues without a restart once its disks accept writes again. */
+class DiskFaultTest {
+    private static final List<String> IDS = List.of("a", "b", "c");
+
+    private TestGroup group;
+
+    @BeforeEach
+    void startGroup(@TempDir Path directory) throws IOException {
+        group = new TestGroup(directory);
+        group.startGroup(IDS.toArray(String[]::new));
+    }
+
+    @AfterEach
+    void closeGroup() throws IOException {
+        group.close();
+    }
+
+    @Test
+    void replicasWithFullDisksStopWritingAndResume() throws Exception {
+        String leader = group.awaitLeader();
+        group.setFreeBytes(leader, DiskSpaceMonitor.SUSPEND_BYTES - 1);
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> !group.getReplica(leader).getLeadership().isSelf());
+        group.writeValue(group.getOtherPeers(leader).get(0), "one disk is full");
+        assertThat(group.getStateMachine(leader).values).isEmpty();
+
+        IDS.forEach(id -> group.setFreeBytes(id, 0));
+        for (String id : IDS) {
+            await().atMost(TestGroup.TIMEOUT)
+                    .untilAsserted(() -> assertThat(
+                                    group.getReplica(id).getUnavailableReason().orElse(""))
+                            .contains("has a full disk: 0 MiB"));
+            assertThatThrownBy(() -> group.confirmCurrent(id)).hasMessageContaining("has a full disk");
+        }
+
+        IDS.forEach(id -> group.setFreeBytes(id, DiskSpaceMonitor.RESUME_BYTES));
+        for (String id : IDS) {
+            assertThat(group.readValues(id)).containsExactly("one disk is full");
+            assertThat(group.getStateMachine(id).fatalErrors).isEmpty();
+        }
+    }
+
+    /** RATIS-2645. A directory in place of its temporary file fails each write of the term. */
+    @Test
+    void candidatesThatFailedToWriteTheirTermHoldAnotherElection() throws Exception {
+        String leader = group.awaitLeader();
+        List<String> followers = group.getOtherPeers(leader);
+        long term = group.getReplica(leader).getLeadership().term();
+        var obstacles = new ArrayList<Path>();
+        for (String id : followers) {
+            try (var files = Files.walk(group.getDataDirectory(id))) {
+                Path metadata = files.filter(file -> file.endsWith("raft-meta"))
+                        .findAny()
+                        .orElseThrow();
+                obstacles.add(Files.createDirectories(metadata.resolveSibling("raft-meta.tmp")));
+            }
+        }
+        group.stopReplica(leader);
+        // The first candidate fails in term + 1. The second learns of that term, and fails in the next.
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> followers.stream()
+                        .anyMatch(id -> group.getReplica(id).getLeadership().term() >= term + 2));
+        for (Path obstacle : obstacles) {
+            Files.delete(obstacle);
+        }
+
+        group.writeValue(followers.get(0), "after the fault");
+        assertThat(group.readValues(followers.get(1))).containsExactly("after the fault");
+    }
+}

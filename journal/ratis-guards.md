@@ -1,0 +1,41 @@
+# Guards against faults of Ratis 3.3.1
+
+## Problem
+
+Five faults of Ratis 3.3.1 are fixed upstream, but in no release. One of them lost a committed `sites reset` in 2 of 5 tries
+with message loss and a delayed thread. Each was read in the source and in its upstream fix.
+
+| Fault | Effect here | Guard | Test that fails without it |
+|---|---|---|---|
+| RATIS-2644: an append changes the log after the lock of its term check is released | A follower acknowledges an entry, and also elects a candidate that lacks it | Raft requests run one at a time, and the append stays on the request's thread. A reply from a past term becomes a refusal | `AppendGuardTest`, first test |
+| RATIS-2906: after a truncation, the old indexes still count as synced | An entry is acknowledged before its sync | A reply waits until the flush index has reached its entries | `AppendGuardTest`, second test |
+| RATIS-2902: a snapshot's installation drops the queued writes | Their request never ends, and a follower with an open request starts no election | The snapshot waits for the queued writes | None: read from the source only |
+| RATIS-2645: a candidate's failed write of its term ends its election thread | The replica never campaigns again | A candidate that stays in one term for two election timeouts becomes a follower | `DiskFaultTest` |
+| RATIS-2761: the election thread locks the wrong object | See below | None needed | |
+
+RATIS-2761 lets a replica raise its term while it handles a vote. In each interleaving, the handler also stops the election,
+so the vote for itself is never counted. The two writes of `raft-meta` can collide: a failed one is RATIS-2645, and an
+older one that stays on disk is an old disk, which the restart gate covers.
+
+For whatever is left, a replica that follows a leader but applies nothing for 60 s exits.
+
+## Options for RATIS-2644
+
+| Option | Outcome |
+|---|---|
+| Check the term again before the reply, as upstream does | Not enough by itself, from the source. The delayed append can still run after the next leader's, and truncate its entries. Ratis also takes an append in flight at the same index for the same append, whatever its term |
+| Hold a vote until the replies of earlier appends are sent | A closed stream sends no reply, so the vote would wait for ever |
+| **One lock around Raft's requests, with `append-entries.compose.enabled=false`** | Chosen. That setting exists to order concurrent appends, which the lock does too |
+
+The first version compared the current term with the reply's, and refused the first append of every term: Ratis fills the reply
+with the term from before the request.
+
+For RATIS-2906, `force.sync.num=1` would also do, at one sync for each entry of a catch-up. The first two tests of it passed
+without the guard, because the log's thread kept up and synced each append alone. The test now holds that thread.
+
+## Full disks
+
+Ratis never writes again after a failed write, so all replicas exited when their disks filled together. Restarting Ratis within
+the process would go through a close path with a known deadlock (RATIS-2719). Instead a replica checks the free space every 10 ms.
+Below 64 MiB it steps down, refuses Raft requests and reads, and waits for 128 MiB. A limit that the free space does not show, such
+as a user's quota, still ends in an exit.
