@@ -19,6 +19,7 @@
     <module>protocol</module>
     <module>api</module>
     <module>transport</module>
+    <module>records</module>
     <module>client</module>
     <module>site</module>
     <module>coordinator</module>
@@ -73,6 +74,11 @@
       <dependency>
         <groupId>io.edgetopk</groupId>
         <artifactId>edgetopk-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.edgetopk</groupId>
+        <artifactId>edgetopk-records</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.edgetopk</groupId>
+      <artifactId>edgetopk-records</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-api</artifactId>
     </dependency>
     <dependency>

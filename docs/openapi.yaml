@@ -35,18 +35,27 @@ paths:
           description: The `log_id` of `/v1/status`. A site with another log saves nothing.
           schema: {type: string}
         - {name: Content-Encoding, in: header, schema: {enum: [gzip]}}
-        - name: key_field
-          in: query
-          description: The top-level JSON field that holds the key.
-          schema: {type: string, default: key}
         - name: format
           in: query
-          description: With `combined`, the line or field is a common or combined access-log line.
-          schema: {enum: [keys, combined], default: keys}
+          description: Without it, Content-Type decides, and plain text that is JSON or an access log is refused.
+          schema: {enum: [keys, combined, common, json, nginx, w3c, csv, tsv, alb, s3, haproxy, squid]}
+        - {name: log_format, in: query, description: The log_format string of nginx., schema: {type: string}}
+        - {name: wrapper, in: query, description: What surrounds each line., schema: {enum: [syslog, cri, docker]}}
         - name: key_part
           in: query
           description: The part of an access-log line that is the key.
           schema: {enum: [target, path, host-path], default: target}
+        - name: key_field
+          in: query
+          description: >-
+            The fields that are joined into the key, with commas between them. In a JSON body with another `format` and
+            no `line_field`, it stands for `line_field`.
+          schema: {type: string, default: key}
+        - {name: key_separator, in: query, description: The text between the key's fields., schema: {type: string}}
+        - {name: time_field, in: query, description: The field with the event time., schema: {type: string}}
+        - {name: line_field, in: query, description: The JSON field that holds a line of `format`., schema: {type: string}}
+        - {name: header, in: query, description: The header line or Fields directive that precedes the body., schema: {type: string}}
+        - {name: origin, in: query, description: The body is a part of a file that the sender has checked., schema: {enum: [file]}}
         - {name: source_field, in: query, description: The JSON field that identifies a stream., schema: {type: string}}
         - {name: offset_field, in: query, description: The JSON field with the record's offset., schema: {type: string}}
         - {name: length_field, in: query, description: The JSON field with the record's length., schema: {type: string}}
@@ -57,6 +66,9 @@ paths:
           text/plain:
             schema: {type: string, description: One record a line.}
             example: "/a\n/b\n/a\n"
+          text/csv:
+            schema: {type: string, description: A header line and then one record a line.}
+            example: "key,bytes\n/a,512\n"
           application/x-ndjson:
             schema: {type: string, description: One JSON object a line.}
             example: "{\"key\": \"/a\"}\n{\"key\": \"/b\"}\n"
@@ -77,7 +89,7 @@ paths:
           description: The body has more than 32 MiB, or more than 1,000,000 events (250,000 with source offsets).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "415":
-          description: Another Content-Type or Content-Encoding.
+          description: Another Content-Type, charset or Content-Encoding.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
@@ -356,6 +368,7 @@ components:
         message: {type: string}
         rejected: {$ref: "#/components/schemas/Count"}
         errors: {$ref: "#/components/schemas/RecordErrors"}
+        rejected_by_cause: {type: object, additionalProperties: {type: integer}}
 
     RecordErrors:
       type: array
@@ -376,10 +389,12 @@ components:
         first: {$ref: "#/components/schemas/Count"}
         watermark: {$ref: "#/components/schemas/Count"}
         duplicate: {type: boolean, description: An earlier request saved this producer sequence.}
+        time_ms: {type: integer, format: int64, description: The time given to events without one, since the epoch.}
         rejected: {$ref: "#/components/schemas/Count", description: Invalid records.}
         repeated: {$ref: "#/components/schemas/Count", description: Records whose source offset was counted before.}
         expired: {$ref: "#/components/schemas/Count", description: Records whose source offset is too old to judge.}
         errors: {$ref: "#/components/schemas/RecordErrors"}
+        rejected_by_cause: {type: object, additionalProperties: {type: integer}}
 
     TopK:
       type: object

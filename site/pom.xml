@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.edgetopk</groupId>
+      <artifactId>edgetopk-records</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
     </dependency>
@@ -28,7 +32,7 @@
     </dependency>
     <dependency>
       <groupId>io.edgetopk</groupId>
-      <artifactId>edgetopk-client</artifactId>
+      <artifactId>edgetopk-api</artifactId>
     </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>

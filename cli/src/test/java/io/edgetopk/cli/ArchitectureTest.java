@@ -23,7 +23,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchitectureTest {
     /** A module may depend on those after it. */
     private static final List<String> MODULES = List.of(
-            "cli", "benchmarks", "simulator", "workload", "site", "coordinator", "client", "transport", "protocol");
+            "cli",
+            "benchmarks",
+            "simulator",
+            "workload",
+            "site",
+            "coordinator",
+            "client",
+            "records",
+            "transport",
+            "protocol");
 
     private static final Set<String> NONDETERMINISTIC_METHODS =
             Set.of("currentTimeMillis", "nanoTime", "now", "random", "getenv", "parallel", "parallelStream");

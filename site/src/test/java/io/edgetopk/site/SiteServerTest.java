@@ -21,8 +21,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,9 +40,11 @@ class SiteServerTest extends SiteFixture {
     @Test
     void countsEveryBodyFormAndReportsIt() throws Exception {
         startReadySite();
-        assertThat(toAck(postEvents("", "a\nb\n" + "x".repeat(8193) + "\na")))
+        String cause = "the key is longer than 8192 bytes";
+        IngestAck ack = toAck(postEvents("", "a\nb\n" + "x".repeat(8193) + "\na"));
+        assertThat(ack)
                 .isEqualTo(new IngestAck(
-                        "s1", 1, 3, false, 1, List.of(new RecordError(3, "the key is longer than 8192 bytes"))));
+                        "s1", 1, 3, false, 1, List.of(new RecordError(3, cause)), Map.of(cause, 1), ack.timeMs()));
         postEvents("", "[{\"key\":\"a\"}]", JSON);
         postEvents("?key_field=url", "{\"url\":\"b\"}\n{\"url\":\"a\"}", NDJSON);
         postEvents("?format=COMBINED&key_part=path", "::1 - - [t] \"GET /c?x HTTP/1.1\" 200 1");
@@ -66,16 +70,37 @@ class SiteServerTest extends SiteFixture {
         startReadySite();
         assertThat(postEvents("", "{}", NDJSON).getCode()).isEqualTo("400 invalid_records");
         assertThat(postEvents("", "[{\"key\":\"a\"},", JSON).getCode()).isEqualTo("400 invalid_json");
-        assertThat(postEvents("", "a", "Content-Type", "text/csv").getCode()).isEqualTo("415 unsupported_media_type");
+        assertThat(postEvents("", "a", "Content-Type", "text/xml").getCode()).isEqualTo("415 unsupported_media_type");
         assertThat(postEvents("", new byte[(32 << 20) + 1]).getCode()).isEqualTo("413 body_too_large");
-        for (String query : List.of("?format=csv", "?keyfield=a", "?key_field=a", "?key_part=path")) {
+        for (String query : List.of("?format=xml", "?keyfield=a", "?key_field=a", "?key_part=path")) {
             assertThat(postEvents(query, "a").getCode()).as(query).isEqualTo("400 invalid_parameter");
         }
         assertThat(postEvents("?offset_field=o", "{}", JSON).getCode()).isEqualTo("400 invalid_parameter");
+        assertThat(postEvents("", "a", "Content-Type", "text/plain; charset=UTF-16LE")
+                        .getCode())
+                .isEqualTo("415 unsupported_media_type");
+        assertThat(postEvents("", "é", "Content-Type", "text/plain;charset=\"iso-8859-1\"")
+                        .getCode())
+                .isEqualTo("415 unsupported_media_type");
+        for (String body : List.of(
+                "{\"key\":\"a\"}", "::1 - - [08/Jan/2027:10:00:10 +0000] \"GET / HTTP/1.1\" 200 5", "BZh91AY&SY")) {
+            assertThat(postEvents("", body).getCode()).as(body).isEqualTo("400 invalid_body");
+        }
         assertThat(postEvents("", "a", "Producer-Id", "p").getCode()).isEqualTo("400 invalid_producer");
         assertThat(postSequence("0", "a").getCode()).isEqualTo("400 invalid_producer");
         assertThat(postSequence("one", "a").getCode()).isEqualTo("400 invalid_producer");
-        assertThat(toAck(postEvents("", "a")).watermark()).isEqualTo(1);
+        assertThat(toAck(postEvents("", "a", "Content-Type", "text/plain; charset=ISO-8859-1"))
+                        .watermark())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void countsJsonTextAsKeysIfTheSenderMeansIt() throws Exception {
+        startReadySite();
+        String body = "{\"key\":\"a\"}";
+        postEvents("?format=keys", body);
+        postEvents("", body, "Producer-Id", "java-" + UUID.randomUUID(), "Producer-Sequence", "1");
+        waitForRanking(body + "=2");
     }
 
     @Test

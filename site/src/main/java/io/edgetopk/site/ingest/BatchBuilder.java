@@ -1,20 +1,22 @@
 package io.edgetopk.site.ingest;
 
-import io.edgetopk.client.api.IngestAck.RecordError;
-import io.edgetopk.client.format.AccessLogParser;
-import io.edgetopk.client.format.KeyValidator;
-import io.edgetopk.client.format.Rejection;
+import static io.edgetopk.records.ParsedRecord.KEY_INDEX;
+
+import io.edgetopk.records.InvalidInputException;
+import io.edgetopk.records.ParsedRecord;
+import io.edgetopk.records.RecordHandler;
+import io.edgetopk.records.RecordReader;
+import io.edgetopk.records.Rejection;
+import io.edgetopk.site.ingest.IngestOptions.SourceFields;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.transport.http.HttpException;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the valid keys of one request in an {@link EventBatch}, and the causes of its invalid records. */
-final class BatchBuilder {
-    static final int MAX_REPORTED_ERRORS = 10;
-
+/** Collects the valid records of one request in an {@link EventBatch}, and the causes of its invalid records. */
+final class BatchBuilder implements RecordHandler {
     /** With the body limit, these bound the memory of one request, and what it adds to the count table and a frame. */
     static final int MAX_EVENTS = 1_000_000;
 
@@ -29,62 +31,70 @@ final class BatchBuilder {
     private static final int BYTES_PER_SOURCE_RANGE = 40;
 
     private final EventBatch batch = new EventBatch();
-    private final KeyValidator validator = new KeyValidator();
-    private final List<RecordError> errors = new ArrayList<>();
-    private final @Nullable AccessLogParser accessLogParser;
+    private final RejectedRecords rejections = new RejectedRecords();
+    private final RecordReader reader;
+    private final @Nullable SourceOffsets sourceOffsets;
+    private final String missingKeyCause;
     private final LongConsumer memoryReserver;
-    private final int bytesPerEvent;
-    private final int maxEventCount;
     private final boolean copiesKeys;
-    private final int bodyEnd;
-    private int nextCopyOffset;
-    private int rejectedCount;
+    private int copiedByteCount;
+    private int lastLine;
+
+    private BatchBuilder(IngestOptions options, byte[] body, int length, LongConsumer memoryReserver) {
+        this.memoryReserver = memoryReserver;
+        SourceFields sourceFields = options.sourceFields();
+        reader = new RecordReader(
+                options.format(), List.of(), sourceFields == null ? List.of() : sourceFields.getNames(), false);
+        sourceOffsets = sourceFields == null ? null : new SourceOffsets(sourceFields, reader.getEnvelope());
+        missingKeyCause = "field '" + String.join("' or '", options.format().getKeyFields())
+                + "' is missing, or is not a string or a number";
+        copiesKeys = !options.format().isPlainKeys();
+        memoryReserver.accept(copiesKeys ? length : 0);
+        batch.reset(copiesKeys ? new byte[length] : body);
+    }
 
     /**
-     * Creates an empty batch. Its keys are slices of {@code body[start..end)}, which extracted keys overwrite.
+     * Parses {@code body} without modifying it. Throws 400 if it is unreadable, and 413 if it has too many events.
      *
      * @param memoryReserver is told of the memory that the batch takes as it grows, and may throw to refuse it
      */
-    BatchBuilder(IngestOptions options, byte[] body, int start, int end, LongConsumer memoryReserver) {
-        this.memoryReserver = memoryReserver;
-        accessLogParser = options.accessLogKeyPart() == null ? null : new AccessLogParser(options.accessLogKeyPart());
-        bytesPerEvent = BYTES_PER_EVENT + (options.sourceFields() == null ? 0 : BYTES_PER_SOURCE_RANGE);
-        maxEventCount = options.sourceFields() == null ? MAX_EVENTS : MAX_EVENTS_WITH_SOURCES;
-        copiesKeys = options.syntax() != IngestOptions.Syntax.LINES || accessLogParser != null;
-        nextCopyOffset = start;
-        bodyEnd = end;
-        batch.reset(body);
+    static BatchBuilder parseBody(IngestOptions options, ByteBuffer body, LongConsumer memoryReserver) {
+        int start = body.arrayOffset() + body.position();
+        try {
+            var builder = new BatchBuilder(options, body.array(), body.remaining(), memoryReserver);
+            if (options.isDocument()) {
+                builder.reader.readDocument(body.array(), start, start + body.remaining(), builder);
+            } else {
+                builder.reader.readLines(body.array(), start, start + body.remaining(), builder);
+            }
+            return builder;
+        } catch (InvalidInputException e) {
+            throw new HttpException(
+                    400, e.isJsonError() ? "invalid_json" : "invalid_body", String.valueOf(e.getMessage()));
+        }
     }
 
-    /**
-     * Adds the event in {@code bytes[start..end)}, a key or an access-log line. Returns false if it is invalid.
-     *
-     * @param isAsciiLine true if the caller has seen neither a line feed nor a non-ASCII byte, which saves a scan
-     */
-    boolean addRecord(int line, byte[] bytes, int start, int end, boolean isAsciiLine) {
-        Rejection rejection;
-        if (accessLogParser == null) {
-            rejection = addKey(bytes, start, end, isAsciiLine);
+    @Override
+    public void handleRecord(int line, ParsedRecord record) {
+        String rangeError = sourceOffsets == null ? null : readRange(sourceOffsets, line);
+        if (rangeError != null) {
+            rejections.add(line, rangeError);
+        } else if (!record.has(KEY_INDEX)) {
+            handleRejection(line, Rejection.MISSING_FIELD);
         } else {
-            rejection = accessLogParser.parse(bytes, start, end);
-            if (rejection == null) {
-                int keyStart = accessLogParser.getKeyOffset();
-                rejection = addKey(
-                        accessLogParser.getKeyBuffer(),
-                        keyStart,
-                        keyStart + accessLogParser.getKeyLength(),
-                        isAsciiLine);
+            reserveEvent();
+            addKey(record);
+            if (sourceOffsets != null) {
+                sourceOffsets.assignRange(batch);
             }
         }
-        if (rejection != null) {
-            rejectRecord(line, rejection.getDescription());
-        }
-        return rejection == null;
     }
 
-    void rejectRecord(int line, String cause) {
-        if (rejectedCount++ < MAX_REPORTED_ERRORS) {
-            errors.add(new RecordError(line, cause));
+    @Override
+    public void handleRejection(int line, Rejection cause) {
+        rejections.add(line, cause == Rejection.MISSING_FIELD ? missingKeyCause : cause.getDescription());
+        if (sourceOffsets != null) {
+            sourceOffsets.coverInvalidRecord(line, batch);
         }
     }
 
@@ -92,40 +102,41 @@ final class BatchBuilder {
         return batch;
     }
 
-    int getRejectedCount() {
-        return rejectedCount;
+    RejectedRecords getRejections() {
+        return rejections;
     }
 
-    /** Returns the first {@link #MAX_REPORTED_ERRORS} invalid records. */
-    List<RecordError> getErrors() {
-        return errors;
+    private @Nullable String readRange(SourceOffsets offsets, int line) {
+        boolean isRepetition = line == lastLine;
+        lastLine = line;
+        return isRepetition ? "the repetitions of a syslog message have no source offsets" : offsets.readRange(line);
     }
 
-    private @Nullable Rejection addKey(byte[] bytes, int start, int end, boolean isAsciiLine) {
-        Rejection rejection =
-                isAsciiLine ? KeyValidator.validateLength(end - start) : validator.validateKey(bytes, start, end);
-        if (rejection == null) {
-            if (batch.getEventCount() == maxEventCount) {
-                throw new HttpException(
-                        413,
-                        "too_many_events",
-                        "the body has more than " + maxEventCount + " events; send it in several requests");
-            }
-            if ((batch.getEventCount() + 1) % EVENTS_PER_RESERVATION == 0) {
-                memoryReserver.accept((long) EVENTS_PER_RESERVATION * bytesPerEvent);
-            }
-            batch.addKey(copiesKeys ? copyKey(bytes, start, end - start) : start, end - start);
+    private void reserveEvent() {
+        int maxEventCount = sourceOffsets == null ? MAX_EVENTS : MAX_EVENTS_WITH_SOURCES;
+        if (batch.getEventCount() == maxEventCount) {
+            throw new HttpException(
+                    413,
+                    "too_many_events",
+                    "the body has more than " + maxEventCount + " events; send it in several requests");
         }
-        return rejection;
+        if ((batch.getEventCount() + 1) % EVENTS_PER_RESERVATION == 0) {
+            int bytesPerEvent = BYTES_PER_EVENT + (sourceOffsets == null ? 0 : BYTES_PER_SOURCE_RANGE);
+            memoryReserver.accept((long) EVENTS_PER_RESERVATION * bytesPerEvent);
+        }
     }
 
-    /** Copies a key over the part of the body that is already parsed: no key is longer than its record. */
-    private int copyKey(byte[] bytes, int start, int length) {
-        if (nextCopyOffset + length > bodyEnd) {
-            throw new IllegalStateException("key length=" + length + " exceeds the rest of the body");
+    private void addKey(ParsedRecord record) {
+        int start = record.getStart(KEY_INDEX);
+        int length = record.getEnd(KEY_INDEX) - start;
+        if (copiesKeys) {
+            if (copiedByteCount + length > batch.getBytes().length) {
+                throw new HttpException(413, "body_too_large", "the keys are longer than the body");
+            }
+            System.arraycopy(record.getBytes(KEY_INDEX), start, batch.getBytes(), copiedByteCount, length);
+            start = copiedByteCount;
+            copiedByteCount += length;
         }
-        System.arraycopy(bytes, start, batch.getBytes(), nextCopyOffset, length);
-        nextCopyOffset += length;
-        return nextCopyOffset - length;
+        batch.addKey(start, length);
     }
 }

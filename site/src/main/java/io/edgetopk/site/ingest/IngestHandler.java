@@ -1,6 +1,5 @@
 package io.edgetopk.site.ingest;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
@@ -9,7 +8,6 @@ import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -54,11 +52,11 @@ public final class IngestHandler implements Router.Handler {
         long startNanos = System.nanoTime();
         request.getHeader("Log-Id").ifPresent(this::checkLogId);
         IngestOptions options = IngestOptions.fromRequest(request);
-        Optional<ProducerStamp> producer = ProducerStamp.fromRequest(request); // Before parsing overwrites the body.
-        BatchBuilder parsed = BodyParser.parseBody(options, request.getBody(), request::reserveMemory);
+        Optional<ProducerStamp> producer = ProducerStamp.fromRequest(request);
+        BatchBuilder parsed = BatchBuilder.parseBody(options, request.getBody(), request::reserveMemory);
         EventBatch batch = parsed.getBatch();
         producer.ifPresent(stamp -> batch.setProducer(stamp.id(), stamp.sequence(), stamp.bodyFingerprint()));
-        if (batch.getEventCount() == 0 && parsed.getRejectedCount() > 0) {
+        if (batch.getEventCount() == 0 && parsed.getRejections().getCount() > 0) {
             return CompletableFuture.completedFuture(refuseInvalidRecords(parsed));
         }
         return sink.submitBatch(batch)
@@ -83,7 +81,7 @@ public final class IngestHandler implements Router.Handler {
         if (saved.duplicate()) {
             duplicateBatches.increment();
         } else {
-            rejectedRecords.add(parsed.getRejectedCount());
+            rejectedRecords.add(parsed.getRejections().getCount());
             repeatedEvents.add(saved.repeatedEventCount());
             expiredEvents.add(saved.expiredEventCount());
         }
@@ -99,19 +97,19 @@ public final class IngestHandler implements Router.Handler {
             if (saved.expiredEventCount() > 0) {
                 json.writeNumberField("expired", saved.expiredEventCount());
             }
-            writeRejections(json, parsed);
+            parsed.getRejections().writeFields(json);
             json.writeEndObject();
         });
     }
 
     private Response refuseInvalidRecords(BatchBuilder parsed) {
-        rejectedRecords.add(parsed.getRejectedCount());
-        RecordError first = parsed.getErrors().get(0);
+        rejectedRecords.add(parsed.getRejections().getCount());
+        RecordError first = parsed.getRejections().getFirstErrors().get(0);
         return Response.json(400, json -> {
             json.writeStartObject();
             json.writeStringField("code", "invalid_records");
             json.writeStringField("message", "no record is valid; line " + first.line() + ": " + first.cause());
-            writeRejections(json, parsed);
+            parsed.getRejections().writeFields(json);
             json.writeEndObject();
         });
     }
@@ -123,19 +121,5 @@ public final class IngestHandler implements Router.Handler {
             case DISK_FULL -> 503;
         };
         return Response.error(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
-    }
-
-    private static void writeRejections(JsonGenerator json, BatchBuilder parsed) throws IOException {
-        json.writeNumberField("rejected", parsed.getRejectedCount());
-        if (parsed.getRejectedCount() > 0) {
-            json.writeArrayFieldStart("errors");
-            for (RecordError error : parsed.getErrors()) {
-                json.writeStartObject();
-                json.writeNumberField("line", error.line());
-                json.writeStringField("cause", error.cause());
-                json.writeEndObject();
-            }
-            json.writeEndArray();
-        }
     }
 }

@@ -1,36 +1,36 @@
 package io.edgetopk.site.ingest;
 
-import io.edgetopk.client.format.AccessLogParser.KeyPart;
+import io.edgetopk.records.ByteArrays;
+import io.edgetopk.records.LogFormat;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How to read the body of one {@code POST /v1/events}.
  *
- * @param accessLogKeyPart null if a line or the key field is the key itself
+ * @param isDocument true if the body is a JSON document, and false if it has one record a line
  * @param sourceFields null if records carry no source offsets
  */
 record IngestOptions(
-        Syntax syntax,
-        String keyField,
-        @Nullable KeyPart accessLogKeyPart,
-        @Nullable SourceFields sourceFields) {
+        LogFormat format, boolean isDocument, @Nullable SourceFields sourceFields) {
+    static final List<String> PARAMETER_NAMES = Stream.concat(
+                    LogFormat.PARAMETER_NAMES.stream(), Stream.of("source_field", "offset_field", "length_field"))
+            .toList();
 
-    private static final List<String> JSON_PARAMETERS =
-            List.of("key_field", "source_field", "offset_field", "length_field");
+    private static final Pattern CHARSET = Pattern.compile(";\\s*charset\\s*=\\s*\"?([^\";\\s]*)");
+    private static final Pattern ASCII_SUPERSET = Pattern.compile("(us-)?ascii|latin-?1|iso-8859-\\d+|windows-125\\d");
 
-    static final List<String> PARAMETER_NAMES =
-            List.of("format", "key_part", "key_field", "source_field", "offset_field", "length_field");
-
-    enum Syntax {
-        LINES,
-        JSON_LINES,
-        JSON
-    }
+    /** The first release's shipper and Java producer send keys that their user selected, and cannot name a format. */
+    private static final Pattern CLIENT_PRODUCER_ID = Pattern.compile("(ship|java)-[0-9a-f-]{36}");
 
     /**
      * The fields that locate a record in its source.
@@ -38,63 +38,97 @@ record IngestOptions(
      * @param length null if every record has length 1, as when offsets are record numbers
      */
     record SourceFields(
-            String source, String offset, @Nullable String length) {}
+            String source, String offset, @Nullable String length) {
+        List<String> getNames() {
+            return length == null ? List.of(source, offset) : List.of(source, offset, length);
+        }
+    }
 
     /** Throws 400 or 415 for anything that could otherwise make the site count the wrong keys silently. */
     static IngestOptions fromRequest(Request request) {
-        Syntax syntax = parseContentType(request.getHeader("Content-Type").orElse(""));
+        Map<String, String> parameters = new HashMap<>();
         for (String name : request.getQueryParameterNames()) {
-            if (JSON_PARAMETERS.contains(name) && syntax == Syntax.LINES) {
-                throw createError(name + " needs Content-Type application/json or application/x-ndjson");
-            }
+            parameters.put(name, request.getQueryParameter(name).orElseThrow());
         }
-        return new IngestOptions(
-                syntax,
-                request.getQueryParameter("key_field").orElse("key"),
-                parseKeyPart(request),
-                parseSourceFields(request));
+        String contentType = request.getHeader("Content-Type").orElse("").toLowerCase(Locale.ROOT);
+        checkCharset(contentType, request.getBody());
+        if (parameters.isEmpty()
+                && CLIENT_PRODUCER_ID
+                        .matcher(request.getHeader("Producer-Id").orElse(""))
+                        .matches()) {
+            parameters.put("format", "keys");
+        }
+        return fromParameters(contentType.split(";", 2)[0].strip(), parameters);
     }
 
-    private static Syntax parseContentType(String contentType) {
-        int parametersStart = contentType.indexOf(';');
-        String mediaType = parametersStart < 0 ? contentType : contentType.substring(0, parametersStart);
-        return switch (mediaType.strip().toLowerCase(Locale.ROOT)) {
-            case "", "text/plain", "application/x-www-form-urlencoded", "application/octet-stream" -> Syntax.LINES;
-            case "application/x-ndjson", "application/ndjson", "application/jsonl" -> Syntax.JSON_LINES;
-            case "application/json" -> Syntax.JSON;
+    static IngestOptions fromParameters(String mediaType, Map<String, String> queryParameters) {
+        Map<String, String> parameters = new HashMap<>(queryParameters);
+        SourceFields sourceFields = removeSourceFields(parameters);
+        switch (mediaType) {
+            case "", "text/plain", "application/x-www-form-urlencoded", "application/octet-stream" -> {}
+            case "text/csv" -> parameters.putIfAbsent("format", "csv");
+            case "text/tab-separated-values" -> parameters.putIfAbsent("format", "tsv");
+            case "application/json", "application/x-ndjson", "application/ndjson", "application/jsonl" ->
+                applyJsonDefaults(parameters);
             default ->
-                throw new HttpException(
-                        415,
-                        "unsupported_media_type",
-                        "Content-Type='" + contentType
-                                + "' must be text/plain, application/x-ndjson or application/json");
-        };
-    }
-
-    private static @Nullable KeyPart parseKeyPart(Request request) {
-        String format = request.getQueryParameter("format").orElse("keys");
-        Optional<String> keyPart = request.getQueryParameter("key_part");
-        if (format.equalsIgnoreCase("combined") || format.equalsIgnoreCase("common")) {
-            return switch (keyPart.orElse("target").toLowerCase(Locale.ROOT)) {
-                case "target" -> KeyPart.TARGET;
-                case "path" -> KeyPart.PATH;
-                case "host-path", "host_path" -> KeyPart.HOST_PATH;
-                default -> throw createError("key_part='" + keyPart.orElse("") + "' must be target, path or host-path");
-            };
-        } else if (!format.equalsIgnoreCase("keys")) {
-            throw createError("format='" + format + "' must be keys or combined; Content-Type selects JSON");
-        } else if (keyPart.isPresent()) {
-            throw createError("key_part needs format=combined");
+                throw createMediaTypeError("Content-Type='" + mediaType
+                        + "' must be text/plain, text/csv, application/x-ndjson or application/json");
         }
-        return null;
+        LogFormat format;
+        try {
+            format = LogFormat.fromParameters(parameters);
+        } catch (IllegalArgumentException e) {
+            throw createError(String.valueOf(e.getMessage()));
+        }
+        boolean isDocument = mediaType.equals("application/json");
+        if (sourceFields != null && !format.isJson()) {
+            throw createError("source_field needs Content-Type application/json or application/x-ndjson");
+        } else if (isDocument && parameters.containsKey("wrapper") && !parameters.containsKey("line_field")) {
+            throw createError("wrapper needs line_field, or a body with one record a line");
+        }
+        return new IngestOptions(format, isDocument, sourceFields);
     }
 
-    private static @Nullable SourceFields parseSourceFields(Request request) {
-        String source = request.getQueryParameter("source_field").orElse(null);
-        String offset = request.getQueryParameter("offset_field").orElse(null);
-        String length = request.getQueryParameter("length_field").orElse(null);
+    /** In a JSON body, a line of another format is in {@code line_field}, or else in {@code key_field}. */
+    private static void applyJsonDefaults(Map<String, String> parameters) {
+        if (parameters.containsKey("line_field")) {
+            return;
+        }
+        String format = parameters.getOrDefault("format", parameters.containsKey("log_format") ? "nginx" : "json");
+        if (format.equalsIgnoreCase("json") || format.equalsIgnoreCase("keys")) {
+            parameters.put("format", "json");
+        } else {
+            parameters.put("line_field", parameters.getOrDefault("key_field", "key"));
+            parameters.remove("key_field");
+        }
+    }
+
+    /** Some HTTP libraries declare ISO-8859-1 by default, which is harmless while the body is ASCII. */
+    private static void checkCharset(String contentType, ByteBuffer body) {
+        Matcher matcher = CHARSET.matcher(contentType);
+        if (!matcher.find()
+                || matcher.group(1).equals("utf-8")
+                || matcher.group(1).equals("utf8")) {
+            return;
+        }
+        int start = body.arrayOffset() + body.position();
+        int end = start + body.remaining();
+        if (!ASCII_SUPERSET.matcher(matcher.group(1)).matches()
+                || ByteArrays.findNonAscii(body.array(), start, end) < end) {
+            throw createMediaTypeError("charset='" + matcher.group(1) + "' must be utf-8; convert the body");
+        }
+    }
+
+    private static @Nullable SourceFields removeSourceFields(Map<String, String> parameters) {
+        String source = parameters.remove("source_field");
+        String offset = parameters.remove("offset_field");
+        String length = parameters.remove("length_field");
         if (source != null && offset != null) {
-            return new SourceFields(source, offset, length);
+            var fields = new SourceFields(source, offset, length);
+            if (!fields.getNames().stream().allMatch(LogFormat::isFieldList)) {
+                throw createError("source_field, offset_field and length_field must be names of fields");
+            }
+            return fields;
         } else if (source != null || offset != null || length != null) {
             throw createError("deduplication needs both source_field and offset_field");
         }
@@ -103,5 +137,9 @@ record IngestOptions(
 
     private static HttpException createError(String message) {
         return new HttpException(400, "invalid_parameter", message);
+    }
+
+    private static HttpException createMediaTypeError(String message) {
+        return new HttpException(415, "unsupported_media_type", message);
     }
 }

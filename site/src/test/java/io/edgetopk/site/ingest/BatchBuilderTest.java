@@ -9,9 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.client.api.Json;
-import io.edgetopk.client.format.AccessLogParser.KeyPart;
-import io.edgetopk.site.ingest.IngestOptions.SourceFields;
-import io.edgetopk.site.ingest.IngestOptions.Syntax;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.transport.http.HttpException;
 import java.nio.ByteBuffer;
@@ -21,29 +18,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class BodyParserTest {
+class BatchBuilderTest {
+    private static final String TEXT = "text/plain";
+    private static final String JSON = "application/json";
+    private static final String NDJSON = "application/x-ndjson";
     private static final String LOG_LINE =
             "10.0.0.1 - - [07/Jan/2027:23:00:00 +0000] \"GET /a?b=1 HTTP/1.1\" 200 5 \"-\" \"curl\"";
 
     @Test
     void plainKeysAreExactAndEndOnlyAtLfOrCrLf() {
-        BatchBuilder parsed = parseText(Syntax.LINES, "\uFEFFa\r\n\n\r\n A\t\nb\rc\n\uFEFFé\nd\r\r\ne\r");
+        BatchBuilder parsed = parseText(TEXT, "\uFEFFa\r\n\n\r\n A\t\nb\rc\n\uFEFFé\nd\r\r\ne\r");
         assertThat(getKeys(parsed)).containsExactly("a", " A\t", "b\rc", "\uFEFFé", "d\r", "e\r");
-        assertThat(parsed.getRejectedCount()).isZero();
+        assertThat(parsed.getRejections().getCount()).isZero();
     }
 
     @Test
     void invalidKeysAreRejectedWithLineAndCause() {
         String longest = "x".repeat(8192);
         byte[] body = ("ÿþ\n" + longest + "\r\n\n" + longest + "y\nÀ¯\nok").getBytes(ISO_8859_1);
-        BatchBuilder parsed = parseBytes(createOptions(Syntax.LINES), body);
+        BatchBuilder parsed = parseBytes(createOptions(TEXT), body);
         assertThat(getKeys(parsed)).containsExactly(longest, "ok");
-        assertThat(parsed.getErrors())
+        assertThat(parsed.getRejections().getFirstErrors())
                 .containsExactly(
                         new RecordError(1, "the key is not valid UTF-8"),
                         new RecordError(4, "the key is longer than 8192 bytes"),
@@ -52,14 +53,14 @@ class BodyParserTest {
 
     @Test
     void reportsFewErrorsButCountsAll() {
-        BatchBuilder parsed = parseText(Syntax.JSON_LINES, "{}\n".repeat(1000));
-        assertThat(parsed.getRejectedCount()).isEqualTo(1000);
-        assertThat(parsed.getErrors()).hasSize(BatchBuilder.MAX_REPORTED_ERRORS);
+        BatchBuilder parsed = parseText(NDJSON, "{}\n".repeat(1000));
+        assertThat(parsed.getRejections().getCount()).isEqualTo(1000);
+        assertThat(parsed.getRejections().getFirstErrors()).hasSize(RejectedRecords.MAX_REPORTED_ERRORS);
     }
 
     @Test
     void refusesUtf16AndUndeclaredGzip() {
-        IngestOptions options = createOptions(Syntax.LINES);
+        IngestOptions options = createOptions(TEXT);
         assertThatThrownBy(() -> parseBytes(options, "a\nb\n".getBytes(UTF_16))).hasMessageContaining("UTF-16");
         assertThatThrownBy(() -> parseBytes(options, "\uFEFFa\nb\n".getBytes(UTF_16LE)))
                 .hasMessageContaining("UTF-16");
@@ -69,7 +70,7 @@ class BodyParserTest {
 
     @Test
     void refusesAccessLogWithCrLineEnds() {
-        var options = new IngestOptions(Syntax.LINES, "key", KeyPart.TARGET, null);
+        var options = createOptions(TEXT, "format=combined");
         assertThatThrownBy(() -> parseBytes(options, (LOG_LINE + "\r" + LOG_LINE).getBytes(UTF_8)))
                 .hasMessageContaining("end in CR");
     }
@@ -77,16 +78,16 @@ class BodyParserTest {
     @Test
     void refusesKeysWithCrLineEnds() {
         for (String body : List.of("/a\r/b\r", "/a\r/b", "/a\r")) {
-            assertThatThrownBy(() -> parseText(Syntax.LINES, body)).hasMessageContaining("end in CR");
+            assertThatThrownBy(() -> parseText(TEXT, body)).hasMessageContaining("end in CR");
         }
-        assertThat(getKeys(parseText(Syntax.LINES, "/a\r/b\n"))).containsExactly("/a\r/b");
+        assertThat(getKeys(parseText(TEXT, "/a\r/b\n"))).containsExactly("/a\r/b");
     }
 
     @Test
     void brokenJsonLineRejectsOnlyItself() {
         String deep = "{\"key\":\"deep\",\"x\":" + "[".repeat(64) + "]".repeat(64) + "}";
         BatchBuilder parsed = parseText(
-                Syntax.JSON_LINES,
+                NDJSON,
                 String.join(
                         "\n",
                         "{\"x\":{\"key\":\"nested\"},\"key\":\"\\u00e9\\ud83d\\ude00\"}",
@@ -97,36 +98,36 @@ class BodyParserTest {
                         "{\"key\":\"a\"}{\"key\":\"b\"}",
                         "{\"key\":\"\\ud800\"}",
                         "{\"key\":\"a\\nb\"}",
-                        "[{\"key\":\"a\"}]",
+                        "[{\"key\":\"a\"},{\"key\":\"b\"}]",
                         deep,
                         "{\"key\":\"a\",",
                         "\"x\":1}",
                         "{\"key\":\"last\"}"));
         assertThat(getKeys(parsed)).containsExactly("é😀", "12.50", "last");
-        assertThat(parsed.getErrors())
+        assertThat(parsed.getRejections().getFirstErrors())
                 .extracting(RecordError::line)
                 .containsExactly(2L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L);
     }
 
     @Test
     void recordCannotContinueOnTheNextLine() {
-        BatchBuilder parsed = parseText(Syntax.JSON_LINES, "{\"key\":\"a\",\"x\":[{}\n{}]}\n\t{\"key\":\"b\"} ");
+        BatchBuilder parsed = parseText(NDJSON, "{\"key\":\"a\",\"x\":[{}\n{}]}\n\t{\"key\":\"b\"} ");
         assertThat(getKeys(parsed)).containsExactly("b");
-        assertThat(parsed.getRejectedCount()).isEqualTo(2);
+        assertThat(parsed.getRejections().getCount()).isEqualTo(2);
     }
 
     @Test
     void linesLongerThanTheParserBufferKeepTheirKeys() {
         for (int padding = 3980; padding < 4010; padding++) {
             String record = "{\"x\":\"" + "x".repeat(padding) + "\",\"key\":\"😀é\"}";
-            BatchBuilder parsed = parseText(Syntax.JSON_LINES, record + "\n" + record + "{}\n" + record);
+            BatchBuilder parsed = parseText(NDJSON, record + "\n" + record + "{}\n" + record);
             assertThat(getKeys(parsed)).as("padding=%d", padding).containsExactly("😀é", "😀é");
         }
     }
 
     @Test
     void limitsSourcesOfOneBody() {
-        var options = new IngestOptions(Syntax.JSON, "key", null, new SourceFields("s", "o", null));
+        var options = createOptions(JSON, "source_field=s", "offset_field=o");
         List<String> records = IntStream.rangeClosed(0, 1024)
                 .mapToObj("{\"key\":1,\"s\":%d,\"o\":0}"::formatted)
                 .toList();
@@ -139,11 +140,10 @@ class BodyParserTest {
     @Test
     void limitsEvents() {
         String largest = "a\n".repeat(BatchBuilder.MAX_EVENTS);
-        assertThat(parseText(Syntax.LINES, largest).getBatch().getEventCount()).isEqualTo(1_000_000);
-        assertThatThrownBy(() -> parseText(Syntax.LINES, largest + "a"))
-                .hasMessageContaining("more than 1000000 events");
+        assertThat(parseText(TEXT, largest).getBatch().getEventCount()).isEqualTo(1_000_000);
+        assertThatThrownBy(() -> parseText(TEXT, largest + "a")).hasMessageContaining("more than 1000000 events");
 
-        var options = new IngestOptions(Syntax.JSON_LINES, "key", null, new SourceFields("s", "o", null));
+        var options = createOptions(NDJSON, "source_field=s", "offset_field=o");
         byte[] records = "{\"key\":1,\"s\":1,\"o\":1}\n"
                 .repeat(BatchBuilder.MAX_EVENTS_WITH_SOURCES + 1)
                 .getBytes(UTF_8);
@@ -152,52 +152,52 @@ class BodyParserTest {
 
     @Test
     void limitsSyntaxErrors() {
-        assertThatThrownBy(() -> parseText(Syntax.JSON_LINES, "{x}\n".repeat(1_000_000)))
-                .hasMessageContaining("more than 50000 objects have syntax errors; line 50001");
+        assertThatThrownBy(() -> parseText(NDJSON, "{x}\n".repeat(1_000_000)))
+                .hasMessageContaining("more than 50000 objects have syntax errors");
     }
 
     @Test
     void jsonIsAnArrayOrObjectsBackToBack() {
-        assertThat(getKeys(parseText(Syntax.JSON, "\uFEFF[{\"key\":\"a\"},\r\n{\"key\":\"b\"}]")))
+        assertThat(getKeys(parseText(JSON, "\uFEFF[{\"key\":\"a\"},\r\n{\"key\":\"b\"}]")))
                 .containsExactly("a", "b");
-        assertThat(getKeys(parseText(Syntax.JSON, "{\"key\":\"a\"}{\n\"key\":\"b\"\n}")))
+        assertThat(getKeys(parseText(JSON, "{\"key\":\"a\"}{\n\"key\":\"b\"\n}")))
                 .containsExactly("a", "b");
-        BatchBuilder parsed = parseText(Syntax.JSON, "[1,[{\"key\":\"x\"}],{\"key\":\"\"},{\"key\":\"a\"}]");
+        BatchBuilder parsed = parseText(JSON, "[1,[{\"key\":\"x\"}],{\"key\":\"\"},{\"key\":\"a\"}]");
         assertThat(getKeys(parsed)).containsExactly("a");
-        assertThat(parsed.getErrors()).extracting(RecordError::line).containsExactly(1L, 2L, 3L);
-        assertThatThrownBy(() -> parseText(Syntax.JSON, "[{\"key\":\"a\"},\n{\"key\""))
-                .hasMessageContaining("line 2");
-        assertThatThrownBy(() -> parseText(Syntax.JSON, "[".repeat(100_000))).hasMessageContaining("nesting depth");
+        assertThat(parsed.getRejections().getFirstErrors())
+                .extracting(RecordError::line)
+                .containsExactly(1L, 2L, 3L);
+        assertThatThrownBy(() -> parseText(JSON, "[{\"key\":\"a\"},\n{\"key\"")).hasMessageContaining("line 2");
+        assertThatThrownBy(() -> parseText(JSON, "[".repeat(100_000))).hasMessageContaining("nesting depth");
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"JSON", "JSON_LINES"})
-    void invalidUtf8MattersOnlyInsideTheKey(Syntax syntax) {
+    @ValueSource(strings = {JSON, NDJSON})
+    void invalidUtf8MattersOnlyInsideTheKey(String mediaType) {
         String line = LOG_LINE.replace("\"", "\\\"");
         String body = "{\"agent\":\"Ã\",\"key\":\"" + line.replace("curl", "ÿ") + "\"}\n{\"key\":\""
                 + line.replace("/a", "/ÿ") + "\"}";
-        BatchBuilder parsed =
-                parseBytes(new IngestOptions(syntax, "key", KeyPart.TARGET, null), body.getBytes(ISO_8859_1));
+        BatchBuilder parsed = parseBytes(createOptions(mediaType, "format=combined"), body.getBytes(ISO_8859_1));
         assertThat(getKeys(parsed)).containsExactly("/a?b=1");
-        assertThat(parsed.getErrors()).containsExactly(new RecordError(2, "the key is not valid UTF-8"));
+        assertThat(parsed.getRejections().getFirstErrors())
+                .containsExactly(new RecordError(2, "the key is not valid UTF-8"));
     }
 
     @Test
     void accessLogLinesGiveTheChosenPart() {
         byte[] body = ("example.org:443 " + LOG_LINE + "\r\nnonsense\n").getBytes(UTF_8);
-        Map.of(KeyPart.TARGET, "/a?b=1", KeyPart.PATH, "/a", KeyPart.HOST_PATH, "example.org/a")
-                .forEach((part, expected) -> {
-                    BatchBuilder parsed = parseBytes(new IngestOptions(Syntax.LINES, "key", part, null), body);
-                    assertThat(getKeys(parsed)).containsExactly(expected);
-                    assertThat(parsed.getRejectedCount()).isEqualTo(1);
-                });
+        Map.of("target", "/a?b=1", "path", "/a", "host-path", "example.org/a").forEach((part, expected) -> {
+            BatchBuilder parsed = parseBytes(createOptions(TEXT, "format=combined", "key_part=" + part), body);
+            assertThat(getKeys(parsed)).containsExactly(expected);
+            assertThat(parsed.getRejections().getCount()).isEqualTo(1);
+        });
     }
 
     @Test
     void chargesTheMemoryOfManySmallEvents() {
         var reservedBytes = new AtomicLong();
         ByteBuffer body = ByteBuffer.wrap("a\n".repeat(100_000).getBytes(UTF_8));
-        BodyParser.parseBody(createOptions(Syntax.LINES), body, reservedBytes::addAndGet);
+        BatchBuilder.parseBody(createOptions(TEXT), body, reservedBytes::addAndGet);
         assertThat(reservedBytes.get()).isGreaterThanOrEqualTo(100_000L * 2 * Integer.BYTES);
     }
 
@@ -207,7 +207,7 @@ class BodyParserTest {
         for (int seed = 0; seed < 5000; seed++) {
             String body = joinRandomPieces(new Random(seed), pieces);
             if (body.contains("\r") && !body.contains("\n")) {
-                assertThatThrownBy(() -> parseBytes(createOptions(Syntax.LINES), body.getBytes(ISO_8859_1)))
+                assertThatThrownBy(() -> parseBytes(createOptions(TEXT), body.getBytes(ISO_8859_1)))
                         .as("seed=%d", seed)
                         .hasMessageContaining("end in CR");
                 continue;
@@ -223,9 +223,9 @@ class BodyParserTest {
                     expected.add(key);
                 }
             }
-            BatchBuilder parsed = parseBytes(createOptions(Syntax.LINES), body.getBytes(ISO_8859_1));
+            BatchBuilder parsed = parseBytes(createOptions(TEXT), body.getBytes(ISO_8859_1));
             assertThat(getKeys(parsed)).as("seed=%d", seed).isEqualTo(expected);
-            assertThat(parsed.getRejectedCount()).as("seed=%d", seed).isEqualTo(expectedRejections);
+            assertThat(parsed.getRejections().getCount()).as("seed=%d", seed).isEqualTo(expectedRejections);
         }
     }
 
@@ -240,10 +240,10 @@ class BodyParserTest {
             List<String> records = keys.stream()
                     .map(key -> new String(Json.toBytes(Map.of("key", key)), UTF_8))
                     .toList();
-            assertThat(getKeys(parseText(Syntax.JSON_LINES, String.join("\n", records))))
+            assertThat(getKeys(parseText(NDJSON, String.join("\n", records))))
                     .as("seed=%d", seed)
                     .isEqualTo(keys);
-            assertThat(getKeys(parseText(Syntax.JSON, "[" + String.join(",", records) + "]")))
+            assertThat(getKeys(parseText(JSON, "[" + String.join(",", records) + "]")))
                     .as("seed=%d", seed)
                     .isEqualTo(keys);
         }
@@ -252,18 +252,25 @@ class BodyParserTest {
     /** A mutated line is counted or rejected, and has no effect on the lines around it. */
     @Test
     void mutatedJsonLinesAreCountedOrRejectedOneByOne() {
-        var options = new IngestOptions(Syntax.JSON_LINES, "log", KeyPart.PATH, new SourceFields("s", "o", "n"));
+        var options = createOptions(
+                NDJSON,
+                "format=combined",
+                "key_field=log",
+                "key_part=path",
+                "source_field=s",
+                "offset_field=o",
+                "length_field=n");
         String record =
                 "{\"s\":\"f\",\"o\":7,\"n\":1,\"x\":[{},1e5],\"log\":\"" + LOG_LINE.replace("\"", "\\\"") + "\"}";
         for (int seed = 0; seed < 20_000; seed++) {
             String mutated = mutateText(new Random(seed), record);
-            BatchBuilder alone = parseBytes(options, (" " + mutated).getBytes(ISO_8859_1));
+            BatchBuilder alone = parseBytes(options, ("\n" + mutated).getBytes(ISO_8859_1));
             BatchBuilder parsed = parseBytes(
                     options, String.join("\n", record, mutated, record).getBytes(ISO_8859_1));
             List<String> expected = new ArrayList<>(List.of("/a", "/a"));
             expected.addAll(1, getKeys(alone));
             assertThat(getKeys(parsed)).as("seed=%d", seed).isEqualTo(expected);
-            assertThat(expected.size() + parsed.getRejectedCount())
+            assertThat(expected.size() + parsed.getRejections().getCount())
                     .as("seed=%d", seed)
                     .isEqualTo(3);
         }
@@ -276,7 +283,7 @@ class BodyParserTest {
         for (int seed = 0; seed < 20_000; seed++) {
             try {
                 parseBytes(
-                        createOptions(Syntax.JSON),
+                        createOptions(JSON),
                         mutateText(new Random(seed), document).getBytes(ISO_8859_1));
             } catch (HttpException e) {
                 assertThat(e.getStatus()).as("seed=%d", seed).isEqualTo(400);
@@ -308,12 +315,16 @@ class BodyParserTest {
         return text.toString();
     }
 
-    private static IngestOptions createOptions(Syntax syntax) {
-        return new IngestOptions(syntax, "key", null, null);
+    private static IngestOptions createOptions(String mediaType, String... parameters) {
+        return IngestOptions.fromParameters(
+                mediaType,
+                Arrays.stream(parameters)
+                        .map(pair -> pair.split("=", 2))
+                        .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
     }
 
-    private static BatchBuilder parseText(Syntax syntax, String body) {
-        return parseBytes(createOptions(syntax), body.getBytes(UTF_8));
+    private static BatchBuilder parseText(String mediaType, String body) {
+        return parseBytes(createOptions(mediaType), body.getBytes(UTF_8));
     }
 
     /** Surrounds the body with other bytes, as a pooled buffer does. */
@@ -321,7 +332,7 @@ class BodyParserTest {
         byte[] padding = "\nz\r".getBytes(UTF_8);
         ByteBuffer buffer = ByteBuffer.allocate(body.length + 2 * padding.length);
         buffer.put(padding).put(body).put(padding);
-        return BodyParser.parseBody(options, buffer.slice(padding.length, body.length), byteCount -> {});
+        return BatchBuilder.parseBody(options, buffer.slice(padding.length, body.length), byteCount -> {});
     }
 
     private static List<String> getKeys(BatchBuilder parsed) {

@@ -1,4 +1,4 @@
-package io.edgetopk.client.format;
+package io.edgetopk.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +8,9 @@ import org.junit.jupiter.api.Test;
 
 class ByteArraysTest {
     /** A line feed, its neighbours in value and in the high bit, and the extremes. */
-    private static final byte[] RARE_BYTES = {'\n', '\n' + 1, '\n' - 1, (byte) ('\n' | 0x80), 0, 0x7f, (byte) 0xff};
+    private static final byte[] RARE_BYTES = {
+        '\n', '\n' + 1, '\n' - 1, (byte) ('\n' | 0x80), 0, '\r', '\r' + 1, 0x7f, (byte) 0xff
+    };
 
     @Test
     void wordSearchesMatchByteSearches() {
@@ -26,11 +28,15 @@ class ByteArraysTest {
                         .filter(i -> bytes[i] == '\n' || bytes[i] < 0)
                         .min()
                         .orElse(end),
+                IntStream.range(start, end).filter(i -> bytes[i] <= '\r').min().orElse(end),
+                IntStream.range(start, end).filter(i -> bytes[i] < 0).min().orElse(end),
                 IntStream.range(start, end).filter(i -> bytes[i] < 0).max().orElse(start - 1) + 1
             };
             int[] actual = {
                 ByteArrays.find(bytes, start, end, '\n'),
                 ByteArrays.findLineFeedOrNonAscii(bytes, start, end),
+                ByteArrays.findControl(bytes, start, end, true),
+                ByteArrays.findNonAscii(bytes, start, end),
                 ByteArrays.findNonAsciiEnd(bytes, start, end)
             };
             assertThat(actual).as("seed=%d", seed).isEqualTo(expected);

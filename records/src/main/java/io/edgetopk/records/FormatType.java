@@ -1,0 +1,65 @@
+package io.edgetopk.records;
+
+import java.util.List;
+import java.util.Objects;
+
+/** The values of the parameter {@code format}. The vendors' formats are nginx format strings of their leading fields. */
+enum FormatType {
+    KEYS,
+    COMBINED,
+    JSON,
+    NGINX,
+    W3C,
+    CSV,
+    TSV,
+    ALB,
+    S3,
+    HAPROXY,
+    SQUID;
+
+    private static final LinePattern ALB_PATTERN =
+            LinePattern.parse("$type $time_iso8601 $elb $client_address $target_address"
+                    + " $request_processing_time $target_processing_time $response_processing_time $status $target_status"
+                    + " $received_bytes $bytes_sent \"$request\" \"$http_user_agent\"");
+    private static final LinePattern S3_PATTERN = LinePattern.parse("$bucket_owner $bucket [$time_local] $remote_addr"
+            + " $requester $request_id $operation $object \"$request\" $status $error_code $bytes_sent $object_size"
+            + " $total_time $turn_around_time \"$http_referer\" \"$http_user_agent\"");
+    private static final LinePattern HAPROXY_PATTERN = LinePattern.parse("$client_address [$time_local] $frontend"
+            + " $backend/$server $timers $status $bytes_sent $request_cookie $response_cookie $termination_state"
+            + " $details \"$request\"");
+    private static final LinePattern SQUID_PATTERN = LinePattern.parse(
+            "$msec $elapsed $remote_addr $result/$status $bytes_sent $request_method $request_uri $user ");
+
+    boolean isAccessLog() {
+        return this != KEYS && this != JSON && this != CSV && this != TSV;
+    }
+
+    boolean hasHeader() {
+        return this == W3C || this == CSV || this == TSV;
+    }
+
+    /** Creates a parser that fills {@code record}, and also reads the line's time stamp if {@code needsTime}. */
+    LineParser createParser(LogFormat format, ParsedRecord record, boolean needsTime) {
+        List<String> requiredNames = format.requiresKey() ? format.getKeyFields() : List.of();
+        return switch (this) {
+            case KEYS ->
+                (line, start, end) -> {
+                    record.setField(ParsedRecord.KEY_INDEX, line, start, end);
+                    return null;
+                };
+            case COMBINED -> new CombinedLineParser(record, needsTime);
+            case JSON -> new JsonRecordParser(record, format.getKeyFields());
+            case W3C -> new W3cLineParser(record, needsTime);
+            case CSV -> new TableLineParser(',', requiredNames, record);
+            case TSV -> new TableLineParser('\t', requiredNames, record);
+            case NGINX -> {
+                LinePattern pattern = LinePattern.parse(Objects.requireNonNull(format.getParameter("log_format")));
+                yield new PatternLineParser(pattern, false, record, needsTime);
+            }
+            case ALB -> new PatternLineParser(ALB_PATTERN, false, record, needsTime);
+            case S3 -> new PatternLineParser(S3_PATTERN, false, record, needsTime);
+            case HAPROXY -> new PatternLineParser(HAPROXY_PATTERN, false, record, needsTime);
+            case SQUID -> new PatternLineParser(SQUID_PATTERN, true, record, needsTime);
+        };
+    }
+}

@@ -1,0 +1,170 @@
+package io.edgetopk.records;
+
+import static io.edgetopk.records.ByteArrays.find;
+import static io.edgetopk.records.ByteArrays.isAt;
+import static io.edgetopk.records.ByteArrays.skipDigits;
+import static io.edgetopk.records.ByteArrays.startsWith;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.edgetopk.records.LogFormat.Wrapper;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the message in a line that syslog, a CRI container runtime or Docker's json-file driver has wrapped. */
+final class LineUnwrapper {
+    /** Bounds the records that one line adds to a batch. */
+    private static final int MAX_REPETITIONS = 10_000;
+
+    private static final byte[] DOCKER_PREFIX = "{\"log\":".getBytes(US_ASCII);
+    private static final byte[] CRI_STREAM_PREFIX = "std".getBytes(US_ASCII);
+    private static final byte[] REPETITION_PREFIX = "message repeated ".getBytes(US_ASCII);
+    private static final byte[] REPETITION_SUFFIX = " times: [".getBytes(US_ASCII);
+    private static final int BSD_TIME_LENGTH = "Jan  8 10:00:10 ".length();
+    private static final int CRI_TAGS_LENGTH = "stdout F".length();
+
+    /** The time, the host, the application, the process and the message ID. */
+    private static final int RFC5424_FIELD_COUNT = 5;
+
+    private final boolean acceptsSyslog;
+    private final boolean acceptsCri;
+    private final boolean isRequired;
+    private final @Nullable JsonRecordParser dockerParser;
+    private final ParsedRecord dockerRecord = new ParsedRecord(List.of("log"));
+    private boolean continuesPartialLine;
+
+    // The result of the last call.
+    byte[] bytes = {};
+    int start;
+    int end;
+    int repetitionCount;
+
+    /** Without {@code isRequired}, a line that has none of the wrappers is its own message. */
+    LineUnwrapper(Set<Wrapper> wrappers, boolean isRequired) {
+        this.isRequired = isRequired;
+        acceptsSyslog = wrappers.contains(Wrapper.SYSLOG);
+        acceptsCri = wrappers.contains(Wrapper.CRI);
+        dockerParser = wrappers.contains(Wrapper.DOCKER) ? new JsonRecordParser(dockerRecord, List.of()) : null;
+    }
+
+    /** Sets the result to the message of a line that is not empty. Returns null, or the cause if it is invalid. */
+    @Nullable
+    Rejection unwrapLine(byte[] line, int lineStart, int lineEnd) {
+        if (bytes != line) {
+            bytes = line;
+        }
+        start = lineStart;
+        end = lineEnd;
+        repetitionCount = 1;
+        if (dockerParser != null && line[start] == '{' && (isRequired || startsWith(line, start, end, DOCKER_PREFIX))) {
+            return unwrapDocker(dockerParser);
+        }
+        int timeEnd = findTimeEnd();
+        if (timeEnd >= 0 && acceptsCri && isCriTags(timeEnd)) {
+            start = Math.min(timeEnd + CRI_TAGS_LENGTH + 1, end);
+            return checkIsComplete(bytes[timeEnd + CRI_TAGS_LENGTH - 1] == 'F');
+        }
+        int messageStart = acceptsSyslog ? findSyslogMessage(timeEnd) : -1;
+        if (messageStart < 0) {
+            return isRequired ? Rejection.MISSING_WRAPPER : null;
+        }
+        start = LineScanner.skipByteOrderMark(bytes, messageStart, end);
+        return readRepetition();
+    }
+
+    void releaseBuffers() {
+        if (dockerParser != null) {
+            dockerParser.releaseBuffers();
+        }
+    }
+
+    private @Nullable Rejection unwrapDocker(JsonRecordParser parser) {
+        dockerRecord.clear(false);
+        if (parser.parseLine(bytes, start, end) != null || !dockerRecord.has(0)) {
+            return Rejection.MISSING_WRAPPER;
+        }
+        bytes = dockerRecord.getBytes(0);
+        start = dockerRecord.getStart(0);
+        end = LineScanner.trimTerminator(bytes, start, dockerRecord.getEnd(0));
+        return checkIsComplete(end < dockerRecord.getEnd(0));
+    }
+
+    /** A runtime splits a line of more than 16 KiB. Its last part is marked as complete, but is no record either. */
+    private @Nullable Rejection checkIsComplete(boolean isLastPart) {
+        boolean isWholeLine = isLastPart && !continuesPartialLine;
+        continuesPartialLine = !isLastPart;
+        return isWholeLine ? null : Rejection.PARTIAL_LINE;
+    }
+
+    private boolean isCriTags(int index) {
+        int tagsEnd = index + CRI_TAGS_LENGTH;
+        return (tagsEnd == end || isAt(bytes, tagsEnd, end, ' '))
+                && startsWith(bytes, index, end, CRI_STREAM_PREFIX)
+                && bytes[tagsEnd - 2] == ' '
+                && (bytes[tagsEnd - 1] == 'F' || bytes[tagsEnd - 1] == 'P');
+    }
+
+    /** Returns the index after an optional priority, a BSD or RFC 3339 time stamp and a space, or -1. */
+    private int findTimeEnd() {
+        int index = skipPriority();
+        if (end - index <= BSD_TIME_LENGTH) {
+            return -1;
+        } else if (bytes[index + 3] == ' ' && bytes[index + 9] == ':' && bytes[index + 12] == ':') {
+            return skipWord(index + BSD_TIME_LENGTH - 1);
+        }
+        return bytes[index + 4] == '-' && bytes[index + 10] == 'T' && bytes[index + 13] == ':' ? skipWord(index) : -1;
+    }
+
+    private int skipPriority() {
+        int digitsEnd = bytes[start] == '<' ? skipDigits(bytes, start + 1, end) : end;
+        return isAt(bytes, digitsEnd, end, '>') ? digitsEnd + 1 : start;
+    }
+
+    /** Returns the start of the message after {@code [host ]tag: } or after the header of RFC 5424, or -1. */
+    private int findSyslogMessage(int timeEnd) {
+        if (timeEnd >= 0) {
+            int index = skipWord(timeEnd);
+            if (bytes[index - 2] != ':') {
+                index = skipWord(index);
+            }
+            return bytes[index - 2] == ':' ? index : -1;
+        }
+        int index = skipPriority();
+        if (index == start || !isAt(bytes, index, end, '1') || !isAt(bytes, index + 1, end, ' ')) {
+            return -1;
+        }
+        for (int count = 0; count <= RFC5424_FIELD_COUNT; count++) {
+            index = skipWord(index);
+        }
+        while (isAt(bytes, index, end, '[')) { // Structured data escapes ']' in its values.
+            do {
+                index = find(bytes, index + 1, end, ']');
+            } while (index < end && bytes[index - 1] == '\\');
+            index++;
+        }
+        return index < end ? skipWord(index) : -1;
+    }
+
+    /** rsyslog replaces the repetitions of a message with {@code message repeated N times: [ MESSAGE]}. */
+    private @Nullable Rejection readRepetition() {
+        if (!startsWith(bytes, start, end, REPETITION_PREFIX) || bytes[end - 1] != ']') {
+            return null;
+        }
+        int countStart = start + REPETITION_PREFIX.length;
+        int countEnd = skipDigits(bytes, countStart, end);
+        long count = ByteArrays.parseDigits(bytes, countStart, countEnd);
+        if (count > MAX_REPETITIONS) {
+            return Rejection.TOO_MANY_REPETITIONS;
+        } else if (count > 0 && startsWith(bytes, countEnd, end, REPETITION_SUFFIX)) {
+            repetitionCount = (int) count;
+            start = countEnd + REPETITION_SUFFIX.length;
+            start += bytes[start] == ' ' ? 1 : 0;
+            end--;
+        }
+        return null;
+    }
+
+    private int skipWord(int index) {
+        return Math.min(find(bytes, index, end, ' ') + 1, end);
+    }
+}

@@ -1,0 +1,247 @@
+package io.edgetopk.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read records from text, as the query parameters of {@code POST /v1/events}. Immutable. Construction throws an
+ * {@link IllegalArgumentException} for a parameter that is invalid or that the format would ignore, because counts of
+ * the wrong keys cannot be undone.
+ *
+ * @param parameters in a canonical spelling and order
+ */
+public record LogFormat(Map<String, String> parameters) {
+    public static final List<String> PARAMETER_NAMES = List.of(
+            "format",
+            "log_format",
+            "wrapper",
+            "key_part",
+            "key_field",
+            "key_separator",
+            "time_field",
+            "line_field",
+            "header",
+            "origin");
+
+    /** URL-encoded, a typical header of this length fits in a request line of 8 KiB. */
+    private static final int MAX_HEADER_LENGTH = 4096;
+
+    /** Bounds the work of matching dotted paths. */
+    private static final int MAX_FIELD_LIST_LENGTH = 256;
+
+    private static final Map<String, List<String>> KEY_PARTS =
+            Map.of("target", List.of("target"), "path", List.of("path"), "host-path", List.of("host", "path"));
+
+    enum Wrapper {
+        SYSLOG,
+        CRI,
+        DOCKER
+    }
+
+    public LogFormat {
+        parameters = normalizeParameters(parameters);
+    }
+
+    public static LogFormat fromParameters(Map<String, String> parameters) {
+        return new LogFormat(parameters);
+    }
+
+    public static LogFormat fromQuery(String query) {
+        return new LogFormat(Arrays.stream(query.split("&", -1))
+                .filter(pair -> !pair.isEmpty())
+                .map(pair -> pair.split("=", 2))
+                .collect(Collectors.toMap(
+                        pair -> pair[0], pair -> pair.length == 1 ? "" : URLDecoder.decode(pair[1], UTF_8))));
+    }
+
+    public String toQuery() {
+        return parameters.entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + URLEncoder.encode(entry.getValue(), UTF_8))
+                .collect(Collectors.joining("&"));
+    }
+
+    /**
+     * Returns the format of the text that follows the whole lines {@code bytes[start..end)}: with the header of a table,
+     * or the last {@code #Fields} line, so that a file can be read in independent parts.
+     */
+    public LogFormat advance(byte[] bytes, int start, int end) {
+        FormatType type = getType();
+        if (type != FormatType.W3C && (!type.hasHeader() || parameters.containsKey("header"))) {
+            return this;
+        }
+        String header = null;
+        var lines = new LineScanner(bytes, start, end, false);
+        while ((header == null || type == FormatType.W3C) && lines.findNextLine()) {
+            if (lines.rejection == null
+                    && (type != FormatType.W3C || W3cLineParser.isFieldsDirective(bytes, lines.start, lines.end))) {
+                header = decodeHeader(bytes, lines.start, lines.end);
+            }
+        }
+        return header == null ? this : withHeader(header);
+    }
+
+    public LogFormat withoutHeader() {
+        return withHeader(null);
+    }
+
+    public @Nullable String header() {
+        return parameters.get("header");
+    }
+
+    public LogFormat withHeader(@Nullable String header) {
+        Map<String, String> changed = new TreeMap<>(parameters);
+        changed.compute("header", (unusedName, unusedValue) -> header);
+        return new LogFormat(changed);
+    }
+
+    /** Returns true if each whole line is a key, so that every key is a slice of the text. */
+    public boolean isPlainKeys() {
+        return getType() == FormatType.KEYS
+                && !parameters.containsKey("wrapper")
+                && !parameters.containsKey("line_field");
+    }
+
+    /** Returns true if each record is a JSON object, or is sent in one. */
+    public boolean isJson() {
+        return getType() == FormatType.JSON || parameters.containsKey("line_field");
+    }
+
+    /** Returns true if the format gives records an event time. */
+    public boolean hasEventTimes() {
+        return getType().isAccessLog() || parameters.containsKey("time_field");
+    }
+
+    /** Returns the fields that are joined into the field {@code key}. */
+    public List<String> getKeyFields() {
+        String names = parameters.get("key_field");
+        if (names != null) {
+            return List.of(names.split(",", -1));
+        }
+        String keyPart = parameters.getOrDefault("key_part", "target");
+        return getType().isAccessLog() ? KEY_PARTS.getOrDefault(keyPart, List.of()) : List.of("key");
+    }
+
+    /** Returns true if {@code names} is one or more field names with commas between them, within the length limit. */
+    public static boolean isFieldList(String names) {
+        return names.length() <= MAX_FIELD_LIST_LENGTH && !("," + names + ",").contains(",,");
+    }
+
+    FormatType getType() {
+        return findType(parameters);
+    }
+
+    @Nullable
+    String getParameter(String name) {
+        return parameters.get(name);
+    }
+
+    /** Returns true if a record without a key is invalid, and false if it can still count in rankings of other fields. */
+    boolean requiresKey() {
+        return parameters.containsKey("key_field") || getType().isAccessLog();
+    }
+
+    /** Returns null if the lines have no wrapper. A prefix cannot be mistaken for a client address or a JSON object. */
+    @Nullable
+    LineUnwrapper createUnwrapper() {
+        String wrapper = parameters.get("wrapper");
+        if (wrapper != null) {
+            return new LineUnwrapper(Set.of(parseEnum("wrapper", wrapper, Wrapper.class)), true);
+        }
+        return switch (getType()) {
+            case COMBINED, HAPROXY -> new LineUnwrapper(Set.of(Wrapper.values()), false);
+            case JSON -> new LineUnwrapper(Set.of(Wrapper.SYSLOG, Wrapper.CRI), false);
+            default -> null;
+        };
+    }
+
+    static String decodeHeader(byte[] line, int start, int end) {
+        if (end - start > MAX_HEADER_LENGTH) {
+            throw new InvalidInputException(
+                    "the header has " + (end - start) + " bytes; it may have " + MAX_HEADER_LENGTH);
+        }
+        return new String(line, start, end - start, UTF_8);
+    }
+
+    private static Map<String, String> normalizeParameters(Map<String, String> parameters) {
+        Map<String, String> result = new TreeMap<>(parameters);
+        for (String name : List.of("format", "wrapper", "key_part", "origin")) {
+            result.computeIfPresent(
+                    name, (unused, value) -> value.toLowerCase(Locale.ROOT).replace('_', '-'));
+        }
+        result.replace("format", "common", "combined");
+        if (result.containsKey("log_format")) {
+            result.putIfAbsent("format", "nginx");
+        }
+        FormatType type = findType(result);
+        result.forEach((name, value) -> checkParameter(name, value, type, result));
+        if (type == FormatType.NGINX && !result.containsKey("log_format")) {
+            throw new IllegalArgumentException("format=nginx needs log_format; nginx's default is format=combined");
+        }
+        result.remove("key_part", "target");
+        return Collections.unmodifiableMap(result);
+    }
+
+    private static void checkParameter(String name, String value, FormatType type, Map<String, String> parameters) {
+        String error = switch (name) {
+            case "format" -> null;
+            case "origin" -> value.equals("file") ? null : "must be file";
+            case "wrapper" -> {
+                parseEnum(name, value, Wrapper.class);
+                yield type.hasHeader() ? "cannot be used with a format that has a header" : null;
+            }
+            case "log_format" -> {
+                LinePattern.parse(value);
+                yield type == FormatType.NGINX ? null : "needs format=nginx";
+            }
+            case "key_part" -> {
+                if (!type.isAccessLog() || parameters.containsKey("key_field")) {
+                    yield "needs format=combined or another access-log format, and excludes key_field";
+                }
+                yield KEY_PARTS.containsKey(value) ? null : "must be target, path or host-path";
+            }
+            case "key_field", "time_field", "line_field" -> {
+                if (type == FormatType.KEYS && !name.equals("line_field")) {
+                    yield "needs a format with fields, such as format=json or Content-Type application/x-ndjson";
+                }
+                yield isFieldList(value)
+                        ? null
+                        : "must name fields, in at most " + MAX_FIELD_LIST_LENGTH + " characters";
+            }
+            case "key_separator" -> {
+                if (type == FormatType.KEYS) {
+                    yield "needs a format with fields, such as format=json";
+                }
+                yield value.contains("\n") ? "must not contain a line feed" : null;
+            }
+            case "header" -> type.hasHeader() && !value.isEmpty() ? null : "needs format=csv, tsv or w3c, and a value";
+            default -> "is unknown; expected " + String.join(", ", PARAMETER_NAMES);
+        };
+        if (error != null) {
+            throw new IllegalArgumentException(name + "='" + value + "' " + error);
+        }
+    }
+
+    private static FormatType findType(Map<String, String> parameters) {
+        return parseEnum("format", parameters.getOrDefault("format", "keys"), FormatType.class);
+    }
+
+    private static <E extends Enum<E>> E parseEnum(String name, String value, Class<E> type) {
+        try {
+            return Enum.valueOf(type, value.toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException e) {
+            String expected = Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
+            throw new IllegalArgumentException(name + "='" + value + "' must be one of " + expected, e);
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package io.edgetopk.records;
+
+import static io.edgetopk.records.ParsedRecord.KEY_INDEX;
+import static io.edgetopk.records.ParsedRecord.NO_TIME;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records of a text in one pass, and extracts only the requested fields. It does not modify the text. Not
+ * thread-safe.
+ *
+ * <p>A line passes these stages: the <i>envelope</i>, a JSON object in which a shipper such as Vector sends the line, if
+ * {@code line_field} is set; the {@link LineUnwrapper}; the format's {@link LineParser}; and the selection of the key and
+ * the time. Whether a line is valid does not depend on the requested fields.
+ */
+public final class RecordReader {
+    public static final int MAX_LINE_LENGTH = LineScanner.MAX_LINE_LENGTH;
+
+    private static final int LINE_INDEX = 0;
+
+    private final LogFormat format;
+    private final ParsedRecord record;
+    private final LineParser parser;
+    private final @Nullable LineUnwrapper unwrapper;
+    private final ParsedRecord envelope;
+    private final @Nullable JsonRecordParser envelopeParser;
+    private final int[] keyIndexes;
+    private final byte[] keySeparator;
+    private final boolean requiresKey;
+    private final int timeIndex;
+
+    /** Field 0 is {@code key}. The other distinct {@code fieldNames} follow in order. */
+    public RecordReader(LogFormat format, List<String> fieldNames) {
+        this(format, fieldNames, List.of(), true);
+    }
+
+    /**
+     * Creates a reader that also extracts {@code envelopeFieldNames} into {@link #getEnvelope}.
+     *
+     * @param needsTime false if the time stamps of an access log need not be read
+     */
+    public RecordReader(LogFormat format, List<String> fieldNames, List<String> envelopeFieldNames, boolean needsTime) {
+        this.format = format;
+        String lineField = format.getParameter("line_field");
+        String timeField = format.getParameter("time_field");
+        List<String> names = prependName("key", fieldNames);
+        names.addAll(format.getKeyFields());
+        if (timeField != null) {
+            names.add(timeField);
+        }
+        if (lineField == null) {
+            names.addAll(envelopeFieldNames);
+        }
+        record = new ParsedRecord(names);
+        envelope = lineField == null ? record : new ParsedRecord(prependName(lineField, envelopeFieldNames));
+        envelopeParser = lineField == null ? null : new JsonRecordParser(envelope, List.of(lineField));
+        unwrapper = format.createUnwrapper();
+        parser = format.getType().createParser(format, record, needsTime && timeField == null);
+        keyIndexes = format.getKeyFields().stream().mapToInt(record::findIndex).toArray();
+        keySeparator = Objects.requireNonNullElse(format.getParameter("key_separator"), "")
+                .getBytes(StandardCharsets.UTF_8);
+        requiresKey = format.requiresKey();
+        timeIndex = timeField == null ? -1 : record.findIndex(timeField);
+        String header = format.header();
+        if (header != null) {
+            byte[] headerBytes = header.getBytes(StandardCharsets.UTF_8);
+            parser.readDirective(headerBytes, 0, headerBytes.length);
+        }
+    }
+
+    /** Returns the object that handlers receive, for looking up the indexes of fields. */
+    public ParsedRecord getRecord() {
+        return record;
+    }
+
+    /** Returns the outermost JSON object of the current record, also of a rejected one if its syntax is valid. */
+    public ParsedRecord getEnvelope() {
+        return envelope;
+    }
+
+    /** Reads one record a line. Throws {@link InvalidInputException} if the text as a whole would be misread. */
+    public void readLines(byte[] bytes, int start, int end, RecordHandler handler) {
+        boolean isFile = format.getParameter("origin") != null;
+        if (!isFile) { // The shipper checks the start of a file. No result may depend on where it divides the rest.
+            InputChecks.checkIsText(bytes, start, end);
+            if (!format.isJson()) {
+                InputChecks.checkLineEnds(bytes, start, end);
+            }
+        }
+        if (format.getParameter("format") == null && format.isPlainKeys()) {
+            InputChecks.checkIsKeys(bytes, start, end);
+        }
+        var lines = new LineScanner(bytes, start, end, format.isPlainKeys() && !isFile);
+        while (lines.findNextLine()) {
+            envelope.clear(lines.isAscii);
+            if (lines.rejection != null) {
+                rejectUnparsed(lines.number, lines.rejection, handler);
+            } else if (envelopeParser == null) {
+                readLine(lines.number, bytes, lines.start, lines.end, handler);
+            } else if (!envelopeParser.readDirective(bytes, lines.start, lines.end)) {
+                readEnvelope(lines.number, envelopeParser.parseLine(bytes, lines.start, lines.end), handler);
+            }
+        }
+        releaseBuffers();
+    }
+
+    /** Reads arrays of JSON objects, and objects back to back. The format must be JSON or have a {@code line_field}. */
+    public void readDocument(byte[] bytes, int start, int end, RecordHandler handler) {
+        InputChecks.checkIsText(bytes, start, end);
+        int textStart = LineScanner.skipByteOrderMark(bytes, start, end);
+        if (envelopeParser != null) {
+            envelopeParser.parseDocument(
+                    bytes, textStart, end, (number, rejection) -> readEnvelope(number, rejection, handler));
+        } else {
+            ((JsonRecordParser) parser)
+                    .parseDocument(
+                            bytes, textStart, end, (number, rejection) -> finishRecord(number, rejection, 1, handler));
+        }
+        releaseBuffers();
+    }
+
+    private void readEnvelope(int number, @Nullable Rejection syntaxRejection, RecordHandler handler) {
+        if (syntaxRejection != null) {
+            rejectUnparsed(number, syntaxRejection, handler);
+        } else if (!envelope.has(LINE_INDEX)) {
+            handler.handleRejection(number, Rejection.MISSING_LINE_FIELD);
+        } else {
+            byte[] line = envelope.getBytes(LINE_INDEX);
+            int start = envelope.getStart(LINE_INDEX);
+            int end = LineScanner.trimTerminator(line, start, envelope.getEnd(LINE_INDEX));
+            record.clear(envelope.isAscii());
+            if (end - start > MAX_LINE_LENGTH) {
+                handler.handleRejection(number, Rejection.LINE_TOO_LONG);
+            } else if (end == start) {
+                handler.handleRejection(number, Rejection.MISSING_LINE_FIELD);
+            } else {
+                readLine(number, line, start, end, handler);
+            }
+        }
+    }
+
+    private void readLine(int number, byte[] line, int start, int end, RecordHandler handler) {
+        if (unwrapper == null) {
+            parseMessage(number, line, start, end, 1, handler);
+            return;
+        }
+        Rejection rejection = unwrapper.unwrapLine(line, start, end);
+        if (rejection != null) {
+            handler.handleRejection(number, rejection);
+        } else if (unwrapper.end > unwrapper.start) {
+            if (unwrapper.bytes != line) {
+                record.markNonAscii();
+            }
+            parseMessage(number, unwrapper.bytes, unwrapper.start, unwrapper.end, unwrapper.repetitionCount, handler);
+        }
+    }
+
+    private void parseMessage(int number, byte[] line, int start, int end, int repetitionCount, RecordHandler handler) {
+        if (!parser.readDirective(line, start, end)) {
+            finishRecord(number, parser.parseLine(line, start, end), repetitionCount, handler);
+        }
+    }
+
+    private void finishRecord(
+            int number, @Nullable Rejection lineRejection, int repetitionCount, RecordHandler handler) {
+        if (lineRejection == Rejection.INVALID_JSON && envelope == record) {
+            rejectUnparsed(number, lineRejection, handler);
+            return;
+        }
+        Rejection rejection = lineRejection != null ? lineRejection : selectKey();
+        if (rejection == null && timeIndex >= 0 && record.has(timeIndex)) {
+            record.setTimeMs(Timestamps.parseTime(
+                    record.getBytes(timeIndex), record.getStart(timeIndex), record.getEnd(timeIndex)));
+            rejection = record.getTimeMs() == NO_TIME ? Rejection.INVALID_TIME : null;
+        }
+        if (rejection != null) {
+            handler.handleRejection(number, rejection);
+            return;
+        }
+        for (int count = 0; count < repetitionCount; count++) {
+            handler.handleRecord(number, record);
+        }
+    }
+
+    /** The fields that were read before a syntax error must not be used. */
+    private void rejectUnparsed(int number, Rejection cause, RecordHandler handler) {
+        envelope.clear(false);
+        handler.handleRejection(number, cause);
+    }
+
+    private @Nullable Rejection selectKey() {
+        int length = record.getJoinedLength(keyIndexes, keySeparator.length);
+        if (length < 0) {
+            return requiresKey ? findMissingKeyCause() : null;
+        } else if (keyIndexes.length > 1) {
+            int start = record.allocateScratch(length);
+            record.copyJoined(keyIndexes, keySeparator, record.getScratch(), start);
+            record.setField(KEY_INDEX, record.getScratch(), start, start + length);
+        } else if (keyIndexes[0] != KEY_INDEX) {
+            int index = keyIndexes[0];
+            record.setField(KEY_INDEX, record.getBytes(index), record.getStart(index), record.getEnd(index));
+        }
+        return record.validateKey(record.getBytes(KEY_INDEX), record.getStart(KEY_INDEX), record.getEnd(KEY_INDEX));
+    }
+
+    private Rejection findMissingKeyCause() {
+        if (format.getParameter("key_part") == null) {
+            return Rejection.MISSING_FIELD;
+        }
+        return record.has(record.findIndex("path")) ? Rejection.MISSING_HOST : Rejection.MISSING_PATH;
+    }
+
+    private void releaseBuffers() {
+        parser.releaseBuffers();
+        if (envelopeParser != null) {
+            envelopeParser.releaseBuffers();
+        }
+        if (unwrapper != null) {
+            unwrapper.releaseBuffers();
+        }
+    }
+
+    private static List<String> prependName(String name, List<String> otherNames) {
+        List<String> names = new ArrayList<>(List.of(name));
+        names.addAll(otherNames);
+        return names;
+    }
+}

@@ -1,0 +1,168 @@
+package io.edgetopk.records;
+
+import static io.edgetopk.records.ByteArrays.find;
+import static io.edgetopk.records.ByteArrays.findLast;
+import static io.edgetopk.records.ByteArrays.isAt;
+import static io.edgetopk.records.ByteArrays.startsWith;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import org.jspecify.annotations.Nullable;
+
+/** Sets the fields that all access logs share. Escapes such as {@code \x22} and {@code %20} stay as written. */
+final class RequestFields {
+    private static final byte[] SCHEME_SEPARATOR = "://".getBytes(US_ASCII);
+    private static final byte[] HTTP2_PREFACE = "PRI *".getBytes(US_ASCII);
+    private static final byte[] ROOT_PATH = {'/'};
+    private static final byte[] ZERO = {'0'};
+
+    final int clientIndex;
+    final int hostIndex;
+    final int methodIndex;
+    final int targetIndex;
+    final int pathIndex;
+    final int queryIndex;
+    final int statusIndex;
+    final int bytesIndex;
+    final int refererIndex;
+    final int userAgentIndex;
+
+    private final ParsedRecord record;
+    private final boolean needsTargetParts;
+
+    RequestFields(ParsedRecord record) {
+        this.record = record;
+        clientIndex = record.findIndex("client");
+        hostIndex = record.findIndex("host");
+        methodIndex = record.findIndex("method");
+        targetIndex = record.findIndex("target");
+        pathIndex = record.findIndex("path");
+        queryIndex = record.findIndex("query");
+        statusIndex = record.findIndex("status");
+        bytesIndex = record.findIndex("bytes");
+        refererIndex = record.findIndex("referer");
+        userAgentIndex = record.findIndex("user_agent");
+        needsTargetParts = hostIndex >= 0 || pathIndex >= 0 || queryIndex >= 0;
+    }
+
+    /**
+     * Parses {@code METHOD TARGET [PROTOCOL]}. Servers also log what is not HTTP, such as {@code EHLO mail.example}. So
+     * without an HTTP protocol, the target must be a path or an absolute URI without spaces, as in HTTP/0.9.
+     */
+    @Nullable
+    Rejection setRequestLine(byte[] line, int start, int end) {
+        if (end == start || (end == start + 1 && line[start] == '-')) {
+            return Rejection.EMPTY_REQUEST;
+        }
+        int methodEnd = skipLetters(line, start, end);
+        int targetStart = methodEnd;
+        while (isAt(line, targetStart, end, ' ')) {
+            targetStart++;
+        }
+        int requestEnd = trimEnd(line, targetStart, end);
+        int protocolStart = findProtocol(line, targetStart, requestEnd);
+        int targetEnd = trimEnd(line, targetStart, protocolStart);
+        if (methodEnd == start || targetStart == methodEnd || targetStart == targetEnd) {
+            return Rejection.INVALID_REQUEST;
+        }
+        boolean isHttp = protocolStart < requestEnd
+                ? line[targetStart] == '/' || !startsWith(line, start, end, HTTP2_PREFACE)
+                : find(line, targetStart, targetEnd, ' ') == targetEnd
+                        && (line[targetStart] == '/' || findAuthority(line, targetStart, targetEnd) >= 0);
+        if (!isHttp) {
+            return Rejection.INVALID_REQUEST;
+        }
+        record.setField(methodIndex, line, start, methodEnd);
+        setTarget(line, targetStart, targetEnd);
+        return null;
+    }
+
+    /** Also sets the query, which can be empty, and the path and the host, if the target has them. */
+    void setTarget(byte[] line, int start, int end) {
+        record.setField(targetIndex, line, start, end);
+        if (!needsTargetParts) {
+            return;
+        }
+        int pathEnd = find(line, start, end, '?');
+        record.setField(queryIndex, line, Math.min(pathEnd + 1, end), end);
+        if (isAt(line, start, end, '/')) {
+            record.setField(pathIndex, line, start, pathEnd);
+            return;
+        }
+        int authorityStart = findAuthority(line, start, pathEnd);
+        if (authorityStart >= 0) {
+            int pathStart = find(line, authorityStart, pathEnd, '/');
+            setHost(line, Math.max(authorityStart, findLast(line, authorityStart, pathStart, '@') + 1), pathStart);
+            if (pathStart == pathEnd) {
+                record.setField(pathIndex, ROOT_PATH, 0, 1);
+            } else {
+                record.setField(pathIndex, line, pathStart, pathEnd);
+            }
+        }
+    }
+
+    /** Sets the host without its port, unless it is empty or {@code -}. */
+    void setHost(byte[] line, int start, int end) {
+        if (hostIndex >= 0 && !isUnset(line, start, end)) {
+            int colon = findLast(line, start, end, ':');
+            int hostEnd = colon >= 0 && line[end - 1] != ']' ? colon : end; // An IPv6 literal is in brackets.
+            if (hostEnd > start) {
+                record.setField(hostIndex, line, start, hostEnd);
+            }
+        }
+    }
+
+    /** The common log format writes {@code -} for no bytes. */
+    void setBytes(byte[] line, int start, int end) {
+        if (end == start + 1 && line[start] == '-') {
+            record.setField(bytesIndex, ZERO, 0, 1);
+        } else {
+            record.setField(bytesIndex, line, start, end);
+        }
+    }
+
+    static boolean isUnset(byte[] line, int start, int end) {
+        return end == start || (end == start + 1 && line[start] == '-');
+    }
+
+    /** Returns the start of the last word if it begins with {@code HTTP/} in any case, and otherwise {@code end}. */
+    static int findProtocol(byte[] line, int start, int end) {
+        int index = Math.max(start, findLast(line, start, end, ' ') + 1);
+        boolean isProtocol = end - index > 4
+                && (line[index] | ' ') == 'h'
+                && (line[index + 1] | ' ') == 't'
+                && (line[index + 2] | ' ') == 't'
+                && (line[index + 3] | ' ') == 'p'
+                && line[index + 4] == '/';
+        return isProtocol ? index : end;
+    }
+
+    static boolean isLetter(byte value) {
+        return (value | ' ') >= 'a' && (value | ' ') <= 'z';
+    }
+
+    /** Returns the index after {@code SCHEME://}, or -1 if the target is not absolute. */
+    private static int findAuthority(byte[] line, int start, int end) {
+        int schemeEnd = skipLetters(line, start, end);
+        return schemeEnd > start && startsWith(line, schemeEnd, end, SCHEME_SEPARATOR)
+                ? schemeEnd + SCHEME_SEPARATOR.length
+                : -1;
+    }
+
+    /** Skips a method or a scheme: a letter, then letters, {@code -} and {@code _}. */
+    private static int skipLetters(byte[] line, int start, int end) {
+        int index = start;
+        while (index < end
+                && (isLetter(line[index]) || (index > start && (line[index] == '-' || line[index] == '_')))) {
+            index++;
+        }
+        return index;
+    }
+
+    private static int trimEnd(byte[] line, int start, int end) {
+        int index = end;
+        while (index > start && line[index - 1] == ' ') {
+            index--;
+        }
+        return index;
+    }
+}
