@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.PlanCodec;
@@ -15,7 +16,8 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.MessageCodec;
-import io.edgetopk.protocol.site.RuleChecker;
+import io.edgetopk.protocol.site.CertificateBuilder;
+import io.edgetopk.protocol.site.SiteCertificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,16 +55,20 @@ class MalformedFrameTest {
     void rejectsOrAppliesMutatedPlansAndDiffs() {
         Plan.Assignment watch = new Plan.Assignment(-1, new Rule(SlackLevel.EXACT, Rule.NO_PREDECESSOR, 0));
         Plan plan = new Plan(false, new Limits(0, 10, false), List.of(Key.of("a")), List.of(watch));
+        SiteCertificate empty = SiteCertificate.createEmpty(Certificate.FORMAT_VERSION);
+        byte[] encodedPlan = PlanCodec.encode(plan, empty.certificate());
         assertThat(countRejectedMutations(
-                        PlanCodec.encode(plan), bytes -> Certificate.EMPTY.adopt(List.of(PlanCodec.decode(bytes)))))
+                        encodedPlan, bytes -> PlanCodec.adopt(empty.certificate(), List.of(bytes), key -> key)))
                 .isPositive();
 
-        Certificate draft = Certificate.EMPTY.adopt(List.of(plan));
+        Certificate draft = empty.certificate().adopt(plan);
         MapCut cut = new MapCut(Map.of(Key.of("a"), 900L, Key.of("b"), 70L, Key.of("bc"), 5L));
-        byte[] diff = DiffCodec.encode(draft, RuleChecker.computeDiff(draft, cut, 500, 1000));
+        byte[] diff = new CertificateBuilder(empty)
+                .build(List.of(encodedPlan), cut, CertificateBuilder.CutKind.NEW, 1, 1000)
+                .diff();
         int rejectedCount = countRejectedMutations(diff, bytes -> {
-            Verifier verifier = new Verifier();
-            verifier.add(draft.apply(DiffCodec.decode(draft, bytes)));
+            Verifier verifier = new Verifier(new DormantKeys());
+            verifier.add("s1", DiffCodec.decode(draft, bytes, key -> key).certificate());
             verifier.verify(2, false);
         });
         assertThat(rejectedCount).isPositive();

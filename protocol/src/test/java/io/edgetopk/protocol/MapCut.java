@@ -1,15 +1,31 @@
 package io.edgetopk.protocol;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.site.Cut;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** A cut over a copy of a map of counts. */
-public record MapCut(Map<Key, Long> counts) implements Cut {
+/**
+ * A cut over a copy of a map of counts.
+ *
+ * @param previous the preceding cut, or null if {@link #findGrown} cannot tell
+ */
+public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous) implements Cut {
     public MapCut {
         counts = new HashMap<>(counts);
+    }
+
+    /** Creates a cut of unit weights over all time. */
+    public MapCut(Map<Key, Long> counts) {
+        this(counts, Coverage.createAllTime(sumCounts(counts)), null);
+    }
+
+    public static long sumCounts(Map<Key, Long> counts) {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Returns the top {@code k} of the summed counts, by brute force. */
@@ -19,9 +35,19 @@ public record MapCut(Map<Key, Long> counts) implements Cut {
         return new MapCut(totals).findLargest(0, k);
     }
 
+    /** Returns this cut as the successor of {@code cut}. */
+    public MapCut follow(MapCut cut) {
+        return new MapCut(counts, coverage, new MapCut(cut.counts, cut.coverage, null));
+    }
+
     @Override
     public long getWatermark() {
-        return counts.values().stream().mapToLong(Long::longValue).sum();
+        return coverage.watermark();
+    }
+
+    @Override
+    public Coverage getCoverage() {
+        return coverage;
     }
 
     @Override
@@ -31,11 +57,37 @@ public record MapCut(Map<Key, Long> counts) implements Cut {
 
     @Override
     public List<KeyCount> findLargest(long threshold, int limit) {
-        return counts.entrySet().stream()
-                .filter(entry -> entry.getValue() > threshold)
-                .map(entry -> new KeyCount(entry.getKey(), entry.getValue()))
+        return streamAbove(threshold)
                 .sorted(KeyCount.RANKING_ORDER)
                 .limit(limit)
                 .toList();
+    }
+
+    @Override
+    public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
+        List<KeyCount> keys = findLargest(threshold, limit + 1);
+        int keyCount = 0;
+        for (long byteCount = 0; keyCount < Math.min(limit, keys.size()) && byteCount < maxKeyBytes; keyCount++) {
+            byteCount += keys.get(keyCount).key().getLength();
+        }
+        return new LargestKeys(
+                keys.subList(0, keyCount),
+                keyCount < keys.size() ? keys.get(keyCount).count() : threshold,
+                true);
+    }
+
+    @Override
+    public Optional<List<KeyCount>> findGrown(long previousProgress, long threshold, int limit) {
+        return previous == null || previous.coverage.progress() != previousProgress
+                ? Optional.empty()
+                : Optional.of(streamAbove(threshold)
+                        .filter(key -> key.count() > previous.getCount(key.key()))
+                        .toList());
+    }
+
+    private Stream<KeyCount> streamAbove(long threshold) {
+        return counts.entrySet().stream()
+                .filter(entry -> entry.getValue() > threshold)
+                .map(entry -> new KeyCount(entry.getKey(), entry.getValue()));
     }
 }

@@ -3,7 +3,8 @@ package io.edgetopk.protocol.certificate;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
+import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,81 +14,125 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 
 /**
- * A site's complete statement about its counts at one watermark. Immutable. It states that:
+ * A site's complete statement about the counts of one ranking at one cut. Immutable. It states that:
  *
  * <ol>
- *   <li>a key without an entry has a count of at most {@link #getBorder()};
  *   <li>an entry's count is within {@link #getGuardWidth} of {@link #getEstimate};
- *   <li>an entry has gained at most {@link #getSlack} on its predecessor, relative to their estimates.
+ *   <li>an entry has gained at most {@link #getSlack} on its predecessor, relative to their estimates;
+ *   <li>a dormant key's count is at most its offset, which only the site keeps (see {@link DormantKeys});
+ *   <li>any other key has a count of at most {@link #getBorder()}.
  * </ol>
  *
- * <p>The third is the local rule of Babcock and Olston: with the offsets {@code d[a] - d[b] = estimate[b] -
+ * <p>The second is the local rule of Babcock and Olston: with the offsets {@code d[a] - d[b] = estimate[b] -
  * estimate[a] + slack}, it says that the adjusted count of {@code a} is at least that of {@code b}.
  *
  * <p>Both ends derive the next certificate with {@link #adopt} and {@link #apply}, so they stay identical.
  *
- * @param eventsPerTick the usual growth of the watermark in a tick, or 0 while the site is idle
+ * @param formatVersion fixed for a stream. Version 1 has no windows, weights, dormant keys, tie keys or allowances.
+ * @param progressPerTick the usual progress in a tick, or 0 while the site is idle
+ * @param expiredShare the {@link FixedPointRatio} of the total that has expired since the previous certificate
  * @param planEpoch the number of plans adopted in this stream
  * @param entries in ascending order of handle
+ * @param namedKeys the last keys that plans have named, against which the next ones are compressed
+ * @param digest a hash of every change of the stream; 0 in version 1
  */
 public record Certificate(
-        long watermark,
-        long eventsPerTick,
+        int formatVersion,
+        Coverage coverage,
+        long progressPerTick,
+        long expiredShare,
         long planEpoch,
         Limits limits,
-        long raisedBorder,
+        Backlog backlog,
         int nextHandle,
-        List<Entry> entries) {
+        List<Entry> entries,
+        List<Key> namedKeys,
+        long digest) {
+    public static final int FORMAT_VERSION = 2;
 
-    /** With at most 8,000 sites, no sum of counts overflows. At 200,000 events/s this lasts 178 years. */
+    /** The most records in a log. At 200,000 records/s this lasts 178 years. */
     public static final long MAX_WATERMARK = 1L << 50;
 
-    public static final Certificate EMPTY = new Certificate(0, 0, 0, Limits.NONE, 0, 1, List.of());
+    public static final Certificate EMPTY = createEmpty(1);
 
-    /** The guard of an unwatched key is the planned border divided by this. */
-    public static final int LOCAL_GUARD_DIVISOR = 8;
+    /** Part of the format. Enough for a few keys of each of a dozen shapes. */
+    private static final int NAMED_KEY_COUNT = 48;
 
     public Certificate {
         entries = EntryList.copyOf(entries);
     }
 
+    /** Returns the start of a stream. */
+    public static Certificate createEmpty(int formatVersion) {
+        return new Certificate(
+                formatVersion,
+                Coverage.createAllTime(0),
+                0,
+                0,
+                0,
+                Limits.NONE,
+                Backlog.NONE,
+                1,
+                List.of(),
+                List.of(),
+                0);
+    }
+
+    public long watermark() {
+        return coverage.watermark();
+    }
+
     public long getPlannedBorder() {
-        return FixedPointRatio.multiply(limits.borderShare(), watermark);
+        return FixedPointRatio.multiply(limits.borderShare(), coverage.total());
     }
 
     public long getBorder() {
-        return Math.max(getPlannedBorder(), raisedBorder);
+        return Math.max(getPlannedBorder(), backlog.raisedBorder());
     }
 
     public long getEstimate(Entry entry) {
-        return entry.estimateAt(watermark);
+        return Math.max(0, Math.min(coverage.total(), entry.estimateAt(coverage.progress())));
     }
 
-    /** Returns the Poisson standard deviation of the key's count over one tick: the unit of {@link SlackLevel}. */
+    /** Returns the standard deviation of the key's growth in one tick: the unit of {@link SlackLevel}. */
     public double getDeviation(Entry entry) {
-        return Math.sqrt(FixedPointRatio.toDouble(entry.slope()) * eventsPerTick);
+        return Math.sqrt(getGrowthPerTick(entry) * entry.dispersion());
+    }
+
+    public double getGrowthPerTick(Entry entry) {
+        return FixedPointRatio.toDouble(entry.slope()) * progressPerTick;
     }
 
     /** An idle site has no guards, so its counts are exact. */
     public long getGuardWidth(Entry entry) {
-        if (entry.anchorWatermark() == watermark || eventsPerTick == 0) {
+        if (entry.anchorProgress() == coverage.progress() || progressPerTick == 0) {
             return 0;
+        } else if (!entry.isWatched()) {
+            return getUnwatchedGuardWidth(entry);
         }
-        return entry.isWatched()
-                ? (long) (SlackLevel.getMultiple(entry.guard()) * getDeviation(entry))
-                : getPlannedBorder() / LOCAL_GUARD_DIVISOR;
+        return expiredShare > 0 && entry.guard() < Estimator.MIN_GUARD_LEVEL_AT_EXPIRY
+                ? 0
+                : toWidth(SlackLevel.getMultiple(entry.guard()) * getDeviation(entry));
+    }
+
+    /** Returns the guard that {@code entry} has, or would have, without a rule. */
+    public long getUnwatchedGuardWidth(Entry entry) {
+        return entry.exactAllowance() > 0 ? 0 : getPlannedBorder() / Estimator.LOCAL_GUARD_DIVISOR;
     }
 
     public long getSlack(Entry predecessor, Entry entry) {
-        return (long) (SlackLevel.getMultiple(entry.slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2);
+        return toWidth(SlackLevel.getMultiple(entry.slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2);
     }
 
-    /** Returns true if a report at this watermark must give the entry's count, whatever it is. */
+    /** Returns true if a report must give the entry's count, whatever it is: it is exact, and expects an event a tick. */
     public boolean isCountDue(Entry entry) {
         return !entry.isReported()
-                || (entry.anchorWatermark() != watermark && getGuardWidth(entry) == 0 && getDeviation(entry) >= 1);
+                || (entry.anchorProgress() != coverage.progress()
+                        && getGuardWidth(entry) == 0
+                        && getDeviation(entry) >= entry.dispersion());
     }
 
     public long getLowerBound(Entry entry) {
@@ -95,7 +140,7 @@ public record Certificate(
     }
 
     public long getUpperBound(Entry entry) {
-        return Math.min(watermark, getEstimate(entry) + getGuardWidth(entry));
+        return Math.min(coverage.total(), getEstimate(entry) + getGuardWidth(entry));
     }
 
     /** Returns the index of the entry with {@code handle}, or -1. */
@@ -118,6 +163,22 @@ public record Certificate(
         return getCapacityUnits() + Limits.MAX_KEY_UNITS > capacity;
     }
 
+    /** Returns what this certificate implies once the window has passed its last event: every count is 0. */
+    public Certificate expire() {
+        return new Certificate(
+                formatVersion,
+                coverage.expire(),
+                0,
+                0,
+                planEpoch,
+                limits,
+                Backlog.NONE,
+                nextHandle,
+                List.of(),
+                namedKeys,
+                digest);
+    }
+
     /** Returns a draft with the plans' rules. A draft states nothing until {@link #apply} completes it. */
     public Certificate adopt(Iterable<Plan> plans) {
         Certificate draft = this;
@@ -127,7 +188,8 @@ public record Certificate(
         return draft;
     }
 
-    private Certificate adopt(Plan plan) {
+    /** Returns a draft with the rules of {@code plan}. */
+    public Certificate adopt(Plan plan) {
         Map<Key, Integer> handles = findHandles(plan.newKeys());
         List<Entry> appended = new ArrayList<>();
         int[] newKeyHandles = new int[plan.newKeys().size()];
@@ -141,70 +203,140 @@ public record Certificate(
         EntryList extended = getEntryList().splice(new BitSet(), appended);
         IntUnaryOperator resolveHandle = reference -> reference < 0 ? newKeyHandles[-1 - reference] : reference;
         List<EntryList.RuleChange> changes = new ArrayList<>();
+        long newDigest = Estimator.mix(digest, plan.newKeys().hashCode());
         for (Plan.Assignment assignment : plan.assignments()) {
             Rule rule = assignment.rule();
             int index = extended.findIndex(resolveHandle.applyAsInt(assignment.reference()));
             int predecessor = resolveHandle.applyAsInt(rule.predecessor());
-            if (extended.findIndex(predecessor) < 0) {
+            int slack = rule.slack();
+            if (predecessor != Rule.NO_PREDECESSOR && extended.findIndex(predecessor) < 0) {
                 predecessor = Rule.NO_PREDECESSOR;
+                slack = 0;
             }
             if (index >= 0) {
-                changes.add(new EntryList.RuleChange(index, new Rule(rule.guard(), predecessor, rule.slack())));
+                changes.add(new EntryList.RuleChange(index, new Rule(rule.guard(), predecessor, slack)));
+                for (int value : new int[] {index, rule.guard(), predecessor, slack}) {
+                    newDigest = Estimator.mix(newDigest, value);
+                }
             }
         }
         return new Certificate(
-                watermark,
-                eventsPerTick,
+                formatVersion,
+                coverage,
+                progressPerTick,
+                expiredShare,
                 planEpoch + 1,
                 plan.limits() == null ? limits : plan.limits(),
-                raisedBorder,
+                backlog,
                 nextHandle + appended.size(),
-                extended.withRules(changes));
+                extended.withRules(changes),
+                appendNamedKeys(plan.newKeys()),
+                formatVersion == 1 ? 0 : newDigest);
     }
 
     /**
-     * Returns a draft with the same entries at {@code newWatermark}.
+     * Returns a draft with the same keys and rules at another cut.
      *
-     * @throws MalformedDataException if the watermark goes back or is too large
+     * @throws MalformedDataException if {@code next} cannot follow this certificate's coverage
      */
-    public Certificate advanceTo(long newWatermark, long newEventsPerTick) {
-        checkRange("watermark", newWatermark, watermark, MAX_WATERMARK);
-        return new Certificate(newWatermark, newEventsPerTick, planEpoch, limits, 0, nextHandle, entries);
+    public Certificate advanceTo(Coverage next, long newProgressPerTick) {
+        next.checkFollows(coverage);
+        long expired = coverage.getExpiredUntil(next);
+        long share = FixedPointRatio.divide((double) expired, (double) (next.total() + expired));
+        EntryList advanced = share == 0 ? getEntryList() : getEntryList().subtractExpired(next.progress(), share);
+        return new Certificate(
+                formatVersion,
+                next,
+                newProgressPerTick,
+                share,
+                planEpoch,
+                limits,
+                backlog,
+                nextHandle,
+                advanced,
+                namedKeys,
+                digest);
+    }
+
+    /** Returns {@code entry} of this draft, anchored at {@code count}. */
+    public Entry anchorEntry(Entry entry, long count) {
+        return entry.isReported()
+                ? Estimator.updateEntry(entry, formatVersion, coverage, count)
+                : Estimator.startEntry(entry, coverage, count, 0);
     }
 
     /**
-     * Returns the certificate that a report describes. The diff has every count that {@link #isCountDue}.
+     * Returns the certificate that a report describes. This draft is {@link #advanceTo advanced} to the diff's cut, and
+     * the diff has every count that {@link #isCountDue}.
      *
      * @throws MalformedDataException if the diff does not fit this certificate
      */
     public Certificate apply(CertificateDiff diff) {
-        long newWatermark = diff.watermark();
-        checkRange("raisedBorder", diff.raisedBorder(), 0, newWatermark);
-        diff.exactCounts().forEach(exact -> checkRange("count", exact.count(), 0, newWatermark));
-        BitSet evicted = new BitSet();
-        diff.evictedIndexes().forEach(evicted::set);
+        long total = coverage.total();
+        checkRange("raisedBorder", diff.backlog().raisedBorder(), 0, total);
+        checkRange("dormantExcess", diff.backlog().dormantExcess(), 0, total);
+        long newDigest = digest;
+        BitSet removed = new BitSet();
+        diff.evictedIndexes().forEach(removed::set);
+        for (IndexedCount sleep : diff.sleeps()) {
+            removed.set(sleep.index());
+            newDigest = Estimator.mix(newDigest, checkRange("offset", sleep.count(), 0, total));
+        }
+        List<EntryList.AnchorChange> anchors = new ArrayList<>();
+        for (IndexedCount exact : diff.exactCounts()) {
+            Entry entry = anchorEntry(entries.get(exact.index()), checkRange("count", exact.count(), 0, total));
+            anchors.add(new EntryList.AnchorChange(exact.index(), entry));
+            newDigest = entry.mixInto(newDigest);
+        }
+        List<Entry> appended = createEntries(diff.addedKeys());
+        for (Entry entry : appended) {
+            newDigest = entry.mixInto(newDigest + entry.key().hashCode());
+        }
+        EntryList updated = getEntryList().withAnchors(anchors).splice(removed, appended);
+        checkRange("entry count", updated.size(), 0, 2L * Limits.MAX_CAPACITY);
+        for (long value : new long[] {
+            watermark(), coverage.progress(), total, progressPerTick, getPlannedBorder(), removed.hashCode()
+        }) {
+            newDigest = Estimator.mix(newDigest, value);
+        }
+        return new Certificate(
+                formatVersion,
+                coverage,
+                progressPerTick,
+                expiredShare,
+                planEpoch,
+                limits,
+                diff.backlog(),
+                nextHandle + appended.size(),
+                updated,
+                namedKeys,
+                formatVersion == 1 ? 0 : newDigest);
+    }
+
+    private List<Entry> createEntries(List<AddedKey> addedKeys) {
         Map<Key, Integer> handles =
-                findHandles(diff.addedKeys().stream().map(KeyCount::key).toList());
-        List<Entry> appended = new ArrayList<>();
-        for (KeyCount added : diff.addedKeys()) {
-            int handle = nextHandle + appended.size();
+                findHandles(addedKeys.stream().map(AddedKey::key).toList());
+        List<Entry> created = new ArrayList<>();
+        for (AddedKey added : addedKeys) {
+            int handle = nextHandle + created.size();
             if (handles.put(added.key(), handle) != null) {
                 throw new MalformedDataException("the report adds a key that is tracked already");
             }
-            long count = checkRange("count", added.count(), 0, newWatermark);
-            appended.add(Entry.createUnreported(handle, added.key()).withAnchor(newWatermark, count));
+            created.add(Estimator.startEntry(
+                    Entry.createUnreported(handle, added.key()),
+                    coverage,
+                    checkRange("count", added.count(), 0, coverage.total()),
+                    added.rising() ? Math.max(1, progressPerTick) : 0));
         }
-        EntryList updated =
-                getEntryList().withAnchors(newWatermark, diff.exactCounts()).splice(evicted, appended);
-        checkRange("entry count", updated.size(), 0, 2L * Limits.MAX_CAPACITY);
-        return new Certificate(
-                newWatermark,
-                diff.eventsPerTick(),
-                planEpoch,
-                limits,
-                diff.raisedBorder(),
-                nextHandle + appended.size(),
-                updated);
+        return created;
+    }
+
+    private List<Key> appendNamedKeys(List<Key> keys) {
+        return formatVersion == 1 || keys.isEmpty()
+                ? namedKeys
+                : Stream.concat(namedKeys.stream(), keys.stream())
+                        .skip(Math.max(0, namedKeys.size() + keys.size() - NAMED_KEY_COUNT))
+                        .toList();
     }
 
     /** Returns a mutable map with the handle of each of {@code keys} that has an entry. */
@@ -219,6 +351,11 @@ public record Certificate(
             }
         }
         return handles;
+    }
+
+    /** Two counts never differ by more than the largest total, so the limit changes no statement. */
+    private static long toWidth(double width) {
+        return Math.min((long) width, 2 * Coverage.MAX_PROGRESS);
     }
 
     private EntryList getEntryList() {

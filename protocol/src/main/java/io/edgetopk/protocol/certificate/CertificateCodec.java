@@ -3,61 +3,114 @@ package io.edgetopk.protocol.certificate;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
-/** The encoding of a whole certificate, for snapshots and digests. The caller chooses how keys are stored. */
+/**
+ * The encoding of a whole certificate in its format version, for snapshots and digests. The caller stores that version,
+ * and chooses how the entries' keys are stored.
+ */
 public final class CertificateCodec {
+    /** The orders of the exponential Golomb codes: about the typical width of each value. */
+    private static final int PROGRESS_ORDER = 30;
+
+    private static final int COUNT_ORDER = 16;
+    private static final int SLOPE_ORDER = 36;
+
     private CertificateCodec() {}
 
     public static void writeCertificate(BitWriter writer, Certificate certificate, Consumer<Key> keyWriter) {
-        writer.writeUnsigned(certificate.watermark());
-        writer.writeUnsigned(certificate.eventsPerTick());
+        int version = certificate.formatVersion();
+        if (version == 1) {
+            writer.writeUnsigned(certificate.watermark());
+        } else {
+            CoverageCodec.writeCoverage(writer, certificate.coverage());
+            writer.writeUnsigned(certificate.expiredShare());
+            writer.writeList(certificate.namedKeys(), writer::writeKey);
+            writer.writeLong(certificate.digest());
+        }
+        writer.writeUnsigned(certificate.progressPerTick());
         writer.writeUnsigned(certificate.planEpoch());
-        PlanCodec.writeLimits(writer, certificate.limits());
-        writer.writeUnsigned(certificate.raisedBorder());
+        PlanCodec.writeLimits(writer, certificate.limits(), version);
+        DiffCodec.writeBacklog(writer, certificate.backlog(), Certificate.createEmpty(version));
         writer.writeUnsigned(certificate.nextHandle());
         writer.writeList(certificate.entries(), entry -> {
             writer.writeUnsigned(entry.handle());
             keyWriter.accept(entry.key());
-            writer.writeUnsigned(entry.anchorWatermark(), 30);
-            writer.writeUnsigned(entry.anchorCount(), 16);
-            writer.writeUnsigned(entry.slope(), 36);
-            PlanCodec.writeRule(writer, entry.getRule(), entry.handle());
+            writer.writeUnsigned(entry.anchorProgress(), PROGRESS_ORDER);
+            if (version == 1) {
+                writer.writeUnsigned(entry.anchorCount(), COUNT_ORDER);
+            } else {
+                writer.writeSigned(entry.anchorCount(), COUNT_ORDER);
+            }
+            writer.writeUnsigned(entry.slope(), SLOPE_ORDER);
+            PlanCodec.writeRule(writer, entry.getRule(), entry.handle(), version);
+            if (version > 1) {
+                writer.writeUnsigned(entry.exactAllowance());
+            }
+            if (certificate.coverage().weighted()) {
+                writer.writeBits(Float.floatToIntBits(entry.dispersion()), Integer.SIZE);
+                writer.writeUnsigned(entry.dispersionSampleCount());
+            }
         });
     }
 
-    public static Certificate readCertificate(BitReader reader, Supplier<Key> keyReader) {
+    public static Certificate readCertificate(BitReader reader, int version, Supplier<Key> keyReader) {
+        Coverage coverage =
+                version == 1 ? Coverage.createAllTime(reader.readUnsigned()) : CoverageCodec.readCoverage(reader);
+        long expiredShare = version == 1 ? 0 : reader.readUnsigned();
+        List<Key> namedKeys = version == 1 ? List.of() : reader.readList(reader::readKey);
+        long digest = version == 1 ? 0 : reader.readLong();
         return new Certificate(
+                version,
+                coverage,
                 reader.readUnsigned(),
+                expiredShare,
                 reader.readUnsigned(),
-                reader.readUnsigned(),
-                PlanCodec.readLimits(reader),
-                reader.readUnsigned(),
+                PlanCodec.readLimits(reader, version),
+                DiffCodec.readBacklog(reader, Certificate.createEmpty(version)),
                 reader.readInt("nextHandle"),
-                reader.readList(() -> {
-                    int handle = reader.readInt("handle");
-                    return new Entry(
-                            handle,
-                            keyReader.get(),
-                            reader.readUnsigned(30),
-                            reader.readUnsigned(16),
-                            reader.readUnsigned(36),
-                            PlanCodec.readRule(reader, handle, 0));
-                }));
+                reader.readList(() -> readEntry(reader, version, coverage.weighted(), keyReader)),
+                namedKeys,
+                digest);
     }
 
     /**
-     * Returns a checksum with which the two ends confirm that they resume from the same certificate. A new leader
-     * computes it for every site, so it covers each key's hash code instead of its bytes.
+     * Returns a checksum with which the two ends confirm that they have the same certificate. In version 2 it takes
+     * constant time, and differs between builds with different estimators.
      */
     public static int computeDigest(Certificate certificate) {
+        if (certificate.formatVersion() > 1) {
+            return (int) Estimator.mix(certificate.digest(), Estimator.FINGERPRINT);
+        }
         BitWriter writer = new BitWriter();
         writeCertificate(
                 writer, certificate, key -> writer.writeBits(Integer.toUnsignedLong(key.hashCode()), Integer.SIZE));
         CRC32C checksum = new CRC32C();
         checksum.update(writer.toByteArray());
         return (int) checksum.getValue();
+    }
+
+    private static Entry readEntry(BitReader reader, int version, boolean weighted, Supplier<Key> keyReader) {
+        int handle = reader.readInt("handle");
+        Key key = keyReader.get();
+        long anchorProgress = reader.readUnsigned(PROGRESS_ORDER);
+        long anchorCount = version == 1 ? reader.readUnsigned(COUNT_ORDER) : reader.readSigned(COUNT_ORDER);
+        long slope = reader.readUnsigned(SLOPE_ORDER);
+        Rule rule = PlanCodec.readRule(reader, handle, 0, version);
+        return new Entry(
+                handle,
+                key,
+                anchorProgress,
+                anchorCount,
+                slope,
+                version == 1 ? 0 : reader.readInt("exactAllowance", 0, Estimator.EXACT_REPORT_ALLOWANCE),
+                weighted ? Float.intBitsToFloat((int) reader.readBits(Integer.SIZE)) : 1,
+                weighted ? reader.readInt("dispersionSampleCount", 0, Estimator.DISPERSION_SAMPLE_COUNT) : 0,
+                rule.guard(),
+                rule.predecessor(),
+                rule.slack());
     }
 }

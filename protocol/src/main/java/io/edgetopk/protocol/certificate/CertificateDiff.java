@@ -1,36 +1,69 @@
 package io.edgetopk.protocol.certificate;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import java.util.List;
 
 /**
  * What a report changes in a certificate. Indexes refer to the entries before the change, in ascending order.
  *
- * @param raisedBorder the border, if the site could not track every key above the planned one; otherwise 0
+ * @param exactCounts new anchors
+ * @param sleeps entries that become dormant, with their offsets
+ * @param wakes dormant keys that get an entry, with their old offsets. The indexes continue into {@code addedKeys}.
  */
 public record CertificateDiff(
-        long watermark,
-        long eventsPerTick,
-        long raisedBorder,
+        Coverage coverage,
+        long progressPerTick,
+        Backlog backlog,
         List<Integer> evictedIndexes,
-        List<ExactCount> exactCounts,
-        List<KeyCount> addedKeys) {
+        List<IndexedCount> exactCounts,
+        List<AddedKey> addedKeys,
+        List<IndexedCount> sleeps,
+        List<IndexedCount> wakes) {
+    /** A count for the entry at {@code index}. */
+    public record IndexedCount(int index, long count) {}
 
-    /** A new anchor for the entry at {@code index}. */
-    public record ExactCount(int index, long count) {}
+    /** A new entry, which is {@code rising} if most of its count is recent. */
+    public record AddedKey(Key key, long count, boolean rising) {}
 
     /** Returns the diff that leaves {@code certificate} as it is. */
     public static CertificateDiff createEmpty(Certificate certificate) {
         return new CertificateDiff(
-                certificate.watermark(),
-                certificate.eventsPerTick(),
-                certificate.raisedBorder(),
+                certificate.coverage(),
+                certificate.progressPerTick(),
+                certificate.backlog(),
+                List.of(),
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of());
     }
 
-    public CertificateDiff withAddedKeys(List<KeyCount> keys) {
-        return new CertificateDiff(watermark, eventsPerTick, raisedBorder, evictedIndexes, exactCounts, keys);
+    /** Returns the key and the offset of each of {@link #sleeps}. {@code draft} is what this diff applies to. */
+    public List<KeyCount> getSleepingKeys(Certificate draft) {
+        return resolveKeys(sleeps, draft.getKeys());
+    }
+
+    /** Returns the key and the old offset of each of {@link #wakes}. */
+    public List<KeyCount> getWakingKeys(Certificate draft) {
+        return resolveKeys(wakes, draft.getKeys());
+    }
+
+    boolean changesKeys() {
+        return !(backlog.isEmpty()
+                && evictedIndexes.isEmpty()
+                && addedKeys.isEmpty()
+                && sleeps.isEmpty()
+                && wakes.isEmpty());
+    }
+
+    private List<KeyCount> resolveKeys(List<IndexedCount> counts, List<Key> keys) {
+        return counts.stream()
+                .map(count -> new KeyCount(
+                        count.index() < keys.size()
+                                ? keys.get(count.index())
+                                : addedKeys.get(count.index() - keys.size()).key(),
+                        count.count()))
+                .toList();
     }
 }

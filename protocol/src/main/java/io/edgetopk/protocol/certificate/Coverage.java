@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
 import java.util.List;
 
 /**
@@ -38,5 +40,29 @@ public record Coverage(
 
     public boolean hasWindow() {
         return windowStartMs != NO_WINDOW;
+    }
+
+    /** Returns true if the counts differ from those of {@code previous} only by new events of the site's own log. */
+    public boolean isGrowthOf(Coverage previous) {
+        return previous.getExpiredUntil(this) == 0 && mergedLogs.equals(previous.mergedLogs);
+    }
+
+    /** Returns the weight that has left the counts between this coverage and {@code next}. */
+    long getExpiredUntil(Coverage next) {
+        return (next.progress - progress) - (next.total - total);
+    }
+
+    /** Returns the coverage of a window that starts after the last event. */
+    Coverage expire() {
+        return new Coverage(first, watermark, progress, 0, weighted, stopped, windowEndMs, windowEndMs, mergedLogs);
+    }
+
+    /** Throws {@link MalformedDataException} if a value is out of range, or has gone back since {@code previous}. */
+    void checkFollows(Coverage previous) {
+        checkRange("watermark", watermark, previous.watermark, Certificate.MAX_WATERMARK);
+        checkRange("first", first, 1, watermark + 1);
+        checkRange("progress", progress, previous.progress, MAX_PROGRESS);
+        checkRange("total", total, 0, progress);
+        checkRange("windowStartMs", windowStartMs, previous.windowStartMs, Long.MAX_VALUE);
     }
 }

@@ -3,85 +3,182 @@ package io.edgetopk.protocol.certificate;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.KeyCount;
-import io.edgetopk.protocol.certificate.CertificateDiff.ExactCount;
+import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
+import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
+import io.edgetopk.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /**
- * The encoding of a report's diff, relative to the draft that it applies to.
+ * The encoding of a report's diff, relative to the certificate that it extends.
  *
  * <p>A count is coded as its residual, in a code that fits the key's deviation. A count that {@link
  * Certificate#isCountDue} needs no index, so a contested key takes about six bits. A keepalive takes three bytes.
+ *
+ * <p>A version 2 diff ends with bits of the new certificate's digest: its padding, and one more byte if it has counts.
+ * The digest covers the whole stream, so a divergence fails this check in every later report too.
  */
 public final class DiffCodec {
-    /** A tick's events are expected to differ from the usual number by about this power of two less. */
+    /** A tick's progress is expected to differ from the usual one by about this power of two less. */
     private static final int LOAD_NOISE_BITS = 3;
 
-    /** The Golomb divisor of a residual, in deviations. */
-    private static final double DIVISOR_DEVIATIONS = 1.4;
+    /** The first added key is expected to exceed the border by about this power of two less. */
+    private static final int BORDER_EXCESS_BITS = 6;
+
+    /** Indexes cluster among the largest keys, so the typical gap is the mean divided by this. */
+    private static final long GAP_CLUSTERING = 3;
+
+    private static final int PROGRESS_PER_TICK_ORDER = 8;
+
+    /** A diff with the certificate that results from it. */
+    public record Step(CertificateDiff diff, Certificate certificate) {}
 
     private DiffCodec() {}
 
-    public static byte[] encode(Certificate base, CertificateDiff diff) {
+    /** Encodes {@code step}. {@code draft} is {@code base} advanced to the diff's cut. */
+    public static byte[] encode(Certificate base, Certificate draft, Step step) {
+        CertificateDiff diff = step.diff();
+        boolean isVersion1 = base.formatVersion() == 1;
         BitWriter writer = new BitWriter();
-        writer.writeBoolean(diff.eventsPerTick() != base.eventsPerTick());
-        if (diff.eventsPerTick() != base.eventsPerTick()) {
-            writer.writeUnsigned(diff.eventsPerTick(), 8);
+        writer.writeBoolean(diff.progressPerTick() != base.progressPerTick());
+        if (diff.progressPerTick() != base.progressPerTick()) {
+            writer.writeUnsigned(diff.progressPerTick(), PROGRESS_PER_TICK_ORDER);
         }
         writer.writeSigned(
-                diff.watermark() - base.watermark() - diff.eventsPerTick(),
-                getOrder(diff.eventsPerTick() >> LOAD_NOISE_BITS));
-        Certificate draft = base.advanceTo(diff.watermark(), diff.eventsPerTick());
-
-        boolean changesKeys = diff.raisedBorder() > 0
-                || !diff.evictedIndexes().isEmpty()
-                || !diff.addedKeys().isEmpty();
-        writer.writeBoolean(changesKeys);
-        if (changesKeys) {
-            writer.writeUnsigned(diff.raisedBorder());
-            writeIndexes(writer, diff.evictedIndexes(), draft);
+                diff.coverage().progress() - base.coverage().progress() - diff.progressPerTick(),
+                getOrder(diff.progressPerTick() >> LOAD_NOISE_BITS));
+        if (!isVersion1) {
+            CoverageCodec.writeChange(writer, base.coverage(), diff.coverage());
+        }
+        writer.writeBoolean(diff.changesKeys());
+        if (diff.changesKeys()) {
+            writeBacklog(writer, diff.backlog(), base);
+            writeIndexes(writer, diff.evictedIndexes(), draft.entries().size());
             writeAddedKeys(writer, diff.addedKeys(), draft);
+            if (!isVersion1) {
+                writeDormantKeys(writer, diff, draft);
+            }
         }
         List<Integer> violations = diff.exactCounts().stream()
-                .map(ExactCount::index)
+                .map(IndexedCount::index)
                 .filter(index -> !draft.isCountDue(draft.entries().get(index)))
                 .toList();
-        writeIndexes(writer, violations, draft);
-        for (ExactCount exact : diff.exactCounts()) {
+        writeIndexes(writer, violations, draft.entries().size());
+        for (IndexedCount exact : diff.exactCounts()) {
             writeCount(writer, draft, draft.entries().get(exact.index()), exact.count());
+        }
+        if (!isVersion1) {
+            writer.writeBits(
+                    CertificateCodec.computeDigest(step.certificate()),
+                    getMinCheckWidth(diff) + writer.getPaddingWidth());
         }
         return writer.toByteArray();
     }
 
-    public static CertificateDiff decode(Certificate base, byte[] bytes) {
+    /**
+     * Decodes a diff and applies it to {@code base}.
+     *
+     * @param interner returns the instance to keep of each added key
+     * @throws MalformedDataException if the diff is invalid, or the site has derived another certificate
+     */
+    public static Step decode(Certificate base, byte[] bytes, UnaryOperator<Key> interner) {
         BitReader reader = new BitReader(bytes);
-        long eventsPerTick = reader.readBoolean()
-                ? checkRange("eventsPerTick", reader.readUnsigned(8), 0, Certificate.MAX_WATERMARK)
-                : base.eventsPerTick();
-        long watermark =
-                base.watermark() + eventsPerTick + reader.readSigned(getOrder(eventsPerTick >> LOAD_NOISE_BITS));
-        Certificate draft = base.advanceTo(watermark, eventsPerTick);
+        boolean isVersion1 = base.formatVersion() == 1;
+        long progressPerTick = reader.readBoolean()
+                ? checkRange("progressPerTick", reader.readUnsigned(PROGRESS_PER_TICK_ORDER), 0, Coverage.MAX_PROGRESS)
+                : base.progressPerTick();
+        long progress = base.coverage().progress()
+                + progressPerTick
+                + reader.readSigned(getOrder(progressPerTick >> LOAD_NOISE_BITS));
+        Coverage coverage = isVersion1
+                ? Coverage.createAllTime(progress)
+                : CoverageCodec.readChange(reader, base.coverage(), progress);
+        Certificate draft = base.advanceTo(coverage, progressPerTick);
+        int entryCount = draft.entries().size();
 
         boolean changesKeys = reader.readBoolean();
-        long raisedBorder = changesKeys ? reader.readUnsigned() : 0;
-        BitSet evicted = changesKeys ? readIndexes(reader, draft) : new BitSet();
-        List<KeyCount> added = changesKeys ? readAddedKeys(reader, draft) : List.of();
-        BitSet violations = readIndexes(reader, draft);
-        List<ExactCount> exactCounts = new ArrayList<>();
-        for (int index = 0; index < draft.entries().size(); index++) {
+        Backlog backlog = changesKeys ? readBacklog(reader, base) : Backlog.NONE;
+        BitSet removed = changesKeys ? readIndexes(reader, entryCount) : new BitSet();
+        List<Integer> evicted = removed.stream().boxed().toList();
+        List<AddedKey> added = changesKeys ? readAddedKeys(reader, draft, interner) : List.of();
+        List<IndexedCount> sleeps = new ArrayList<>();
+        List<IndexedCount> wakes = new ArrayList<>();
+        if (changesKeys && !isVersion1 && reader.readBoolean()) {
+            readIndexes(reader, entryCount).stream()
+                    .forEach(index -> sleeps.add(new IndexedCount(
+                            index, draft.getEstimate(draft.entries().get(index)) + reader.readSigned(0))));
+            sleeps.forEach(sleep -> removed.set(sleep.index()));
+            readIndexes(reader, entryCount + added.size()).stream()
+                    .forEach(index -> wakes.add(
+                            new IndexedCount(index, reader.readUnsigned(getOrder(draft.getPlannedBorder())))));
+        }
+
+        BitSet violations = readIndexes(reader, entryCount);
+        List<IndexedCount> exactCounts = new ArrayList<>();
+        for (int index = removed.nextClearBit(0); index < entryCount; index = removed.nextClearBit(index + 1)) {
             Entry entry = draft.entries().get(index);
-            if (!evicted.get(index) && (violations.get(index) || draft.isCountDue(entry))) {
-                exactCounts.add(new ExactCount(index, readCount(reader, draft, entry)));
+            if (violations.get(index) || draft.isCountDue(entry)) {
+                exactCounts.add(new IndexedCount(index, readCount(reader, draft, entry)));
+            }
+        }
+        CertificateDiff diff =
+                new CertificateDiff(coverage, progressPerTick, backlog, evicted, exactCounts, added, sleeps, wakes);
+        Certificate certificate = draft.apply(diff);
+        if (!isVersion1) {
+            int width = getMinCheckWidth(diff) + reader.getPaddingWidth();
+            if (reader.readBits(width) != (CertificateCodec.computeDigest(certificate) & ((1 << width) - 1))) {
+                throw new MalformedDataException("the site's certificate has another digest: the stream has diverged");
             }
         }
         reader.checkEnd();
-        return new CertificateDiff(
-                watermark, eventsPerTick, raisedBorder, evicted.stream().boxed().toList(), exactCounts, added);
+        return new Step(diff, certificate);
+    }
+
+    /** Returns the order of the exponential Golomb code for values near {@code typicalValue}. */
+    static int getOrder(long typicalValue) {
+        return Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(typicalValue));
+    }
+
+    /** A tie key that equals that of {@code base} takes one bit. */
+    static void writeBacklog(BitWriter writer, Backlog backlog, Certificate base) {
+        writer.writeUnsigned(backlog.raisedBorder());
+        if (base.formatVersion() == 1) {
+            return;
+        }
+        writer.writeUnsigned(backlog.dormantExcess());
+        if (backlog.raisedBorder() > 0) {
+            Key tieKey = backlog.tieKey();
+            boolean sameTieKey = Objects.equals(tieKey, base.backlog().tieKey());
+            writer.writeBoolean(sameTieKey);
+            if (!sameTieKey) {
+                KeyListCodec.writeKeys(writer, tieKey == null ? List.of() : List.of(tieKey), base.getKeys());
+            }
+            writer.writeBoolean(backlog.growing());
+        }
+    }
+
+    static Backlog readBacklog(BitReader reader, Certificate base) {
+        long raisedBorder = reader.readUnsigned();
+        long dormantExcess = base.formatVersion() == 1 ? 0 : reader.readUnsigned();
+        if (base.formatVersion() == 1 || raisedBorder == 0) {
+            return new Backlog(raisedBorder, null, dormantExcess, false);
+        }
+        Key tieKey = reader.readBoolean()
+                ? base.backlog().tieKey()
+                : KeyListCodec.readKeys(reader, base.getKeys()).stream()
+                        .findFirst()
+                        .orElse(null);
+        return new Backlog(raisedBorder, tieKey, dormantExcess, reader.readBoolean());
+    }
+
+    private static int getMinCheckWidth(CertificateDiff diff) {
+        return diff.exactCounts().isEmpty() && diff.addedKeys().isEmpty() ? 0 : Byte.SIZE;
     }
 
     /** A count that has left its guard is coded by how far it is outside. */
@@ -92,14 +189,13 @@ public final class DiffCodec {
         }
         long residual = count - draft.getEstimate(entry);
         long guard = draft.getGuardWidth(entry);
-
         boolean outside = guard > 0 && Math.abs(residual) > guard;
         if (guard > 0) {
             writer.writeBoolean(outside);
         }
         if (outside) {
             writer.writeBoolean(residual < 0);
-            writer.writeUnsigned(Math.abs(residual) - guard - 1, getOrder((long) draft.getDeviation(entry)));
+            writer.writeUnsigned(Math.abs(residual) - guard - 1, getOrder((long) getResidualScale(draft, entry)));
         } else {
             writer.writeResidual(residual, getDivisor(draft, entry, guard));
         }
@@ -110,71 +206,97 @@ public final class DiffCodec {
             return reader.readUnsigned(getOrder(draft.getPlannedBorder()));
         }
         long guard = draft.getGuardWidth(entry);
-
         if (guard > 0 && reader.readBoolean()) {
             int sign = reader.readBoolean() ? -1 : 1;
             return draft.getEstimate(entry)
-                    + sign * (guard + 1 + reader.readUnsigned(getOrder((long) draft.getDeviation(entry))));
+                    + sign * (guard + 1 + reader.readUnsigned(getOrder((long) getResidualScale(draft, entry))));
         }
         return draft.getEstimate(entry) + reader.readResidual(getDivisor(draft, entry, guard));
     }
 
-    private static void writeAddedKeys(BitWriter writer, List<KeyCount> added, Certificate draft) {
-        KeyListCodec.writeKeys(writer, added.stream().map(KeyCount::key).toList(), draft.getKeys());
+    /** Returns the expected size of a residual: the noise of one tick and of an expired pane, or a change of rate. */
+    private static double getResidualScale(Certificate draft, Entry entry) {
+        double growth = draft.getGrowthPerTick(entry);
+        double expired = FixedPointRatio.toDouble(draft.expiredShare()) * draft.getEstimate(entry);
+        double noise = Math.sqrt((growth + expired) * entry.dispersion());
+        double scale = entry.exactAllowance() > 0 ? Math.max(noise, Estimator.RISING_RATE_CHANGE * growth) : noise;
+        return Math.min(scale, (double) Coverage.MAX_PROGRESS);
+    }
+
+    private static long getDivisor(Certificate draft, Entry entry, long guard) {
+        return Math.max(
+                Math.max(1, guard / 2), Math.round(Estimator.DIVISOR_DEVIATIONS * getResidualScale(draft, entry)));
+    }
+
+    private static void writeAddedKeys(BitWriter writer, List<AddedKey> addedKeys, Certificate draft) {
+        KeyListCodec.writeKeys(writer, addedKeys.stream().map(AddedKey::key).toList(), draft.getKeys());
         long previous = draft.getPlannedBorder();
-        long step = previous >> 6;
-        for (KeyCount keyCount : added) {
-            writer.writeSigned(keyCount.count() - previous, getOrder(step));
-            step = Math.abs(keyCount.count() - previous);
-            previous = keyCount.count();
+        long step = previous >> BORDER_EXCESS_BITS;
+        for (AddedKey added : addedKeys) {
+            writer.writeSigned(added.count() - previous, getOrder(step));
+            if (draft.formatVersion() > 1) {
+                writer.writeBoolean(added.rising());
+            }
+            step = Math.abs(added.count() - previous);
+            previous = added.count();
         }
     }
 
-    private static List<KeyCount> readAddedKeys(BitReader reader, Certificate draft) {
-        List<KeyCount> added = new ArrayList<>();
+    private static List<AddedKey> readAddedKeys(BitReader reader, Certificate draft, UnaryOperator<Key> interner) {
+        List<AddedKey> added = new ArrayList<>();
         long previous = draft.getPlannedBorder();
-        long step = previous >> 6;
+        long step = previous >> BORDER_EXCESS_BITS;
         for (Key key : KeyListCodec.readKeys(reader, draft.getKeys())) {
-            long count = checkRange("count", previous + reader.readSigned(getOrder(step)), 0, draft.watermark());
-            added.add(new KeyCount(key, count));
+            long count = checkRange(
+                    "count",
+                    previous + reader.readSigned(getOrder(step)),
+                    0,
+                    draft.coverage().total());
+            added.add(new AddedKey(interner.apply(key), count, draft.formatVersion() > 1 && reader.readBoolean()));
             step = Math.abs(count - previous);
             previous = count;
         }
         return added;
     }
 
-    private static void writeIndexes(BitWriter writer, List<Integer> indexes, Certificate draft) {
+    private static void writeDormantKeys(BitWriter writer, CertificateDiff diff, Certificate draft) {
+        boolean hasChanges = !diff.sleeps().isEmpty() || !diff.wakes().isEmpty();
+        writer.writeBoolean(hasChanges);
+        if (hasChanges) {
+            List<Entry> entries = draft.entries();
+            writeIndexes(writer, diff.sleeps().stream().map(IndexedCount::index).toList(), entries.size());
+            diff.sleeps()
+                    .forEach(sleep ->
+                            writer.writeSigned(sleep.count() - draft.getEstimate(entries.get(sleep.index())), 0));
+            writeIndexes(
+                    writer,
+                    diff.wakes().stream().map(IndexedCount::index).toList(),
+                    entries.size() + diff.addedKeys().size());
+            diff.wakes().forEach(wake -> writer.writeUnsigned(wake.count(), getOrder(draft.getPlannedBorder())));
+        }
+    }
+
+    private static void writeIndexes(BitWriter writer, List<Integer> indexes, int indexLimit) {
         writer.writeUnsigned(indexes.size());
         int previous = -1;
         for (int index : indexes) {
-            writer.writeUnsigned(index - previous - 1L, getGapOrder(draft, indexes.size()));
+            writer.writeUnsigned(index - previous - 1L, getGapOrder(indexLimit, indexes.size()));
             previous = index;
         }
     }
 
-    private static BitSet readIndexes(BitReader reader, Certificate draft) {
-        int entryCount = draft.entries().size();
-        int indexCount = reader.readInt("index count", 0, entryCount);
+    private static BitSet readIndexes(BitReader reader, int indexLimit) {
+        int indexCount = reader.readInt("index count", 0, indexLimit);
         BitSet indexes = new BitSet();
         long index = -1;
         for (int remaining = indexCount; remaining > 0; remaining--) {
-            index += 1 + reader.readUnsigned(getGapOrder(draft, indexCount));
-            indexes.set((int) checkRange("entry index", index, 0, entryCount - 1));
+            index += 1 + reader.readUnsigned(getGapOrder(indexLimit, indexCount));
+            indexes.set((int) checkRange("entry index", index, 0, indexLimit - 1));
         }
         return indexes;
     }
 
-    /** Indexes cluster among the largest keys, so the typical gap is below the mean. */
-    private static int getGapOrder(Certificate draft, int indexCount) {
-        return getOrder(draft.entries().size() / (3L * indexCount));
-    }
-
-    private static long getDivisor(Certificate draft, Entry entry, long guard) {
-        return Math.max(Math.max(1, guard / 2), Math.round(DIVISOR_DEVIATIONS * draft.getDeviation(entry)));
-    }
-
-    /** Returns the order of the exponential Golomb code for values near {@code typicalValue}. */
-    private static int getOrder(long typicalValue) {
-        return Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(typicalValue));
+    private static int getGapOrder(int indexLimit, int indexCount) {
+        return getOrder(indexLimit / (GAP_CLUSTERING * indexCount));
     }
 }

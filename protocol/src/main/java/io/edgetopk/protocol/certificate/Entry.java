@@ -7,36 +7,32 @@ import io.edgetopk.protocol.Key;
  * reported. The last three components are its {@link Rule}, inlined so that the compiler can avoid allocating an entry.
  *
  * @param handle positive, and never reused within a certificate stream
- * @param anchorWatermark the watermark of that count, or {@link #UNREPORTED} between a plan and its report
- * @param slope the key's expected {@link FixedPointRatio} of the site's next events
+ * @param anchorProgress the progress at that count, or {@link #UNREPORTED} between a plan and its report
+ * @param anchorCount less what is expected to have expired since, so it can be negative
+ * @param slope the key's expected share of the site's next progress, as a {@link FixedPointRatio}
+ * @param exactAllowance how many more counts the site reports unasked. While it is positive, an unwatched key is exact.
+ * @param dispersion the variance of the key's growth divided by its mean: 1 for unit weights
  */
 public record Entry(
         int handle,
         Key key,
-        long anchorWatermark,
+        long anchorProgress,
         long anchorCount,
         long slope,
+        int exactAllowance,
+        float dispersion,
+        int dispersionSampleCount,
         int guard,
         int predecessor,
         int slack) {
     private static final long UNREPORTED = -1;
 
-    /** The gain of the slope filter for a residual that Poisson noise explains. */
-    private static final double MIN_GAIN = 0.15;
-
-    /** The squared residual, in Poisson variances, at which the gain is halfway to 1. */
-    private static final double SURPRISE = 3;
-
-    Entry(int handle, Key key, long anchorWatermark, long anchorCount, long slope, Rule rule) {
-        this(handle, key, anchorWatermark, anchorCount, slope, rule.guard(), rule.predecessor(), rule.slack());
-    }
-
     static Entry createUnreported(int handle, Key key) {
-        return new Entry(handle, key, UNREPORTED, 0, 0, Rule.LOCAL);
+        return new Entry(handle, key, UNREPORTED, 0, 0, 0, 1, 0, SlackLevel.LOCAL, Rule.NO_PREDECESSOR, 0);
     }
 
     public boolean isReported() {
-        return anchorWatermark != UNREPORTED;
+        return anchorProgress != UNREPORTED;
     }
 
     public boolean isWatched() {
@@ -47,27 +43,29 @@ public record Entry(
         return new Rule(guard, predecessor, slack);
     }
 
-    long estimateAt(long watermark) {
-        return anchorCount + FixedPointRatio.multiply(slope, watermark - anchorWatermark);
+    long estimateAt(long progress) {
+        return anchorCount + FixedPointRatio.multiply(slope, progress - anchorProgress);
     }
 
-    /**
-     * Returns this entry with a new anchor. The slope is never sent: both ends move it toward the observed one, the
-     * further the less noise explains the difference. Java's floating point gives both the same result.
-     */
-    public Entry withAnchor(long watermark, long count) {
-        return new Entry(handle, key, watermark, count, computeSlope(watermark, count), guard, predecessor, slack);
+    Entry withEstimate(long progress, long count, long newSlope, int allowance, float newDispersion, int sampleCount) {
+        return new Entry(
+                handle,
+                key,
+                progress,
+                count,
+                newSlope,
+                allowance,
+                newDispersion,
+                sampleCount,
+                guard,
+                predecessor,
+                slack);
     }
 
-    private long computeSlope(long watermark, long count) {
-        if (!isReported()) {
-            return FixedPointRatio.divide((double) count, (double) watermark);
-        }
-        long eventCount = watermark - anchorWatermark;
-        double expected = FixedPointRatio.toDouble(slope) * eventCount;
-        double residual = count - anchorCount - expected;
-        double squared = residual * residual;
-        double gain = MIN_GAIN + (1 - MIN_GAIN) * squared / (squared + SURPRISE * (expected + 1));
-        return eventCount == 0 ? slope : FixedPointRatio.divide(expected + gain * residual, (double) eventCount);
+    /** Returns {@code digest} extended by the state of the estimate. */
+    long mixInto(long digest) {
+        long mixed = Estimator.mix(Estimator.mix(digest, anchorCount), slope);
+        return Estimator.mix(
+                mixed, ((long) Float.floatToIntBits(dispersion) << Integer.SIZE) + handle + exactAllowance);
     }
 }

@@ -15,7 +15,7 @@ import java.util.RandomAccess;
  * that stay the same.
  */
 final class EntryList extends AbstractList<Entry> implements RandomAccess {
-    private static final int ANCHOR_FIELDS = 3;
+    private static final int ANCHOR_FIELDS = 4;
     private static final int RULE_FIELDS = 2;
     private static final EntryList EMPTY = new EntryList(new int[0], new Key[0], new int[0], new long[0], 0);
 
@@ -25,20 +25,23 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     /** For each entry: predecessor, then guard and slack. */
     private final int[] rules;
 
-    /** For each entry: watermark, count and slope. */
+    /** For each entry: progress, count, slope, and then dispersion, its sample count and the allowance. */
     private final long[] anchors;
 
-    private final int weight;
+    private final int capacityUnits;
 
     /** A new rule for the entry at {@code index}. */
     record RuleChange(int index, Rule rule) {}
 
-    private EntryList(int[] handles, Key[] keys, int[] rules, long[] anchors, int weight) {
+    /** The entry at {@code index} takes the estimate of {@code entry}. */
+    record AnchorChange(int index, Entry entry) {}
+
+    private EntryList(int[] handles, Key[] keys, int[] rules, long[] anchors, int capacityUnits) {
         this.handles = handles;
         this.keys = keys;
         this.rules = rules;
         this.anchors = anchors;
-        this.weight = weight;
+        this.capacityUnits = capacityUnits;
     }
 
     static EntryList copyOf(List<Entry> entries) {
@@ -60,6 +63,9 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
                 anchors[offset],
                 anchors[offset + 1],
                 anchors[offset + 2],
+                (byte) anchors[offset + 3],
+                Float.intBitsToFloat((int) (anchors[offset + 3] >> Integer.SIZE)),
+                (byte) (anchors[offset + 3] >> Byte.SIZE),
                 widths >> SlackLevel.BITS,
                 rules[RULE_FIELDS * index],
                 widths & ((1 << SlackLevel.BITS) - 1));
@@ -88,7 +94,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     }
 
     int getCapacityUnits() {
-        return weight;
+        return capacityUnits;
     }
 
     /** Returns the index of the entry with {@code handle}, or -1. */
@@ -96,14 +102,19 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return handle == Rule.NO_PREDECESSOR ? -1 : Math.max(-1, Arrays.binarySearch(handles, handle));
     }
 
-    /** Returns a copy with new anchors at {@code watermark}. */
-    EntryList withAnchors(long watermark, List<CertificateDiff.ExactCount> exactCounts) {
-        if (exactCounts.isEmpty()) {
+    EntryList withAnchors(List<AnchorChange> changes) {
+        if (changes.isEmpty()) {
             return this;
         }
-        EntryList copy = new EntryList(handles, keys, rules, anchors.clone(), weight);
-        for (CertificateDiff.ExactCount exact : exactCounts) {
-            copy.setAnchor(exact.index(), get(exact.index()).withAnchor(watermark, exact.count()));
+        EntryList copy = new EntryList(handles, keys, rules, anchors.clone(), capacityUnits);
+        changes.forEach(change -> copy.setAnchor(change.index(), change.entry()));
+        return copy;
+    }
+
+    EntryList subtractExpired(long progress, long expiredShare) {
+        EntryList copy = new EntryList(handles, keys, rules, anchors.clone(), capacityUnits);
+        for (int index = 0; index < size(); index++) {
+            copy.setAnchor(index, Estimator.subtractExpired(get(index), progress, expiredShare));
         }
         return copy;
     }
@@ -112,7 +123,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         if (changes.isEmpty()) {
             return this;
         }
-        EntryList copy = new EntryList(handles, keys, rules.clone(), anchors, weight);
+        EntryList copy = new EntryList(handles, keys, rules.clone(), anchors, capacityUnits);
         changes.forEach(change -> copy.setRule(change.index(), change.rule()));
         return copy;
     }
@@ -123,7 +134,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
             return this;
         }
         int size = size() - removedIndexes.cardinality() + appended.size();
-        int newWeight = weight
+        int newUnits = capacityUnits
                 - removedIndexes.stream()
                         .map(index -> Limits.getCapacityUnits(keys[index]))
                         .sum()
@@ -131,7 +142,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
                         .mapToInt(entry -> Limits.getCapacityUnits(entry.key()))
                         .sum();
         EntryList copy = new EntryList(
-                new int[size], new Key[size], new int[RULE_FIELDS * size], new long[ANCHOR_FIELDS * size], newWeight);
+                new int[size], new Key[size], new int[RULE_FIELDS * size], new long[ANCHOR_FIELDS * size], newUnits);
         int target = 0;
         for (int start = removedIndexes.nextClearBit(0); start < size(); ) {
             int nextRemoved = removedIndexes.nextSetBit(start);
@@ -159,8 +170,11 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     }
 
     private void setAnchor(int index, Entry entry) {
-        anchors[ANCHOR_FIELDS * index] = entry.anchorWatermark();
+        anchors[ANCHOR_FIELDS * index] = entry.anchorProgress();
         anchors[ANCHOR_FIELDS * index + 1] = entry.anchorCount();
         anchors[ANCHOR_FIELDS * index + 2] = entry.slope();
+        anchors[ANCHOR_FIELDS * index + 3] = (long) Float.floatToRawIntBits(entry.dispersion()) << Integer.SIZE
+                | entry.dispersionSampleCount() << Byte.SIZE
+                | entry.exactAllowance();
     }
 }

@@ -1,6 +1,6 @@
 package io.edgetopk.protocol.certificate;
 
-/** Fractions of a watermark in fixed point. Both ends of a link use these functions, so they round alike. */
+/** Ratios in 0..1 in fixed point. Both ends of a link use these functions, so they round alike. */
 public final class FixedPointRatio {
     private static final int FRACTION_BITS = 48;
 
@@ -8,18 +8,17 @@ public final class FixedPointRatio {
 
     private FixedPointRatio() {}
 
-    /** Returns {@code floor(share * eventCount)}. */
-    public static long multiply(long share, long eventCount) {
-        return Math.multiplyHigh(share, eventCount) << (Long.SIZE - FRACTION_BITS)
-                | (share * eventCount) >>> FRACTION_BITS;
+    /** Returns {@code floor(share * total)}. */
+    public static long multiply(long share, long total) {
+        return Math.multiplyHigh(share, total) << (Long.SIZE - FRACTION_BITS) | (share * total) >>> FRACTION_BITS;
     }
 
     public static double toDouble(long share) {
         return (double) share / ONE;
     }
 
-    /** Returns {@code count / eventCount}, limited to {@code 0..ONE}, or 0 if there are no events. */
-    public static long divide(double count, double eventCount) {
-        return eventCount <= 0 ? 0 : (long) (Math.max(0, Math.min(1, count / eventCount)) * ONE);
+    /** Returns {@code count / total}, limited to {@code 0..ONE}, or 0 if {@code total} is 0. */
+    public static long divide(double count, double total) {
+        return total <= 0 ? 0 : (long) (Math.max(0, Math.min(1, count / total)) * ONE);
     }
 }

@@ -5,15 +5,21 @@ import io.edgetopk.protocol.Key;
 /**
  * The part of a plan that covers all keys of a site.
  *
- * @param borderShare the site tracks each key whose count exceeds this {@link FixedPointRatio} of its watermark
- * @param capacity the most entries that the site may track, weighted by {@link #getCapacityUnits}
+ * @param borderShare the site tracks each key whose count exceeds this {@link FixedPointRatio} of its total
+ * @param capacity the most entries that the site may track, in the units of {@link #getCapacityUnits}
  * @param holdCut true if the site must keep its cut until a later plan releases it
+ * @param dormancyThreshold with more units than this, the site makes keys without events dormant; 0 for never
  */
-public record Limits(long borderShare, int capacity, boolean holdCut) {
+public record Limits(long borderShare, int capacity, boolean holdCut, int dormancyThreshold) {
     public static final int BYTES_PER_UNIT = 128;
     public static final int MAX_CAPACITY = 500_000;
     public static final int MAX_KEY_UNITS = 1 + Key.MAX_LENGTH / BYTES_PER_UNIT;
     public static final Limits NONE = new Limits(0, 0, false);
+
+    /** Creates limits without dormant keys. */
+    public Limits(long borderShare, int capacity, boolean holdCut) {
+        this(borderShare, capacity, holdCut, 0);
+    }
 
     /** Returns the most capacity that each of {@code siteCount} sites may have. */
     public static int divideCapacity(int maxTrackedEntries, int siteCount) {
@@ -23,5 +29,10 @@ public record Limits(long borderShare, int capacity, boolean holdCut) {
     /** Returns the capacity that {@code key} takes. A long key takes more, so that capacity bounds memory. */
     public static int getCapacityUnits(Key key) {
         return 1 + key.getLength() / BYTES_PER_UNIT;
+    }
+
+    /** Returns what a stream of {@code formatVersion} can express of these limits. */
+    public Limits restrictTo(int formatVersion) {
+        return formatVersion == 1 ? new Limits(borderShare, capacity, holdCut) : this;
     }
 }

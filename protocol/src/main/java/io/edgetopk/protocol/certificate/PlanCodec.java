@@ -8,63 +8,100 @@ import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
-/** The encoding of plans, on links and in the replicated log. */
+/** The encoding of plans, on links and in the replicated log. {@code draft} is the certificate that adopts the plan. */
 public final class PlanCodec {
+    /** The orders of the exponential Golomb codes: about the typical width of each value. */
     private static final int GAP_ORDER = 1;
+
     private static final int PREDECESSOR_ORDER = 7;
+    private static final int BORDER_SHARE_ORDER = 36;
 
     private PlanCodec() {}
 
-    public static byte[] encode(Plan plan) {
+    public static byte[] encode(Plan plan, Certificate draft) {
         BitWriter writer = new BitWriter();
         writer.writeBoolean(plan.urgent());
         Limits limits = plan.limits();
         writer.writeBoolean(limits != null);
         if (limits != null) {
-            writeLimits(writer, limits);
+            writeLimits(writer, limits, draft.formatVersion());
         }
-        KeyListCodec.writeKeys(writer, plan.newKeys(), List.of());
+        KeyListCodec.writeKeys(writer, plan.newKeys(), draft.namedKeys());
         writer.writeUnsigned(plan.assignments().size());
         long previous = -1L - plan.newKeys().size();
         for (Plan.Assignment assignment : plan.assignments()) {
             writer.writeUnsigned(assignment.reference() - previous - 1, GAP_ORDER);
-            writeRule(writer, assignment.rule(), assignment.reference());
+            writeRule(writer, assignment.rule(), assignment.reference(), draft.formatVersion());
             previous = assignment.reference();
         }
         return writer.toByteArray();
     }
 
-    public static Plan decode(byte[] bytes) {
+    /** Returns {@link Plan#urgent()}, which needs no certificate. */
+    public static boolean isUrgent(byte[] bytes) {
+        return new BitReader(bytes).readBoolean();
+    }
+
+    /** Returns {@link Plan#limits()}, which needs no certificate either. */
+    public static Optional<Limits> readLimits(byte[] bytes, int version) {
+        BitReader reader = new BitReader(bytes);
+        reader.readBoolean();
+        return reader.readBoolean() ? Optional.of(readLimits(reader, version)) : Optional.empty();
+    }
+
+    /** Returns {@code base} after it has adopted the encoded plans. {@code interner} is applied to each new key. */
+    public static Certificate adopt(Certificate base, List<byte[]> plans, UnaryOperator<Key> interner) {
+        Certificate draft = base;
+        for (byte[] plan : plans) {
+            draft = draft.adopt(decode(plan, draft, interner));
+        }
+        return draft;
+    }
+
+    static Plan decode(byte[] bytes, Certificate draft, UnaryOperator<Key> interner) {
         BitReader reader = new BitReader(bytes);
         boolean urgent = reader.readBoolean();
-        Limits limits = reader.readBoolean() ? readLimits(reader) : null;
-        List<Key> newKeys = KeyListCodec.readKeys(reader, List.of());
+        Limits limits = reader.readBoolean() ? readLimits(reader, draft.formatVersion()) : null;
+        List<Key> newKeys = KeyListCodec.readKeys(reader, draft.namedKeys()).stream()
+                .map(interner)
+                .toList();
         List<Plan.Assignment> assignments = new ArrayList<>();
         int reference = -1 - newKeys.size();
         for (int remaining = reader.readInt("assignment count"); remaining > 0; remaining--) {
             reference = checkReference(reference + 1L + reader.readUnsigned(GAP_ORDER), newKeys.size());
-            assignments.add(new Plan.Assignment(reference, readRule(reader, reference, newKeys.size())));
+            assignments.add(
+                    new Plan.Assignment(reference, readRule(reader, reference, newKeys.size(), draft.formatVersion())));
         }
         reader.checkEnd();
         return new Plan(urgent, limits, newKeys, assignments);
     }
 
-    static void writeLimits(BitWriter writer, Limits limits) {
-        writer.writeUnsigned(limits.borderShare(), 36);
+    static void writeLimits(BitWriter writer, Limits limits, int version) {
+        writer.writeUnsigned(limits.borderShare(), BORDER_SHARE_ORDER);
         writer.writeUnsigned(limits.capacity());
         writer.writeBoolean(limits.holdCut());
+        if (version > 1) {
+            writer.writeUnsigned(limits.dormancyThreshold());
+        }
     }
 
-    static Limits readLimits(BitReader reader) {
+    static Limits readLimits(BitReader reader, int version) {
         return new Limits(
-                checkRange("borderShare", reader.readUnsigned(36), 0, FixedPointRatio.ONE),
+                checkRange("borderShare", reader.readUnsigned(BORDER_SHARE_ORDER), 0, FixedPointRatio.ONE),
                 reader.readInt("capacity", 0, Limits.MAX_CAPACITY),
-                reader.readBoolean());
+                reader.readBoolean(),
+                version == 1 ? 0 : reader.readInt("dormancyThreshold", 0, Limits.MAX_CAPACITY));
     }
 
-    static void writeRule(BitWriter writer, Rule rule, int reference) {
+    static void writeRule(BitWriter writer, Rule rule, int reference, int version) {
         writer.writeBits(rule.guard(), SlackLevel.BITS);
+        if (version > 1 && rule.guard() == SlackLevel.LOCAL) {
+            writer.writeBoolean(rule.equals(Rule.DORMANT));
+            return;
+        }
         writer.writeBoolean(rule.predecessor() != Rule.NO_PREDECESSOR);
         if (rule.predecessor() != Rule.NO_PREDECESSOR) {
             writer.writeSigned((long) rule.predecessor() - reference, PREDECESSOR_ORDER);
@@ -72,9 +109,11 @@ public final class PlanCodec {
         }
     }
 
-    static Rule readRule(BitReader reader, int reference, int newKeyCount) {
+    static Rule readRule(BitReader reader, int reference, int newKeyCount, int version) {
         int guard = (int) reader.readBits(SlackLevel.BITS);
-        if (!reader.readBoolean()) {
+        if (version > 1 && guard == SlackLevel.LOCAL) {
+            return reader.readBoolean() ? Rule.DORMANT : Rule.LOCAL;
+        } else if (!reader.readBoolean()) {
             return new Rule(guard, Rule.NO_PREDECESSOR, 0);
         }
         int predecessor = checkReference(reference + reader.readSigned(PREDECESSOR_ORDER), newKeyCount);

@@ -11,4 +11,7 @@ package io.edgetopk.protocol.certificate;
 public record Rule(int guard, int predecessor, int slack) {
     public static final int NO_PREDECESSOR = 0;
     public static final Rule LOCAL = new Rule(SlackLevel.LOCAL, NO_PREDECESSOR, 0);
+
+    /** Version 2: asks the site to make the key dormant, so that its bound stays tight even below the border. */
+    public static final Rule DORMANT = new Rule(SlackLevel.LOCAL, NO_PREDECESSOR, 1);
 }

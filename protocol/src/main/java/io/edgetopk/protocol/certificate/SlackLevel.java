@@ -15,18 +15,16 @@ public final class SlackLevel {
 
     static final int BITS = 4;
 
-    private static final double[] MULTIPLES = {0, 2, 3, 4, 5, 6.5, 8, 11, 16, 22, 32, 45, 64, 128, 256};
-
     private SlackLevel() {}
 
     public static double getMultiple(int level) {
-        return MULTIPLES[level];
+        return Estimator.getSlackMultiple(level);
     }
 
     /** Returns the widest level of at most {@code multiple} deviations. */
     public static int findLevel(double multiple) {
         int level = MAX;
-        while (level > EXACT && MULTIPLES[level] > multiple) {
+        while (level > EXACT && getMultiple(level) > multiple) {
             level--;
         }
         return level;

@@ -3,20 +3,33 @@ package io.edgetopk.protocol.certificate;
 import io.edgetopk.protocol.Key;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a set of certificates proves.
  *
- * @param candidates the tracked keys that are not far below rank k, by descending estimate. Only the first k, and
- *     no unproved keys, are given while the border is unproved.
+ * @param candidates the keys that are not far below rank k, by descending estimate. Only the first k, and no unproved
+ *     keys, are given while the border is unproved.
  * @param borderProved true if no untracked key can be in the ranking, provided that the k-th key is not unproved
  * @param unprovedKeys the keys whose bounds are too wide to prove the order
- * @param trackedKeyCount the number of distinct keys in the certificates
+ * @param prefixLength how many of the first candidates are proved to lead the ranking, in their order
+ * @param aboveBorder while the border is unproved, the result for the ranks that are above it, if there are any
+ * @param trackedKeyCount the number of distinct keys with entries
  */
 public record VerificationResult(
-        int k, List<Bounds> candidates, boolean borderProved, Set<Key> unprovedKeys, int trackedKeyCount) {
-    /** A key's total count, which is in {@code lower..upper}. The estimate counts 0 where the key is untracked. */
-    public record Bounds(Key key, long estimate, long lower, long upper) {}
+        int k,
+        List<Bounds> candidates,
+        boolean borderProved,
+        Set<Key> unprovedKeys,
+        int prefixLength,
+        @Nullable VerificationResult aboveBorder,
+        int trackedKeyCount) {
+    /**
+     * A key's total count, which is in {@code lower..upper}. The estimate counts 0 where the key is untracked.
+     *
+     * @param dormantTotal the part of the estimate that is offsets
+     */
+    public record Bounds(Key key, long estimate, long lower, long upper, long dormantTotal) {}
 
     public boolean isProved() {
         return borderProved && unprovedKeys.isEmpty();
@@ -30,5 +43,10 @@ public record VerificationResult(
     /** Returns the exact top-k in order if {@link #isProved()}, and otherwise the best estimate of it. */
     public List<Bounds> getRanking() {
         return candidates.subList(0, Math.min(k, candidates.size()));
+    }
+
+    /** Returns the longest leading part of the ranking that is proved. */
+    public List<Bounds> getProvedPrefix() {
+        return aboveBorder == null ? candidates.subList(0, prefixLength) : aboveBorder.getProvedPrefix();
     }
 }

@@ -118,6 +118,11 @@ public final class BitReader {
         return elements;
     }
 
+    /** Returns the number of bits that remain in the current byte. */
+    public int getPaddingWidth() {
+        return (int) (-position & 7);
+    }
+
     /** Checks that only padding remains. */
     public void checkEnd() {
         checkRange("trailing byte count", getRemainingBits() / Byte.SIZE, 0, 0);

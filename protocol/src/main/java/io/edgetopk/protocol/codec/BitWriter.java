@@ -106,6 +106,11 @@ public final class BitWriter {
         elements.forEach(elementWriter);
     }
 
+    /** Returns the number of bits that remain in the last byte. */
+    public int getPaddingWidth() {
+        return (int) (-bitCount & 7);
+    }
+
     public int getByteCount() {
         return Math.toIntExact((bitCount + 7) >>> 3);
     }

@@ -1,29 +1,14 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.KeyCount;
-import io.edgetopk.protocol.certificate.CertificateDiff;
-import io.edgetopk.protocol.certificate.Plan;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Makes all certificates share one instance of each key, which saves memory and comparisons. */
 final class KeyPool {
     private Map<Key, Key> instances = new HashMap<>();
 
-    Plan intern(Plan plan) {
-        List<Key> keys = plan.newKeys().stream().map(this::intern).toList();
-        return new Plan(plan.urgent(), plan.limits(), keys, plan.assignments());
-    }
-
-    CertificateDiff intern(CertificateDiff diff) {
-        return diff.withAddedKeys(diff.addedKeys().stream()
-                .map(added -> new KeyCount(intern(added.key()), added.count()))
-                .toList());
-    }
-
-    private Key intern(Key key) {
+    Key intern(Key key) {
         return instances.computeIfAbsent(key, unused -> key);
     }
 

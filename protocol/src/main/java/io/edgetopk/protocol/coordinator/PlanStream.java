@@ -101,7 +101,7 @@ final class PlanStream {
     }
 
     private byte[] addPlan(Plan plan) {
-        byte[] encoded = PlanCodec.encode(plan);
+        byte[] encoded = PlanCodec.encode(plan, committed.adopt(plans));
         plans.add(plan);
         unadoptedPlans.add(encoded);
         return encoded;

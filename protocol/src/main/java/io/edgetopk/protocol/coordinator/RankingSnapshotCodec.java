@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The answers and certificates of one ranking in a snapshot. Each tracked key is stored once, in a table. */
@@ -37,44 +39,44 @@ final class RankingSnapshotCodec {
         writePublication(writer, ranking.reachablePublication, formatVersion);
         List<Certificate> certificates =
                 ranking.sites.values().stream().map(site -> site.certificate).toList();
-        return () -> finishEncoding(writer, certificates);
+        Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot();
+        return () -> {
+            ChunkWriter chunks = new ChunkWriter(writer);
+            if (formatVersion > 1) {
+                dormantKeys.accept(chunks::getWriter);
+            }
+            writeCertificates(chunks, certificates, formatVersion);
+            return chunks.finish();
+        };
     }
 
     /** Reads into {@code ranking}, which has its sites already. */
     static void readRanking(BitReader reader, RankingState ranking, int formatVersion) {
         readPublication(reader, ranking.publication, formatVersion);
         readPublication(reader, ranking.reachablePublication, formatVersion);
+        if (formatVersion > 1) {
+            ranking.dormantKeys = DormantKeys.readSnapshot(reader);
+        }
         List<Key> keys = reader.readList(reader::readKey);
         for (RankedSite site : ranking.sites.values()) {
+            int version = formatVersion == 1 ? 1 : reader.readInt("certificate version", 1, Certificate.FORMAT_VERSION);
             site.certificate = CertificateCodec.readCertificate(
-                    reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)));
+                    reader, version, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)));
         }
     }
 
-    /** A key ends at a byte boundary, so the next chunk can begin there. */
-    private static List<byte[]> finishEncoding(BitWriter header, List<Certificate> certificates) {
+    private static void writeCertificates(ChunkWriter chunks, List<Certificate> certificates, int formatVersion) {
         Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
         for (Certificate certificate : certificates) {
             certificate.getKeys().forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size()));
         }
-        List<byte[]> chunks = new ArrayList<>();
-        BitWriter writer = header;
-        writer.writeUnsigned(keyIndexes.size());
-        for (Key key : keyIndexes.keySet()) {
-            writer.writeKey(key);
-            if (writer.getByteCount() > CHUNK_BYTES) {
-                chunks.add(writer.toByteArray());
-                writer = new BitWriter();
-            }
-        }
-        writeCertificates(writer, certificates, keyIndexes);
-        chunks.add(writer.toByteArray());
-        return chunks;
-    }
-
-    private static void writeCertificates(
-            BitWriter writer, List<Certificate> certificates, Map<Key, Integer> keyIndexes) {
+        chunks.getWriter().writeUnsigned(keyIndexes.size());
+        keyIndexes.keySet().forEach(key -> chunks.getWriter().writeKey(key));
         for (Certificate certificate : certificates) {
+            BitWriter writer = chunks.getWriter();
+            if (formatVersion > 1) {
+                writer.writeUnsigned(certificate.formatVersion());
+            }
             CertificateCodec.writeCertificate(
                     writer, certificate, key -> writer.writeUnsigned(Objects.requireNonNull(keyIndexes.get(key))));
         }
@@ -160,5 +162,29 @@ final class RankingSnapshotCodec {
                         formatVersion > 1 ? reader.readSigned(0) : 0)),
                 reader.readList(reader::readString));
         publication.restore(proof, answer, reader.readLong());
+    }
+
+    /** Splits a bit stream into chunks, at byte boundaries. */
+    private static final class ChunkWriter {
+        private final List<byte[]> chunks = new ArrayList<>();
+        private BitWriter writer;
+
+        ChunkWriter(BitWriter writer) {
+            this.writer = writer;
+        }
+
+        /** Returns the writer for the next value. Earlier results must no longer be used. */
+        BitWriter getWriter() {
+            if (writer.getByteCount() > CHUNK_BYTES && writer.getPaddingWidth() == 0) {
+                chunks.add(writer.toByteArray());
+                writer = new BitWriter();
+            }
+            return writer;
+        }
+
+        List<byte[]> finish() {
+            chunks.add(writer.toByteArray());
+            return chunks;
+        }
     }
 }

@@ -4,6 +4,7 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.certificate.Verifier;
@@ -45,8 +46,11 @@ final class RankingState {
     /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
     boolean needsVerification;
 
+    DormantKeys dormantKeys = new DormantKeys();
+
     private final KeyPool keyPool = new KeyPool();
-    private Scope allScope = Scope.verify(List.of(), new Verifier(), new CoordinatorSettings(1, false, 1), 0);
+    private Scope allScope =
+            Scope.verify(List.of(), new Verifier(dormantKeys), new CoordinatorSettings(1, false, 1), 0);
     private Scope reachableScope = allScope;
 
     RankingState(int id) {
@@ -98,6 +102,7 @@ final class RankingState {
     /** Adds a site without a certificate, or discards the certificate that it has. */
     void resetSite(SiteRecord site) {
         sites.put(site.id, new RankedSite(site, id));
+        dormantKeys.removeHolder(site.id);
     }
 
     /**
@@ -112,13 +117,16 @@ final class RankingState {
             throw new MalformedDataException(
                     "sequence=" + certify.sequence() + " does not follow sequence=" + site.sequence);
         }
-        Certificate draft = (extendsStored ? site.certificate : Certificate.EMPTY)
-                .adopt(certify.adoptedPlans().stream()
-                        .map(PlanCodec::decode)
-                        .map(keyPool::intern)
-                        .toList());
-        Certificate next = draft.apply(keyPool.intern(DiffCodec.decode(draft, certify.diff())));
+        Certificate base = extendsStored ? site.certificate : Certificate.createEmpty(certify.formatVersion());
+        Certificate draft = PlanCodec.adopt(base, certify.adoptedPlans(), keyPool::intern);
+        DiffCodec.Step step = DiffCodec.decode(draft, certify.diff(), keyPool::intern);
+        Certificate next = step.certificate();
         checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
+        dormantKeys.applyReport(
+                site.getId(),
+                !extendsStored,
+                step.diff().getWakingKeys(draft),
+                step.diff().getSleepingKeys(draft));
         site.certificate = next;
         site.streamId = certify.streamId();
         site.sequence = certify.sequence();
@@ -155,12 +163,14 @@ final class RankingState {
     void verifyScopes(CoordinatorSettings settings) {
         List<RankedSite> reachable =
                 sites.values().stream().filter(RankedSite::isReachable).toList();
-        Verifier verifier = new Verifier();
-        reachable.forEach(site -> verifier.add(site.certificate));
+        Verifier verifier = new Verifier(dormantKeys);
+        reachable.forEach(site -> verifier.add(site.getId(), site.certificate));
         reachableScope = Scope.verify(reachable, verifier, settings, sites.size());
         allScope = reachableScope;
         if (reachable.size() < sites.size()) {
-            sites.values().stream().filter(site -> !site.isReachable()).forEach(site -> verifier.add(site.certificate));
+            sites.values().stream()
+                    .filter(site -> !site.isReachable())
+                    .forEach(site -> verifier.add(site.getId(), site.certificate));
             allScope = Scope.verify(List.copyOf(sites.values()), verifier, settings, sites.size());
         }
         keyPool.retainTrackedKeys(allScope);

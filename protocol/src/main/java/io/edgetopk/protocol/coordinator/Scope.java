@@ -45,7 +45,7 @@ record Scope(List<RankedSite> sites, VerificationResult result, int siteCapacity
     private boolean isBlockedByBordersOf(List<RankedSite> fullSites) {
         long borderSum = fullSites.stream()
                 .filter(site -> site.isReachable() || !result.borderProved())
-                .mapToLong(site -> site.certificate.raisedBorder())
+                .mapToLong(site -> site.certificate.backlog().raisedBorder())
                 .sum();
         List<VerificationResult.Bounds> candidates = result.candidates();
         long nextEstimate =

@@ -72,7 +72,7 @@ final class BorderPolicy {
             return new Limits(0, Math.min(maxCapacity, chooseColdStartCapacity(input)), holdCut);
         }
         double eventCount = certificates.stream()
-                .mapToDouble(certificate -> (double) certificate.watermark())
+                .mapToDouble(certificate -> (double) certificate.coverage().total())
                 .sum();
         long share = FixedPointRatio.divide(ratio * chooseBorderLimit(input), eventCount);
         boolean shareClose = share > 0.8 * current.borderShare() && share < 1.25 * current.borderShare();
@@ -119,14 +119,17 @@ final class BorderPolicy {
         return input.getReachableCertificates().stream()
                 .anyMatch(certificate -> !certificate.isAtCapacity(input.maxSiteCapacity())
                         && certificate.getBorder()
-                                > FixedPointRatio.multiply(limits.borderShare(), certificate.watermark()));
+                                > FixedPointRatio.multiply(
+                                        limits.borderShare(),
+                                        certificate.coverage().total()));
     }
 
     /** Allows for the longest keys if fewer than k keys have filled a site. */
     private static int chooseColdStartCapacity(PlannerInput input) {
         int keyCount = COLD_START_KEYS_PER_RANK * input.result().k();
         boolean hasLongKeys = input.getReachableCertificates().stream()
-                .anyMatch(certificate -> certificate.raisedBorder() > 0 || certificate.getCapacityUnits() > keyCount);
+                .anyMatch(certificate ->
+                        certificate.backlog().raisedBorder() > 0 || certificate.getCapacityUnits() > keyCount);
         return hasLongKeys ? keyCount * Limits.MAX_KEY_UNITS : keyCount;
     }
 }

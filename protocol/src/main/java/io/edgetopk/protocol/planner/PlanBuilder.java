@@ -3,6 +3,7 @@ package io.edgetopk.protocol.planner;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.Plan.Assignment;
 import io.edgetopk.protocol.certificate.Rule;
@@ -80,7 +81,8 @@ public final class PlanBuilder {
             }
         }
         assignments.sort(Comparator.comparingInt(Assignment::reference));
-        boolean sameLimits = targets.limits().equals(draft.limits());
-        return new Delta(new Plan(urgent, sameLimits ? null : targets.limits(), newKeys, assignments), complete);
+        Limits limits = targets.limits().restrictTo(draft.formatVersion());
+        return new Delta(
+                new Plan(urgent, limits.equals(draft.limits()) ? null : limits, newKeys, assignments), complete);
     }
 }

@@ -28,14 +28,14 @@ public record PlannerInput(
     /** Returns how many ticks of the present load the counts amount to, or 0 if every site is idle. */
     double getAgeTicks() {
         List<Certificate> certificates = getReachableCertificates();
-        long eventsPerTick =
-                certificates.stream().mapToLong(Certificate::eventsPerTick).sum();
-        return eventsPerTick == 0
+        long progressPerTick =
+                certificates.stream().mapToLong(Certificate::progressPerTick).sum();
+        return progressPerTick == 0
                 ? 0
                 : (double) certificates.stream()
-                                .mapToLong(Certificate::watermark)
+                                .mapToLong(certificate -> certificate.coverage().total())
                                 .sum()
-                        / eventsPerTick;
+                        / progressPerTick;
     }
 
     boolean isProved() {

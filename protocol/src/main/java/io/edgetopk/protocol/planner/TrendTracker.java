@@ -32,19 +32,19 @@ final class TrendTracker {
             result.candidates().forEach(bounds -> trends.computeIfAbsent(bounds.key(), Trend::new));
         }
         Trend borders = new Trend(Key.of("borders"));
-        double eventsPerTick = 0;
+        double progressPerTick = 0;
         int siteCount = 0;
         for (PlannerInput.Site site : input.sites()) {
             if (site.reachable()) {
                 addReachableSite(site.certificate(), trends, borders);
-                eventsPerTick += (double) site.certificate().eventsPerTick();
+                progressPerTick += (double) site.certificate().progressPerTick();
                 siteCount++;
             } else {
                 addLostSite(site.certificate(), trends, borders);
             }
         }
-        if (eventsPerTick > 0 && input.nowMs() - MIN_SAMPLE_INTERVAL_MS >= sampledAtMs) {
-            sampleVolatility(input.reachableResult(), trends, eventsPerTick, siteCount == sampledSiteCount);
+        if (progressPerTick > 0 && input.nowMs() - MIN_SAMPLE_INTERVAL_MS >= sampledAtMs) {
+            sampleVolatility(input.reachableResult(), trends, progressPerTick, siteCount == sampledSiteCount);
             sampledAtMs = input.nowMs();
             sampledSiteCount = siteCount;
         }
@@ -64,7 +64,7 @@ final class TrendTracker {
     private static void addReachableSite(Certificate certificate, Map<Key, Trend> trends, Trend borders) {
         double border = (double) certificate.getBorder();
         double borderVelocity =
-                FixedPointRatio.toDouble(certificate.limits().borderShare()) * certificate.eventsPerTick();
+                FixedPointRatio.toDouble(certificate.limits().borderShare()) * certificate.progressPerTick();
         borders.untracked += border;
         borders.untrackedVelocity += borderVelocity;
         for (Entry entry : certificate.entries()) {
@@ -76,11 +76,11 @@ final class TrendTracker {
             double deviation = certificate.getDeviation(entry);
             trend.estimate += estimate;
             trend.trackingSiteCount++;
-            trend.velocity += deviation * deviation;
+            trend.velocity += certificate.getGrowthPerTick(entry);
             trend.deviationSum += deviation;
             trend.untracked -= border;
             trend.untrackedVelocity -= borderVelocity;
-            trend.unwatchedUpper += Math.max(0, estimate + border / Certificate.LOCAL_GUARD_DIVISOR - border);
+            trend.unwatchedUpper += Math.max(0, estimate + certificate.getUnwatchedGuardWidth(entry) - border);
         }
     }
 
@@ -99,14 +99,14 @@ final class TrendTracker {
 
     /** Shares are comparable with the last sample's only over the same sites. */
     private void sampleVolatility(
-            VerificationResult result, Map<Key, Trend> trends, double eventsPerTick, boolean comparable) {
+            VerificationResult result, Map<Key, Trend> trends, double progressPerTick, boolean comparable) {
         Map<Key, History> updated = new HashMap<>();
         for (VerificationResult.Bounds bounds : result.candidates()) {
             Trend trend = trends.get(bounds.key());
             if (trend == null || trend.velocity == 0 || updated.size() > 4 * result.k() + 1000) {
                 continue;
             }
-            double share = trend.velocity / eventsPerTick;
+            double share = trend.velocity / progressPerTick;
             History history = histories.getOrDefault(trend.key, new History(share, medianVolatility));
             double change = (share - history.share()) / Math.max(share, history.share());
             double weight = comparable ? SMOOTHING : 0;

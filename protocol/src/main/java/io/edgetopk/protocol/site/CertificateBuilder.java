@@ -1,20 +1,30 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.Backlog;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateDiff;
+import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
+import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
-import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /**
  * Derives one ranking's certificates at a site, for one session. {@link #build} reads the cut, which can take seconds,
  * so it runs on a reader thread, one call at a time.
  */
-final class CertificateBuilder {
+public final class CertificateBuilder {
     /** How a report's cut relates to that of the previous report. */
-    enum CutKind {
+    public enum CutKind {
         /** The session's first cut. */
         FIRST,
         /** A tick has sealed a new cut. */
@@ -31,41 +41,156 @@ final class CertificateBuilder {
      * @param hasWaitingKeys true if the byte budget left out keys that the site should send
      */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    record Result(Certificate certificate, byte[] diff, boolean hasWaitingKeys) {}
+    public record Result(SiteCertificate certificate, byte[] diff, boolean hasWaitingKeys) {}
+
+    /** A key is rising if its share of the total has passed that of the border by this factor within one tick. */
+    private static final double RISING_RATIO = 1.0625;
+
+    /** Noise of this many events does not make a key rising. */
+    private static final int RISING_MARGIN = 3;
+
+    /** The size of compressed keys relative to their bytes, before the first measurement and at best. */
+    private static final double INITIAL_COMPRESSION_RATIO = 0.6;
+
+    private static final double MIN_COMPRESSION_RATIO = 0.3;
+
+    /** Fewer key bytes than this in a report do not show how well keys compress. */
+    private static final int MIN_SAMPLE_BYTES = 4096;
+
+    /** The link carries about this many full byte budgets in a tick. */
+    private static final int BUDGETS_PER_TICK = 3;
 
     private final LoadMeter loadMeter = new LoadMeter();
-    private Certificate latest;
+    private final LargeKeyFinder finder = new LargeKeyFinder();
+    private SiteCertificate latest;
+    private double compressionRatio = INITIAL_COMPRESSION_RATIO;
+    private long maxByteBudget;
 
-    CertificateBuilder(Certificate base) {
+    /** The part of the total that the latest certificate has no entry or offset for, and its growth in the last tick. */
+    private long untrackedTotal;
+
+    private double untrackedGrowth;
+
+    public CertificateBuilder(SiteCertificate base) {
         latest = base;
     }
 
-    /** Returns true if the site must keep its cut once it has adopted {@code pendingPlans}. */
-    static boolean holdsCut(Certificate latest, List<Plan> pendingPlans) {
-        Limits limits = latest.limits();
-        for (Plan plan : pendingPlans) {
-            limits = Objects.requireNonNullElse(plan.limits(), limits);
+    /** Returns true if the site must keep its cut once it has adopted the encoded {@code pendingPlans}. */
+    static boolean holdsCut(SiteCertificate latest, List<byte[]> pendingPlans) {
+        Limits limits = latest.certificate().limits();
+        for (byte[] plan : pendingPlans) {
+            limits = PlanCodec.readLimits(plan, latest.certificate().formatVersion())
+                    .orElse(limits);
         }
         return limits.holdCut();
     }
 
     /**
-     * Adopts {@code plans} and certifies {@code cut}.
+     * Adopts the encoded {@code plans} and certifies {@code cut}.
      *
      * @param elapsedTicks the time between the previous cut and a {@link CutKind#NEW} one
      * @param byteBudget how many bytes of new keys the link can take now
+     * @throws MalformedDataException if a plan is invalid
      */
-    Result build(List<Plan> plans, Cut cut, CutKind kind, double elapsedTicks, long byteBudget) {
-        Certificate draft = latest.adopt(plans);
-        long eventsPerTick = kind == CutKind.NEW
-                ? loadMeter.update(draft.eventsPerTick(), cut.getWatermark() - draft.watermark(), elapsedTicks)
-                : draft.eventsPerTick();
+    public Result build(List<byte[]> plans, Cut cut, CutKind kind, double elapsedTicks, long byteBudget) {
+        Certificate base = PlanCodec.adopt(latest.certificate(), plans, UnaryOperator.identity());
+        Coverage coverage = cut.getCoverage();
+        long progressPerTick = kind == CutKind.NEW
+                ? loadMeter.update(
+                        base.progressPerTick(),
+                        coverage.progress() - base.coverage().progress(),
+                        elapsedTicks)
+                : base.progressPerTick();
+        Certificate draft = base.advanceTo(coverage, progressPerTick);
+        maxByteBudget = Math.max(maxByteBudget, byteBudget);
         CertificateDiff diff = kind == CutKind.HELD && plans.isEmpty()
                 ? CertificateDiff.createEmpty(draft)
-                : RuleChecker.computeDiff(draft, cut, eventsPerTick, byteBudget);
-        latest = draft.apply(diff);
-        boolean hasWaitingKeys = latest.raisedBorder() > 0
-                && !latest.isAtCapacity(latest.limits().capacity());
-        return new Result(latest, DiffCodec.encode(draft, diff), hasWaitingKeys);
+                : computeDiff(draft, cut, kind == CutKind.NEW ? elapsedTicks : 0, byteBudget);
+        DiffCodec.Step step = new DiffCodec.Step(diff, draft.apply(diff));
+        byte[] encoded = DiffCodec.encode(base, draft, step);
+        long keyBytes = diff.addedKeys().stream()
+                .mapToLong(added -> added.key().getLength() + EntrySelection.BYTES_PER_ADDED_COUNT)
+                .sum();
+        if (keyBytes >= MIN_SAMPLE_BYTES) {
+            compressionRatio = Math.max(MIN_COMPRESSION_RATIO, Math.min(1, (double) encoded.length / keyBytes));
+        }
+        latest = latest.apply(draft, step);
+        boolean hasRoom = !step.certificate().isAtCapacity(draft.limits().capacity());
+        // A bound that the store could not lower is no reason to report again before the next tick.
+        boolean isLinkBusy = byteBudget <= 0 || !diff.addedKeys().isEmpty();
+        return new Result(latest, encoded, !diff.backlog().isEmpty() && hasRoom && isLinkBusy);
+    }
+
+    /** Returns the changes that make {@code draft} true of {@code cut}. {@code elapsedTicks} is 0 unless that is new. */
+    private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, long byteBudget) {
+        DormantOffsets offsets = latest.offsets();
+        EntrySelection selection =
+                new EntrySelection(draft, offsets, cut, finder, (long) (byteBudget / compressionRatio));
+        long[] counts = selection.counts;
+        BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
+        List<Integer> evicted = new ArrayList<>();
+        List<IndexedCount> exactCounts = new ArrayList<>();
+        List<IndexedCount> sleeps = new ArrayList<>();
+        List<IndexedCount> wakes = new ArrayList<>();
+        for (int index = 0; index < counts.length; index++) {
+            if (selection.sleeping.get(index)) {
+                sleeps.add(new IndexedCount(index, counts[index]));
+            } else if (!selection.retained.get(index)) {
+                evicted.add(index);
+            } else if (violations.get(index)) {
+                exactCounts.add(new IndexedCount(index, counts[index]));
+                Entry entry = draft.entries().get(index);
+                if (!entry.isReported() && offsets.find(entry.key()) != DormantOffsets.NONE) {
+                    wakes.add(new IndexedCount(index, offsets.find(entry.key())));
+                }
+            }
+        }
+        long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
+        List<AddedKey> addedKeys = new ArrayList<>();
+        for (KeyCount added : selection.addedKeys) {
+            long offset = offsets.find(added.key());
+            if (offset != DormantOffsets.NONE) {
+                wakes.add(new IndexedCount(counts.length + addedKeys.size(), offset));
+            }
+            boolean rising = offset != DormantOffsets.NONE || added.count() >= minRisingCount;
+            addedKeys.add(new AddedKey(added.key(), added.count(), rising && draft.formatVersion() > 1));
+        }
+        measureUntrackedTotal(draft, selection, elapsedTicks);
+        Backlog backlog = new Backlog(
+                selection.raisedBorder,
+                selection.tieKey,
+                selection.dormantExcess,
+                isBacklogGrowing(draft, selection.raisedBorder));
+        return new CertificateDiff(
+                draft.coverage(), draft.progressPerTick(), backlog, evicted, exactCounts, addedKeys, sleeps, wakes);
+    }
+
+    private long computeMinRisingCount(Certificate draft) {
+        Certificate previous = latest.certificate();
+        double borderShare = previous.getBorder()
+                / Math.max(1.0, (double) previous.coverage().total());
+        return (long) (RISING_RATIO * borderShare * draft.coverage().total()) + RISING_MARGIN;
+    }
+
+    private void measureUntrackedTotal(Certificate draft, EntrySelection selection, double elapsedTicks) {
+        long total = draft.coverage().total()
+                - latest.offsets().getSum()
+                - Arrays.stream(selection.counts).sum();
+        if (elapsedTicks > 0) {
+            untrackedGrowth = (total - untrackedTotal) / Math.max(1, elapsedTicks);
+        }
+        untrackedTotal =
+                total - selection.addedKeys.stream().mapToLong(KeyCount::count).sum();
+    }
+
+    /** With a planned border of 0 every key must be sent, and none that waits has more than {@code raisedBorder}. */
+    private boolean isBacklogGrowing(Certificate draft, long raisedBorder) {
+        if (raisedBorder == 0 || draft.getPlannedBorder() > 0 || draft.formatVersion() == 1) {
+            return false;
+        }
+        double keyLength =
+                draft.getKeys().stream().mapToInt(Key::getLength).average().orElse(0);
+        double bytesPerKey = compressionRatio * (keyLength + EntrySelection.BYTES_PER_ADDED_COUNT);
+        return untrackedGrowth / raisedBorder * bytesPerKey > (double) BUDGETS_PER_TICK * maxByteBudget;
     }
 }

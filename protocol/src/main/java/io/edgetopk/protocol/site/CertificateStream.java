@@ -17,7 +17,7 @@ final class CertificateStream {
     /** Large certificates shorten the history, which bounds its memory to about 40 MB. */
     private static final int MAX_HISTORY_ENTRIES = 1_000_000;
 
-    private final Deque<Certificate> history = new ArrayDeque<>();
+    private final Deque<SiteCertificate> history = new ArrayDeque<>();
     private StreamId id;
     private long sequence;
 
@@ -29,17 +29,18 @@ final class CertificateStream {
         return id;
     }
 
-    Certificate getLatest() {
-        return history.isEmpty() ? Certificate.EMPTY : history.getLast();
+    SiteCertificate getLatest() {
+        return history.isEmpty() ? SiteCertificate.createEmpty(Certificate.EMPTY.formatVersion()) : history.getLast();
     }
 
-    void append(Certificate certificate) {
+    void append(SiteCertificate certificate) {
         sequence++;
         history.addLast(certificate);
         while (history.size() > HISTORY_LENGTH
                 || (history.size() > 1
                         && history.stream()
-                                        .mapToLong(old -> old.entries().size())
+                                        .mapToLong(old ->
+                                                old.certificate().entries().size())
                                         .sum()
                                 > MAX_HISTORY_ENTRIES)) {
             history.removeFirst();
@@ -55,7 +56,8 @@ final class CertificateStream {
         if (history.isEmpty()) {
             sequence = 0;
         }
-        if (sequence == baseSequence && CertificateCodec.computeDigest(getLatest()) == baseDigest) {
+        if (sequence == baseSequence
+                && CertificateCodec.computeDigest(getLatest().certificate()) == baseDigest) {
             return true;
         }
         id = new StreamId(id.incarnationId(), id.number() + 1);

@@ -5,128 +5,175 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.Rule;
+import io.edgetopk.protocol.site.Cut.LargestKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Which keys a site tracks at a cut: the watch list, and then the largest keys above the border for as long as the
- * capacity and the link's byte budget last. The border is raised to cover whatever is omitted.
- *
- * @param counts the exact count of each of the draft's entries
- * @param retained the indexes of the draft's entries that stay
+ * Which keys a site tracks at a cut: the watch list, the dormant keys that have grown, and then the largest keys above
+ * the border, for as long as the capacity and the link's byte budget last. The backlog covers whatever is omitted.
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-record EntrySelection(long[] counts, BitSet retained, List<KeyCount> addedKeys, long raisedBorder) {
+final class EntrySelection {
+    /** What an added key takes in a report apart from its bytes. */
+    static final int BYTES_PER_ADDED_COUNT = 4;
+
     /** A key stays tracked until it falls to this fraction of the border, so that it is not sent repeatedly. */
     private static final double EVICTION_FRACTION = 0.8;
 
-    private static final int BYTES_PER_ADDED_COUNT = 4;
+    /** A key may become dormant if it has had less than one event in this many ticks. */
+    private static final double MIN_QUIET_TICKS = 3;
+
+    /** Keys become dormant down to this fraction of the threshold, so that all sites take the same keys together. */
+    private static final double DORMANCY_TARGET_FRACTION = 0.875;
+
+    /** The exact count of each of the draft's entries. */
+    final long[] counts;
+
+    /** The indexes of the draft's entries that stay, and of those that become dormant. */
+    final BitSet retained = new BitSet();
+
+    final BitSet sleeping = new BitSet();
+    final List<KeyCount> addedKeys = new ArrayList<>();
+    long raisedBorder;
+
+    @Nullable
+    Key tieKey;
+
+    long dormantExcess;
+
+    private final Certificate draft;
+    private final DormantOffsets offsets;
+    private int remainingCapacity;
+    private long remainingBytes;
 
     /**
      * Selects the entries of the next certificate.
      *
-     * @param draft the previous certificate, advanced to the cut's watermark
-     *
+     * @param draft the previous certificate, advanced to the cut
      * @param byteBudget keys are added while this is positive
      */
-    static EntrySelection select(Certificate draft, Cut cut, long byteBudget) {
-        List<Entry> entries = draft.entries();
-        BitSet retained = new BitSet(entries.size());
-        long[] counts = new long[entries.size()];
-        int capacity = draft.limits().capacity();
-        Map<Key, Integer> indexes = new HashMap<>(2 * entries.size());
-        for (int index = 0; index < entries.size(); index++) {
-            indexes.put(entries.get(index).key(), index);
-            if (entries.get(index).isWatched()) {
-                retained.set(index);
-                capacity -= Limits.getCapacityUnits(entries.get(index).key());
+    EntrySelection(Certificate draft, DormantOffsets offsets, Cut cut, LargeKeyFinder finder, long byteBudget) {
+        this.draft = draft;
+        this.offsets = offsets;
+        counts = draft.getKeys().stream().mapToLong(cut::getCount).toArray();
+        remainingCapacity = draft.limits().capacity();
+        remainingBytes = byteBudget;
+        retainRequiredEntries();
+        selectSleepingEntries();
+        int maxNewKeys = (int) Math.max(0, Math.min(remainingCapacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
+        LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
+        wakeKeys(found.exceedingKeys());
+        selectLargestKeys(found.largest());
+        retainKeysNearBorder();
+    }
+
+    /** A dormant key that a plan has named gets its entry even if a later plan has released it. */
+    private void retainRequiredEntries() {
+        for (int index = 0; index < counts.length; index++) {
+            Entry entry = draft.entries().get(index);
+            if (entry.isWatched() || (!entry.isReported() && offsets.find(entry.key()) != DormantOffsets.NONE)) {
+                retain(index);
             }
         }
+    }
 
-        // The limit leaves at least one result that cannot be added, so a truncated list always raises the border.
-        long maxAddedCount = Math.max(0, Math.min(capacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
-        long border = draft.getPlannedBorder();
-        List<KeyCount> added = new ArrayList<>();
-        long raisedBorder = 0;
-        long remainingBytes = byteBudget;
-        int limit = (int) (entries.size() + maxAddedCount + 1);
-        for (KeyCount candidate : findCandidates(draft, indexes.keySet(), cut, limit, byteBudget)) {
-            Integer index = indexes.get(candidate.key());
-            if (index != null) {
-                counts[index] = candidate.count();
-                if (retained.get(index)) {
-                    continue;
-                }
+    /** Takes the oldest entries first, because those are the same at all sites. */
+    private void selectSleepingEntries() {
+        int threshold = draft.limits().dormancyThreshold();
+        int excessUnits = draft.getCapacityUnits() > threshold
+                ? draft.getCapacityUnits() - (int) (DORMANCY_TARGET_FRACTION * threshold)
+                : 0;
+        for (int index = retained.nextClearBit(0);
+                threshold > 0 && index < counts.length;
+                index = retained.nextClearBit(index + 1)) {
+            Entry entry = draft.entries().get(index);
+            boolean isSurplus = excessUnits > 0 && isNearBorder(index) && isQuiet(entry, counts[index]);
+            if (entry.isReported() && (isSurplus || entry.getRule().equals(Rule.DORMANT))) {
+                sleeping.set(index);
+                excessUnits -= Limits.getCapacityUnits(entry.key());
             }
-            int weight = Limits.getCapacityUnits(candidate.key());
-            if (weight > capacity || (index == null && remainingBytes <= 0)) {
-                raisedBorder = candidate.count();
+        }
+    }
+
+    private boolean isQuiet(Entry entry, long count) {
+        return (count - entry.anchorCount() + 1.0) * MIN_QUIET_TICKS * draft.progressPerTick()
+                <= draft.coverage().progress() - entry.anchorProgress();
+    }
+
+    private void wakeKeys(List<KeyCount> exceedingKeys) {
+        for (KeyCount key : exceedingKeys) {
+            if (!tryAdd(key)) {
+                dormantExcess = Math.max(dormantExcess, key.count() - offsets.find(key.key()));
+            }
+        }
+    }
+
+    private void selectLargestKeys(LargestKeys largest) {
+        Map<Key, Integer> indexes = new HashMap<>(2 * counts.length);
+        draft.getKeys().forEach(key -> indexes.put(key, indexes.size()));
+        List<KeyCount> keys = new ArrayList<>(largest.keys());
+        if (!largest.tiesInKeyOrder()) {
+            // The order of ties is arbitrary, and one that displaced a tracked key would be sent for nothing.
+            keys.sort(Comparator.comparingLong(KeyCount::count)
+                    .reversed()
+                    .thenComparing(key -> !indexes.containsKey(key.key())));
+        }
+        long omittedCount = largest.maxOmittedCount();
+        KeyCount last = null;
+        for (KeyCount key : keys) {
+            Integer index = indexes.get(key.key());
+            if (key.count() <= draft.getPlannedBorder() || !(index == null ? tryAdd(key) : tryRetain(index))) {
+                omittedCount = key.count();
                 break;
             }
-            capacity -= weight;
-            if (index == null) {
-                added.add(candidate);
-                remainingBytes -= candidate.key().getLength() + BYTES_PER_ADDED_COUNT;
-            } else {
-                retained.set(index);
-            }
+            last = key;
         }
-
-        for (int index = 0; index < counts.length; index++) {
-            if (counts[index] == 0) {
-                counts[index] = cut.getCount(entries.get(index).key());
-            }
+        raisedBorder = omittedCount > draft.getPlannedBorder() ? omittedCount : 0;
+        if (largest.tiesInKeyOrder() && last != null && last.count() == raisedBorder && draft.formatVersion() > 1) {
+            tieKey = last.key();
         }
-
-        // The border covers the remaining entries, so each of them may stay or go.
-        for (int index = retained.nextClearBit(0); index < entries.size(); index = retained.nextClearBit(index + 1)) {
-            int weight = Limits.getCapacityUnits(entries.get(index).key());
-            if (counts[index] > EVICTION_FRACTION * border && weight <= capacity) {
-                capacity -= weight;
-                retained.set(index);
-            }
-        }
-        return new EntrySelection(counts, retained, added, raisedBorder);
     }
 
-    /**
-     * Returns the {@code limit} largest keys above the border, or fewer if they include a new key that is beyond {@code
-     * byteBudget}. The cut copies each result, and a budget for 260,000 short keys is one for 260 of 4,000 bytes.
-     */
-    private static List<KeyCount> findCandidates(
-            Certificate draft, Set<Key> trackedKeys, Cut cut, int limit, long byteBudget) {
-        long sufficientBytes = Math.max(0, byteBudget) + Key.MAX_LENGTH + BYTES_PER_ADDED_COUNT;
-        int meanWeight = trackedKeys.isEmpty() ? 1 : draft.getCapacityUnits() / trackedKeys.size();
-        long bytesPerKey = (meanWeight - 1L) * Limits.BYTES_PER_UNIT + BYTES_PER_ADDED_COUNT;
-        long estimatedLimit = trackedKeys.size() + 2 * sufficientBytes / bytesPerKey;
-        if (meanWeight > 1
-                && estimatedLimit < limit
-                && estimatedLimit * meanWeight < draft.limits().capacity()) {
-            List<KeyCount> candidates = cut.findLargest(draft.getPlannedBorder(), (int) estimatedLimit);
-            long newBytes = candidates.stream()
-                    .filter(candidate -> !trackedKeys.contains(candidate.key()))
-                    .mapToLong(candidate -> candidate.key().getLength() + BYTES_PER_ADDED_COUNT)
-                    .sum();
-            if (candidates.size() < estimatedLimit || newBytes >= sufficientBytes) {
-                return candidates;
+    /** The border covers the remaining entries, so each of them may stay or go. */
+    private void retainKeysNearBorder() {
+        for (int index = retained.nextClearBit(0); index < counts.length; index = retained.nextClearBit(index + 1)) {
+            if (isNearBorder(index)) {
+                tryRetain(index);
             }
         }
-        List<KeyCount> candidates = cut.findLargest(draft.getPlannedBorder(), limit);
-        return meanWeight > 1 ? sortTrackedTiesFirst(candidates, trackedKeys) : candidates;
     }
 
-    /** The cut's order of ties depends on the limit, and a tie that displaced a tracked key would be sent for nothing. */
-    private static List<KeyCount> sortTrackedTiesFirst(List<KeyCount> candidates, Set<Key> trackedKeys) {
-        List<KeyCount> sorted = new ArrayList<>();
-        List<KeyCount> untracked = new ArrayList<>();
-        candidates.forEach(candidate -> (trackedKeys.contains(candidate.key()) ? sorted : untracked).add(candidate));
-        sorted.addAll(untracked);
-        sorted.sort(Comparator.comparingLong(KeyCount::count).reversed());
-        return sorted;
+    private boolean isNearBorder(int index) {
+        return counts[index] > EVICTION_FRACTION * draft.getPlannedBorder();
+    }
+
+    private boolean tryAdd(KeyCount key) {
+        if (Limits.getCapacityUnits(key.key()) > remainingCapacity || remainingBytes <= 0) {
+            return false;
+        }
+        remainingCapacity -= Limits.getCapacityUnits(key.key());
+        remainingBytes -= key.key().getLength() + BYTES_PER_ADDED_COUNT;
+        return addedKeys.add(key);
+    }
+
+    /** Returns true if the entry stays or becomes dormant. */
+    private boolean tryRetain(int index) {
+        if (!retained.get(index)
+                && !sleeping.get(index)
+                && Limits.getCapacityUnits(draft.getKeys().get(index)) <= remainingCapacity) {
+            retain(index);
+        }
+        return retained.get(index) || sleeping.get(index);
+    }
+
+    private void retain(int index) {
+        retained.set(index);
+        remainingCapacity -= Limits.getCapacityUnits(draft.entries().get(index).key());
     }
 }

@@ -1,7 +1,6 @@
 package io.edgetopk.protocol.site;
 
-import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.TickTimeCoder;
@@ -23,7 +22,7 @@ final class Reporter {
     private final TickTimeCoder timeCoder;
     private final CertificateBuilder builder;
     private final LinkPacer pacer;
-    private final List<Plan> pendingPlans = new ArrayList<>();
+    private final List<byte[]> pendingPlans = new ArrayList<>();
 
     private @Nullable Cut cut;
     private long sealedAtMs;
@@ -56,9 +55,9 @@ final class Reporter {
         pacer.limitRate(bytesPerSecond);
     }
 
-    Optional<Report> handlePlan(Plan plan, long nowMs) {
+    Optional<Report> handlePlan(byte[] plan, long nowMs) {
         pendingPlans.add(plan);
-        if (!plan.urgent()) {
+        if (!PlanCodec.isUrgent(plan)) {
             return Optional.empty();
         }
         return Optional.of(createReport(cut == null, nowMs + leaderClockOffsetMs, nowMs));
@@ -106,7 +105,7 @@ final class Reporter {
         return report;
     }
 
-    private static long getMinIntervalMs(Certificate certificate) {
-        return certificate.entries().size() / ENTRIES_PER_MS;
+    private static long getMinIntervalMs(SiteCertificate certificate) {
+        return certificate.certificate().entries().size() / ENTRIES_PER_MS;
     }
 }

@@ -2,7 +2,6 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
-import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.Message;
@@ -238,8 +237,7 @@ public final class SiteProtocol implements LinkProtocol {
         } else if (!(message instanceof PlanUpdate || message instanceof Schedule || message instanceof RateLimit)) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
         } else if (reporter != null && message instanceof PlanUpdate update) {
-            reporter.handlePlan(PlanCodec.decode(update.plan()), nowMs)
-                    .ifPresent(report -> send(linkId, report, output));
+            reporter.handlePlan(update.plan(), nowMs).ifPresent(report -> send(linkId, report, output));
         } else if (reporter != null && message instanceof Schedule schedule) {
             reporter.handleSchedule(schedule, nowMs);
         } else if (reporter != null && message instanceof RateLimit limit) {

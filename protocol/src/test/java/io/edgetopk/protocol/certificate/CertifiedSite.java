@@ -4,36 +4,90 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.MapCut;
-import io.edgetopk.protocol.site.RuleChecker;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.site.CertificateBuilder;
+import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
+import io.edgetopk.protocol.site.DormantOffsets;
+import io.edgetopk.protocol.site.SiteCertificate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 
 /** Counts with their certificate. Each report passes through the codecs, and is checked against the counts. */
 final class CertifiedSite {
-    private final List<Key> keys;
-    private final Map<Key, Long> counts = new HashMap<>();
-    private MapCut cut = new MapCut(counts);
-    private Certificate certificate = Certificate.EMPTY;
+    /** Which events a ranking counts. */
+    enum Kind {
+        VERSION_1,
+        ALL_TIME,
+        WINDOW,
+        WEIGHTED_WINDOW
+    }
 
-    CertifiedSite(List<Key> keys) {
+    private static final int PANES_PER_WINDOW = 4;
+    private static final long STEP_MS = 2000;
+
+    final String id;
+    private final List<Key> keys;
+    private final Kind kind;
+    private final DormantKeys dormantKeys;
+    private final Deque<Map<Key, Long>> panes = new ArrayDeque<>();
+    private final Map<Key, Long> counts = new HashMap<>();
+    private long progress;
+    private long watermark;
+    private long windowStartMs;
+    private MapCut cut = new MapCut(counts);
+    private CertificateBuilder builder;
+    private SiteCertificate latest;
+    private boolean startsStream;
+
+    CertifiedSite(String id, List<Key> keys, Kind kind, DormantKeys dormantKeys) {
+        this.id = id;
         this.keys = keys;
+        this.kind = kind;
+        this.dormantKeys = dormantKeys;
+        startStream();
     }
 
     Certificate getCertificate() {
-        return certificate;
+        return latest.certificate();
     }
 
     MapCut getCut() {
         return cut;
     }
 
-    void addRandomEvents(Random random, long maxIncrement) {
+    /** Discards the entries and the offsets. A report must follow before the next verification. */
+    void startStream() {
+        latest = SiteCertificate.createEmpty(kind == Kind.VERSION_1 ? 1 : Certificate.FORMAT_VERSION);
+        startsStream = true;
+        startSession();
+    }
+
+    void startSession() {
+        builder = new CertificateBuilder(latest);
+    }
+
+    /** Adds a pane, in which each key has events with probability {@code activeShare}. */
+    void addRandomEvents(Random random, long maxIncrement, double activeShare) {
+        Map<Key, Long> pane = new HashMap<>();
         for (int index = 0; index < keys.size(); index++) {
             long bound = maxIncrement < 10 ? maxIncrement : maxIncrement / (index + 1);
-            counts.merge(keys.get(index), random.nextLong(bound), Long::sum);
+            pane.put(keys.get(index), random.nextDouble() < activeShare ? random.nextLong(bound) : 0);
+        }
+        pane.forEach((key, count) -> counts.merge(key, count, Long::sum));
+        progress += MapCut.sumCounts(pane);
+        watermark = kind == Kind.WEIGHTED_WINDOW ? watermark + 1 + random.nextInt(100) : progress;
+        panes.add(pane);
+        while (hasWindow() && panes.size() > PANES_PER_WINDOW && random.nextBoolean()) {
+            panes.remove().forEach((key, count) -> counts.merge(key, -count, Long::sum));
+            windowStartMs += STEP_MS;
         }
     }
 
@@ -41,34 +95,87 @@ final class CertifiedSite {
     Plan createRandomPlan(Random random) {
         List<Key> newKeys = keys.stream().filter(key -> random.nextInt(3) > 0).toList();
         List<Plan.Assignment> assignments = new ArrayList<>();
+        int unwatchedPercent = random.nextInt(3) * 50;
         for (int reference = -newKeys.size(); reference < 0; reference++) {
-            int guard = random.nextInt(random.nextBoolean() ? 3 : SlackLevel.LOCAL + 1);
+            int guard = random.nextInt(random.nextBoolean() ? 3 : SlackLevel.LOCAL);
             int predecessor = random.nextBoolean() ? reference + 1 : random.nextInt(-newKeys.size(), 5);
-            assignments.add(new Plan.Assignment(
-                    reference, new Rule(guard, predecessor, predecessor == 0 ? 0 : random.nextInt(4))));
+            Rule watch = new Rule(guard, predecessor, predecessor == 0 ? 0 : random.nextInt(4));
+            Rule release = kind != Kind.VERSION_1 && random.nextBoolean() ? Rule.DORMANT : Rule.LOCAL;
+            assignments.add(new Plan.Assignment(reference, random.nextInt(100) < unwatchedPercent ? release : watch));
         }
-        Limits limits = new Limits(
-                random.nextBoolean() ? 0 : FixedPointRatio.ONE >> random.nextInt(8), random.nextInt(20), false);
-        return new Plan(false, limits, newKeys, assignments);
+        long borderShare = random.nextBoolean() ? 0 : FixedPointRatio.ONE >> random.nextInt(8);
+        Limits limits =
+                new Limits(borderShare, random.nextInt(random.nextInt(3) == 0 ? 8 : 20), false, random.nextInt(4));
+        return new Plan(false, limits.restrictTo(getCertificate().formatVersion()), newKeys, assignments);
     }
 
-    void report(List<Plan> plans) {
+    /** Seals a cut and reports it. Returns the encoded diff. */
+    byte[] report(List<Plan> plans, long byteBudget) {
+        Certificate draft = getCertificate();
+        List<byte[]> encodedPlans = new ArrayList<>();
         for (Plan plan : plans) {
-
-            assertThat(PlanCodec.decode(PlanCodec.encode(plan))).isEqualTo(plan);
+            encodedPlans.add(PlanCodec.encode(plan, draft));
+            assertThat(PlanCodec.decode(encodedPlans.get(encodedPlans.size() - 1), draft, key -> key))
+                    .isEqualTo(plan);
+            draft = draft.adopt(plan);
         }
-        cut = new MapCut(counts);
-        Certificate draft = certificate.adopt(plans);
-        CertificateDiff diff = RuleChecker.computeDiff(draft, cut, cut.getWatermark() - draft.watermark(), 1 << 20);
-        certificate = draft.apply(DiffCodec.decode(draft, DiffCodec.encode(draft, diff)));
-        assertThat(certificate).isEqualTo(draft.apply(diff));
+        cut = new MapCut(counts, createCoverage(), null).follow(cut);
+        CutKind cutKind = !plans.isEmpty() && cut.coverage().equals(draft.coverage()) ? CutKind.SAME : CutKind.NEW;
+        CertificateBuilder.Result result = builder.build(encodedPlans, cut, cutKind, 1, byteBudget);
+        latest = result.certificate();
+        DiffCodec.Step step = DiffCodec.decode(draft, result.diff(), key -> key);
+        assertThat(step.certificate()).isEqualTo(getCertificate()).isEqualTo(copyThroughCodec(getCertificate()));
+        dormantKeys.applyReport(
+                id, startsStream, step.diff().getWakingKeys(draft), step.diff().getSleepingKeys(draft));
+        startsStream = false;
         checkCertificateIsTrue();
+        return result.diff();
+    }
+
+    private boolean hasWindow() {
+        return kind == Kind.WINDOW || kind == Kind.WEIGHTED_WINDOW;
+    }
+
+    private Coverage createCoverage() {
+        long total = MapCut.sumCounts(counts);
+        long windowEndMs = windowStartMs + STEP_MS * panes.size();
+        return hasWindow()
+                ? new Coverage(
+                        1,
+                        watermark,
+                        progress,
+                        total,
+                        kind == Kind.WEIGHTED_WINDOW,
+                        false,
+                        windowStartMs,
+                        windowEndMs,
+                        List.of())
+                : Coverage.createAllTime(total);
+    }
+
+    private static Certificate copyThroughCodec(Certificate certificate) {
+        BitWriter writer = new BitWriter();
+        CertificateCodec.writeCertificate(writer, certificate, writer::writeKey);
+        BitReader reader = new BitReader(writer.toByteArray());
+        return CertificateCodec.readCertificate(reader, certificate.formatVersion(), reader::readKey);
     }
 
     private void checkCertificateIsTrue() {
-        keys.stream()
-                .filter(key -> !certificate.getKeys().contains(key))
-                .forEach(key -> assertThat(cut.getCount(key)).isLessThanOrEqualTo(certificate.getBorder()));
+        Certificate certificate = getCertificate();
+        Set<Key> entryKeys = new HashSet<>(certificate.getKeys());
+        Key tieKey = certificate.backlog().tieKey();
+        for (Key key : keys) {
+            long offset = latest.offsets().find(key);
+            assertThat(dormantKeys.findOffsetBound(id, key).isPresent()).isEqualTo(offset != DormantOffsets.NONE);
+            if (offset != DormantOffsets.NONE) {
+                assertThat(entryKeys).doesNotContain(key);
+                assertThat(cut.getCount(key))
+                        .isLessThanOrEqualTo(offset + certificate.backlog().dormantExcess());
+            } else if (!entryKeys.contains(key)) {
+                boolean winsTie = tieKey != null && key.compareTo(tieKey) < 0;
+                assertThat(cut.getCount(key)).isLessThanOrEqualTo(certificate.getBorder() - (winsTie ? 1 : 0));
+            }
+        }
         for (Entry entry : certificate.entries()) {
             assertThat(cut.getCount(entry.key()))
                     .isBetween(certificate.getLowerBound(entry), certificate.getUpperBound(entry));
@@ -82,6 +189,6 @@ final class CertifiedSite {
     }
 
     private long getResidual(Entry entry) {
-        return cut.getCount(entry.key()) - certificate.getEstimate(entry);
+        return cut.getCount(entry.key()) - getCertificate().getEstimate(entry);
     }
 }

@@ -154,7 +154,7 @@ final class World implements ClusterObserver {
     private static String describeFrame(byte[] frame) {
         Message message = MessageCodec.decode(frame);
         return message instanceof Message.PlanUpdate update
-                ? PlanCodec.decode(update.plan()).toString()
+                ? "Plan[urgent=" + PlanCodec.isUrgent(update.plan()) + ", bytes=" + update.plan().length + "]"
                 : message.toString().replaceAll("\\[B@\\p{XDigit}+", "...");
     }
 

@@ -1,0 +1,120 @@
+package io.edgetopk.protocol.certificate;
+
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import java.util.List;
+
+/**
+ * The encoding of a coverage relative to the previous one, whose progress is coded separately. It takes one bit if
+ * every new record was counted with weight 1 and nothing expired.
+ */
+final class CoverageCodec {
+    /** A predicted difference is expected to be wrong by about this power of two less. */
+    private static final int PREDICTION_ERROR_BITS = 5;
+
+    /** A step is about this fraction of a window. */
+    private static final int STEPS_PER_WINDOW = 30;
+
+    private static final int MS_PER_SECOND = 1000;
+
+    private CoverageCodec() {}
+
+    static void writeChange(BitWriter writer, Coverage base, Coverage next) {
+        long added = next.progress() - base.progress();
+        boolean regular = next.equals(advance(base, next.progress(), added, 0, 0, 0));
+        writer.writeBoolean(regular);
+        if (regular) {
+            return;
+        }
+        long records = next.watermark() - base.watermark();
+        long expired = base.getExpiredUntil(next);
+        long startSeconds = (next.windowStartMs() - base.windowStartMs()) / MS_PER_SECOND;
+        long endSeconds = (next.windowEndMs() - base.windowEndMs()) / MS_PER_SECOND;
+        boolean incremental = base.hasWindow() == next.hasWindow()
+                && expired >= 0
+                && startSeconds >= 0
+                && next.equals(advance(base, next.progress(), records, expired, startSeconds, endSeconds));
+        writer.writeBoolean(incremental);
+        if (!incremental) {
+            writeCoverage(writer, next);
+            return;
+        }
+        writer.writeBoolean(records == added);
+        if (records != added) {
+            long predicted = predictRecords(base, added);
+            writer.writeSigned(records - predicted, DiffCodec.getOrder(predicted >> PREDICTION_ERROR_BITS));
+        }
+        writer.writeUnsigned(startSeconds);
+        writer.writeSigned(endSeconds, 0);
+        writer.writeBoolean(expired > 0);
+        if (expired > 0) {
+            writer.writeUnsigned(expired, DiffCodec.getOrder(base.total() / STEPS_PER_WINDOW));
+        }
+    }
+
+    static Coverage readChange(BitReader reader, Coverage base, long progress) {
+        long added = progress - base.progress();
+        if (reader.readBoolean()) {
+            return advance(base, progress, added, 0, 0, 0);
+        } else if (!reader.readBoolean()) {
+            return readCoverage(reader);
+        }
+        long predicted = predictRecords(base, added);
+        long records = reader.readBoolean()
+                ? added
+                : predicted + reader.readSigned(DiffCodec.getOrder(predicted >> PREDICTION_ERROR_BITS));
+        long startSeconds = reader.readUnsigned();
+        long endSeconds = reader.readSigned(0);
+        long expired =
+                reader.readBoolean() ? reader.readUnsigned(DiffCodec.getOrder(base.total() / STEPS_PER_WINDOW)) : 0;
+        return advance(base, progress, records, expired, startSeconds, endSeconds);
+    }
+
+    static void writeCoverage(BitWriter writer, Coverage coverage) {
+        writer.writeUnsigned(coverage.first());
+        writer.writeUnsigned(coverage.watermark());
+        writer.writeUnsigned(coverage.progress());
+        writer.writeUnsigned(coverage.total());
+        writer.writeBoolean(coverage.weighted());
+        writer.writeBoolean(coverage.stopped());
+        writer.writeLong(coverage.windowStartMs());
+        writer.writeLong(coverage.windowEndMs());
+        writer.writeList(coverage.mergedLogs(), merged -> {
+            writer.writeLong(merged.logId());
+            writer.writeUnsigned(merged.watermark());
+        });
+    }
+
+    static Coverage readCoverage(BitReader reader) {
+        return new Coverage(
+                reader.readUnsigned(),
+                reader.readUnsigned(),
+                reader.readUnsigned(),
+                reader.readUnsigned(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readLong(),
+                reader.readLong(),
+                List.copyOf(reader.readList(() -> new Coverage.MergedLog(reader.readLong(), reader.readUnsigned()))));
+    }
+
+    /** Assumes the mean weight and the filter's pass rate so far. */
+    private static long predictRecords(Coverage base, long added) {
+        double recordsPerWeight = (base.watermark() - base.first() + 1) / Math.max(1.0, (double) base.progress());
+        return Math.max(0, Math.min(Certificate.MAX_WATERMARK, (long) (recordsPerWeight * added)));
+    }
+
+    private static Coverage advance(
+            Coverage base, long progress, long records, long expired, long startSeconds, long endSeconds) {
+        return new Coverage(
+                base.first(),
+                base.watermark() + records,
+                progress,
+                base.total() + (progress - base.progress()) - expired,
+                base.weighted(),
+                base.stopped(),
+                base.windowStartMs() + startSeconds * MS_PER_SECOND,
+                base.windowEndMs() + endSeconds * MS_PER_SECOND,
+                base.mergedLogs());
+    }
+}

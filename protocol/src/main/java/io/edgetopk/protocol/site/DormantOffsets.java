@@ -1,0 +1,99 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The offset of each dormant key of a certificate. Immutable, so that a site rewinds its offsets with its certificate.
+ *
+ * <p>An update adds a layer over the previous instance, and merges layers of similar size. So it copies each key a
+ * logarithmic number of times, and recent instances share nearly all their memory.
+ */
+public final class DormantOffsets {
+    /** The result of {@link #find} for a key that is not dormant. */
+    public static final long NONE = -1;
+
+    static final DormantOffsets EMPTY = new DormantOffsets(Map.of(), null, 0, 0, Long.MAX_VALUE);
+
+    /** A layer is merged with the one below it unless that is this many times larger. */
+    private static final int LAYER_RATIO = 4;
+
+    private final Map<Key, Long> layer;
+    private final @Nullable DormantOffsets below;
+    private final int keyCount;
+    private final long sum;
+    private final long floor;
+
+    private DormantOffsets(Map<Key, Long> layer, @Nullable DormantOffsets below, int keyCount, long sum, long floor) {
+        this.layer = layer;
+        this.below = below;
+        this.keyCount = keyCount;
+        this.sum = sum;
+        this.floor = floor;
+    }
+
+    public long find(Key key) {
+        Long offset = layer.get(key);
+        return offset != null ? offset : below == null ? NONE : below.find(key);
+    }
+
+    public int getKeyCount() {
+        return keyCount;
+    }
+
+    long getSum() {
+        return sum;
+    }
+
+    /** Returns a lower bound on every offset. */
+    long getFloor() {
+        return floor;
+    }
+
+    /** Returns every key with its offset, in any order. */
+    List<KeyCount> toList() {
+        List<KeyCount> offsets = below == null ? new ArrayList<>() : below.toList();
+        offsets.removeIf(offset -> layer.containsKey(offset.key()));
+        layer.forEach((key, offset) -> {
+            if (offset != NONE) {
+                offsets.add(new KeyCount(key, offset));
+            }
+        });
+        return offsets;
+    }
+
+    /** Returns a copy without the keys of {@code wakes}, which have offsets, and with those of {@code sleeps}. */
+    DormantOffsets update(List<KeyCount> wakes, List<KeyCount> sleeps) {
+        int newKeyCount = keyCount - wakes.size() + sleeps.size();
+        if (wakes.isEmpty() && sleeps.isEmpty()) {
+            return this;
+        } else if (newKeyCount == 0) {
+            return EMPTY;
+        }
+        Map<Key, Long> changes = new HashMap<>();
+        long newSum = sum;
+        long newFloor = floor;
+        for (KeyCount wake : wakes) {
+            changes.put(wake.key(), NONE);
+            newSum -= wake.count();
+        }
+        for (KeyCount sleep : sleeps) {
+            changes.put(sleep.key(), sleep.count());
+            newSum += sleep.count();
+            newFloor = Math.min(newFloor, sleep.count());
+        }
+        DormantOffsets base = this;
+        for (; base != null && base.layer.size() < LAYER_RATIO * changes.size(); base = base.below) {
+            base.layer.forEach(changes::putIfAbsent);
+        }
+        if (base == null) {
+            changes.values().removeIf(offset -> offset == NONE);
+        }
+        return new DormantOffsets(changes, base, newKeyCount, newSum, newFloor);
+    }
+}

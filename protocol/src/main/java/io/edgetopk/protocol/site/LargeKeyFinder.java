@@ -1,0 +1,159 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.site.Cut.LargestKeys;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the keys that a certificate must account for: those above its border, and the dormant ones above their offsets.
+ *
+ * <p>A query for the largest keys would return every dormant key in every tick. So once there are any, this class keeps
+ * the result of one query without them, and updates it with the keys that have grown.
+ */
+final class LargeKeyFinder {
+    /** With more grown keys than this, a new query is no slower than an update. */
+    private static final int MAX_GROWN_KEYS = 1_000_000;
+
+    /**
+     * What a report must deal with.
+     *
+     * @param largest has no dormant key, and its bound does not cover them
+     * @param exceedingKeys the dormant keys whose counts exceed their offsets
+     */
+    record Result(LargestKeys largest, List<KeyCount> exceedingKeys) {}
+
+    /** Invariant: at {@link #coverage}, these have every key above {@link #bound} that is not dormant. */
+    private final Map<Key, KeyCount> largeKeys = new HashMap<>();
+
+    private final NavigableSet<KeyCount> sortedKeys = new TreeSet<>(KeyCount.RANKING_ORDER);
+    private final Map<Key, KeyCount> exceedingKeys = new LinkedHashMap<>();
+    private @Nullable Coverage coverage;
+    private long bound;
+
+    /**
+     * Returns the keys of {@code cut} above the planned border of {@code draft}.
+     *
+     * @param entryCounts the count of each of the draft's entries
+     * @param maxNewKeys with {@code maxNewBytes}, how many keys without an entry are of use
+     */
+    Result find(
+            Certificate draft, DormantOffsets offsets, Cut cut, long[] entryCounts, int maxNewKeys, long maxNewBytes) {
+        long border = draft.getPlannedBorder();
+        List<Key> entryKeys = draft.getKeys();
+        int limit = entryKeys.size() + maxNewKeys;
+        long maxBytes = entryKeys.stream().mapToLong(Key::getLength).sum() + maxNewBytes;
+        if (offsets.getKeyCount() == 0) {
+            clear();
+            return new Result(cut.findLargest(border, limit, maxBytes), List.of());
+        }
+        boolean needsMoreKeys = bound > border && largeKeys.size() <= entryKeys.size();
+        if (needsMoreKeys || !update(cut, border, offsets)) {
+            reload(cut, border, offsets, limit, maxBytes);
+        }
+        coverage = cut.getCoverage();
+        // A key that has woken since the query may not have grown.
+        Set<Key> entryKeySet = new HashSet<>(entryKeys);
+        for (int index = 0; index < entryCounts.length; index++) {
+            exceedingKeys.remove(entryKeys.get(index));
+            putLargeKey(new KeyCount(entryKeys.get(index), entryCounts[index]));
+        }
+        return new Result(takeLargest(offsets, entryKeySet, limit, maxBytes), List.copyOf(exceedingKeys.values()));
+    }
+
+    /** Returns false if the counts cannot be updated from the previous cut. */
+    private boolean update(Cut cut, long border, DormantOffsets offsets) {
+        Coverage next = cut.getCoverage();
+        if (coverage == null || !next.isGrowthOf(coverage)) {
+            return false;
+        }
+        bound = Math.max(bound, border);
+        Optional<List<KeyCount>> grown = next.progress() == coverage.progress()
+                ? Optional.of(List.of())
+                : cut.findGrown(coverage.progress(), Math.min(bound, offsets.getFloor()), MAX_GROWN_KEYS);
+        grown.ifPresent(keys -> keys.forEach(key -> putKey(key, offsets)));
+        return grown.isPresent();
+    }
+
+    /** Asks for as many new keys as are dormant, so that a long backlog takes a logarithmic number of queries. */
+    private void reload(Cut cut, long border, DormantOffsets offsets, int limit, long maxBytes) {
+        clear();
+        List<KeyCount> dormant = offsets.toList();
+        long dormantBytes =
+                dormant.stream().mapToLong(offset -> offset.key().getLength()).sum();
+        LargestKeys largest = cut.findLargest(border, limit + 2 * dormant.size(), maxBytes + 2 * dormantBytes);
+        bound = largest.maxOmittedCount();
+        largest.keys().forEach(key -> putKey(key, offsets));
+        for (KeyCount offset : dormant) {
+            if (offset.count() < bound) {
+                putKey(new KeyCount(offset.key(), cut.getCount(offset.key())), offsets);
+            }
+        }
+    }
+
+    /** Also drops the keys that have become dormant, and those that the border has passed. */
+    private LargestKeys takeLargest(DormantOffsets offsets, Set<Key> entryKeys, int limit, long maxBytes) {
+        while (!sortedKeys.isEmpty() && sortedKeys.last().count() < bound) {
+            removeLargeKey(sortedKeys.last().key());
+        }
+        List<KeyCount> keys = new ArrayList<>();
+        long byteCount = 0;
+        for (Iterator<KeyCount> iterator = sortedKeys.iterator(); iterator.hasNext(); ) {
+            KeyCount next = iterator.next();
+            if (!entryKeys.contains(next.key()) && offsets.find(next.key()) != DormantOffsets.NONE) {
+                iterator.remove();
+                largeKeys.remove(next.key());
+            } else if (keys.size() == limit || byteCount >= maxBytes) {
+                return new LargestKeys(keys, next.count(), false);
+            } else {
+                keys.add(next);
+                byteCount += next.key().getLength();
+            }
+        }
+        return new LargestKeys(keys, bound, false);
+    }
+
+    private void putKey(KeyCount key, DormantOffsets offsets) {
+        long offset = offsets.find(key.key());
+        if (offset == DormantOffsets.NONE) {
+            putLargeKey(key);
+        } else if (key.count() > offset) {
+            exceedingKeys.put(key.key(), key);
+        }
+    }
+
+    private void putLargeKey(KeyCount key) {
+        if (key.count() >= Math.max(1, bound) && !key.equals(largeKeys.get(key.key()))) {
+            removeLargeKey(key.key());
+            largeKeys.put(key.key(), key);
+            sortedKeys.add(key);
+        }
+    }
+
+    private void removeLargeKey(Key key) {
+        KeyCount removed = largeKeys.remove(key);
+        if (removed != null) {
+            sortedKeys.remove(removed);
+        }
+    }
+
+    private void clear() {
+        coverage = null;
+        largeKeys.clear();
+        sortedKeys.clear();
+        exceedingKeys.clear();
+    }
+}

@@ -1,0 +1,18 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.DiffCodec;
+
+/** A certificate with the offsets of its dormant keys, which only the site has. Immutable. */
+public record SiteCertificate(Certificate certificate, DormantOffsets offsets) {
+    public static SiteCertificate createEmpty(int formatVersion) {
+        return new SiteCertificate(Certificate.createEmpty(formatVersion), DormantOffsets.EMPTY);
+    }
+
+    /** Returns the result of {@code step}, which was applied to {@code draft}. */
+    SiteCertificate apply(Certificate draft, DiffCodec.Step step) {
+        return new SiteCertificate(
+                step.certificate(),
+                offsets.update(step.diff().getWakingKeys(draft), step.diff().getSleepingKeys(draft)));
+    }
+}
