@@ -1,6 +1,7 @@
 package io.edgetopk.benchmarks.wan;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -17,12 +18,14 @@ final class Report {
                 + "|leader cores|answers checked|searches truncated");
         var baselines = new Table("scenario|seed|baseline|msg/tick|wire B/tick|wire B/s|peak minute B/s"
                 + "|messages / edgetopk|bytes / edgetopk");
+        var best = new Table("scenario|seed|best baseline|its wire B/s|edgetopk wire B/s|ratio");
         for (ScenarioResult result : results) {
+            addBestBaselineRow(best, result);
             addCostRow(costs, result);
             addDelayRow(delays, result);
             result.baselines().forEach((name, cost) -> addBaselineRow(baselines, result, name, cost));
         }
-        return costs.format() + delays.format() + baselines.format();
+        return costs.format() + delays.format() + baselines.format() + best.format();
     }
 
     private static void addCostRow(Table table, ScenarioResult result) {
@@ -81,6 +84,21 @@ final class Report {
                 cost.peakMinuteWireBytes(),
                 cost.messages() / protocol.cost().messages(),
                 cost.wireBytes() / protocol.cost().wireBytes()));
+    }
+
+    private static void addBestBaselineRow(Table table, ScenarioResult result) {
+        double productBytes = result.protocol().cost().wireBytes();
+        result.baselines().entrySet().stream()
+                .min(Comparator.comparingDouble(baseline -> baseline.getValue().wireBytes()))
+                .ifPresent(best -> table.addRow(String.format(
+                        Locale.ROOT,
+                        "%s|%d|%s|%.1f|%.1f|%.2f",
+                        result.name(),
+                        result.seed(),
+                        best.getKey(),
+                        best.getValue().wireBytes(),
+                        productBytes,
+                        best.getValue().wireBytes() / productBytes)));
     }
 
     /** A table with aligned columns. Rows are given with {@code |} between their cells. */

@@ -2,9 +2,11 @@ package io.edgetopk.benchmarks.wan.baseline;
 
 import io.edgetopk.benchmarks.wan.traffic.Catalogue;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.simulator.network.WireCost;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The accounting and the ranking step that all baselines share. */
 abstract class AbstractBaseline implements Baseline {
@@ -13,6 +15,9 @@ abstract class AbstractBaseline implements Baseline {
 
     /** A message type and the increase of the watermark. */
     private static final int UP_HEADER_BYTES = 4;
+
+    /** A share of a site's events, or a bound derived from one, to a precision of 0.1%. */
+    static final int SHARE_BITS = 14;
 
     final Traffic traffic;
     final Catalogue catalogue;
@@ -39,9 +44,25 @@ abstract class AbstractBaseline implements Baseline {
         totals = totals.add(new CostTotals(1, getWireBytes(length), length, 0));
     }
 
-    final void sendDown(long bodyBytes) {
-        long length = DOWN_HEADER_BYTES + bodyBytes;
+    final void sendUp(BitWriter body) {
+        sendUp(body.getByteCount());
+    }
+
+    final void sendDown(BitWriter body) {
+        long length = DOWN_HEADER_BYTES + body.getByteCount();
         totals = totals.add(new CostTotals(1, getWireBytes(length), 0, length));
+    }
+
+    /** Returns an empty message for each site. */
+    final BitWriter[] createMessages() {
+        return Stream.generate(BitWriter::new).limit(siteCount).toArray(BitWriter[]::new);
+    }
+
+    /** Returns a message that holds a share or a threshold. */
+    static BitWriter createShareMessage() {
+        var message = new BitWriter();
+        message.writeBits(0, SHARE_BITS);
+        return message;
     }
 
     /** Returns the first k of {@code candidates} by {@code values} descending and then by key, without zeros. */

@@ -1,7 +1,7 @@
 package io.edgetopk.benchmarks.wan.baseline;
 
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
-import io.edgetopk.simulator.network.WireCost;
+import io.edgetopk.protocol.codec.BitWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
  */
 final class TextbookOffsets extends AbstractBaseline {
     private static final double COORDINATOR_SHARE = 0.5;
-    private static final int BORDER_BYTES = 3;
 
     private final CountEncoding encoding;
     private final long[][] offsets;
@@ -58,9 +57,9 @@ final class TextbookOffsets extends AbstractBaseline {
         int[] violators = IntStream.range(0, siteCount)
                 .filter(site -> !reports[site].isEmpty())
                 .toArray();
-        var replyBytes = new long[siteCount];
-        if (Arrays.stream(violators).allMatch(site -> reallocate(new int[] {site}, reports[site], replyBytes))) {
-            Arrays.stream(violators).forEach(site -> sendDown(replyBytes[site]));
+        BitWriter[] replies = createMessages();
+        if (Arrays.stream(violators).allMatch(site -> reallocate(new int[] {site}, reports[site], replies))) {
+            Arrays.stream(violators).forEach(site -> sendDown(replies[site]));
         } else {
             resolveGlobally(reports, allReported, ranked);
         }
@@ -89,23 +88,22 @@ final class TextbookOffsets extends AbstractBaseline {
         return keys;
     }
 
-    private long encodeReport(int site, BitSet keys, BitSet ranked) {
-        return keys.isEmpty() ? 0 : encodeKeyList(site, keys, ranked) + encodeCounts(site, keys);
+    private BitWriter encodeReport(int site, BitSet keys, BitSet ranked) {
+        var report = new BitWriter();
+        return keys.isEmpty() ? report : writeCounts(writeKeyList(report, site, keys, ranked), site, keys);
     }
 
     /** Both ends know the ranking, so only the other keys are named. */
-    private long encodeKeyList(int site, BitSet keys, BitSet ranked) {
-        return keys.stream()
-                .filter(key -> !ranked.get(key))
-                .mapToLong(key -> encoding.encodeKey(site, key))
-                .sum();
+    private BitWriter writeKeyList(BitWriter message, int site, BitSet keys, BitSet ranked) {
+        keys.stream().filter(key -> !ranked.get(key)).forEach(key -> encoding.writeKey(message, site, key));
+        return message;
     }
 
-    private long encodeCounts(int site, BitSet keys) {
-        return BORDER_BYTES
-                + keys.stream()
-                        .mapToLong(key -> encoding.encodeCount(site, key))
-                        .sum();
+    /** Writes the site's border and counts. */
+    private BitWriter writeCounts(BitWriter message, int site, BitSet keys) {
+        message.writeBits(0, SHARE_BITS);
+        keys.stream().forEach(key -> encoding.writeCount(message, site, key));
+        return message;
     }
 
     private void resolveGlobally(BitSet[] reports, BitSet keys, BitSet ranked) {
@@ -113,23 +111,26 @@ final class TextbookOffsets extends AbstractBaseline {
             var missing = (BitSet) keys.clone();
             missing.andNot(reports[site]);
             if (!missing.isEmpty()) {
-                sendDown(encodeKeyList(site, missing, ranked));
-                sendUp(encodeCounts(site, missing));
+                sendDown(writeKeyList(new BitWriter(), site, missing, ranked));
+                sendUp(writeCounts(new BitWriter(), site, missing));
             }
         }
-        var planBytes = new long[siteCount];
+        BitWriter[] plans = createMessages();
         int[] previous = ranking;
-        reallocate(IntStream.range(0, siteCount).toArray(), keys, planBytes);
-        long movedCount =
-                IntStream.range(0, k).filter(i -> ranking[i] != previous[i]).count();
-        Arrays.stream(planBytes).forEach(bytes -> sendDown(bytes + movedCount));
+        reallocate(IntStream.range(0, siteCount).toArray(), keys, plans);
+        for (BitWriter plan : plans) {
+            IntStream.range(0, k)
+                    .filter(i -> ranking[i] != previous[i])
+                    .forEach(i -> plan.writeUnsigned(i, Byte.SIZE - 2));
+            sendDown(plan);
+        }
     }
 
     /**
      * Pools the slack of {@code keys} at the coordinator and {@code sites}, and divides it anew. Unless these are all
      * sites, it changes nothing and returns false if the pooled values do not keep the ranking.
      */
-    private boolean reallocate(int[] sites, BitSet keys, long[] planBytes) {
+    private boolean reallocate(int[] sites, BitSet keys, BitWriter[] plans) {
         int[] order = keys.stream().toArray();
         var leeways = new long[keyCount];
         var borders = new long[siteCount];
@@ -155,7 +156,7 @@ final class TextbookOffsets extends AbstractBaseline {
                         * Arrays.stream(sites).mapToLong(traffic::getWatermark).sum();
         for (int site : sites) {
             double share = sharePerEvent * traffic.getWatermark(site) / shareSum;
-            planBytes[site] = assignOffsets(site, order, leeways, borders[site], share);
+            assignOffsets(plans[site], site, order, leeways, borders[site], share);
         }
         return true;
     }
@@ -175,18 +176,19 @@ final class TextbookOffsets extends AbstractBaseline {
 
     /**
      * Gives {@code site} its share of each gap between neighbouring leeways, rounded down so that the coordinator's
-     * remainders keep the order too. Returns the size of the plan, which lists those shares.
+     * remainders keep the order too. The plan lists those shares, each in a code that fits the one before it.
      */
-    private long assignOffsets(int site, int[] order, long[] leeways, long border, double share) {
+    private void assignOffsets(BitWriter plan, int site, int[] order, long[] leeways, long border, double share) {
         var gaps = new long[order.length];
-        long bytes = 0;
         for (int i = 0; i < order.length; i++) {
             // Index k - 1 holds the distance of rank k from the border. Keys below it hold their distance from rank k.
             long gap = i < k - 1
                     ? leeways[order[i]] - leeways[order[i + 1]]
                     : i == k - 1 ? leeways[order[i]] : leeways[order[k - 1]] - leeways[order[i]];
             gaps[i] = (long) (share * gap / keyCount);
-            bytes += WireCost.getVarintLength(gaps[i]);
+            plan.writeUnsigned(
+                    Math.max(0, gaps[i]),
+                    i == 0 ? 0 : Math.max(0, Long.SIZE - 2 - Long.numberOfLeadingZeros(gaps[i - 1])));
         }
         long adjusted = border;
         for (int i = k - 1; i >= 0; i--) {
@@ -196,7 +198,6 @@ final class TextbookOffsets extends AbstractBaseline {
         for (int i = k; i < order.length; i++) {
             setAdjustedCount(site, order[i], border + gaps[k - 1] - gaps[i]);
         }
-        return bytes;
     }
 
     private void setAdjustedCount(int site, int key, long adjusted) {

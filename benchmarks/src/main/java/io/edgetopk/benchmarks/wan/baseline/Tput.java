@@ -1,6 +1,7 @@
 package io.edgetopk.benchmarks.wan.baseline;
 
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.protocol.codec.BitWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -12,7 +13,6 @@ import java.util.stream.IntStream;
  * the size of the site, and a key that a site also sent in the previous tick costs one bit instead of a handle.
  */
 final class Tput extends AbstractBaseline {
-    private static final int THRESHOLD_BYTES = 3;
 
     private final CountEncoding encoding;
     private final long[] localKthCounts;
@@ -69,7 +69,7 @@ final class Tput extends AbstractBaseline {
             long bound = Math.max(0, (long) (share * traffic.getWatermark(site)) - 1);
             long[] counts = traffic.getCounts(site);
             BitSet sentKeys = sent[site];
-            sendDown(THRESHOLD_BYTES);
+            sendDown(createShareMessage());
             sendUp(encodeCounts(
                     site,
                     IntStream.range(0, keyCount)
@@ -91,32 +91,35 @@ final class Tput extends AbstractBaseline {
                     Arrays.stream(candidates).filter(key -> !sentKeys.get(key)).toArray();
             if (missing.length > 0) {
                 sendDown(encodeKeys(site, missing));
-                sendUp(addCounts(site, missing));
+                sendUp(addCounts(new BitWriter(), site, missing));
             }
         }
     }
 
-    private long encodeCounts(int site, int[] keys) {
-        return encodeKeys(site, keys) + addCounts(site, keys);
+    private BitWriter encodeCounts(int site, int[] keys) {
+        return addCounts(encodeKeys(site, keys), site, keys);
     }
 
-    private long encodeKeys(int site, int[] keys) {
-        long bits = 0;
+    private BitWriter encodeKeys(int site, int[] keys) {
+        var message = new BitWriter();
         for (int key : keys) {
-            bits += previouslySent[site].get(key) ? 1 : Byte.SIZE * encoding.encodeKey(site, key);
+            if (previouslySent[site].get(key)) {
+                message.writeBoolean(true);
+            } else {
+                encoding.writeKey(message, site, key);
+            }
         }
-        return (bits + Byte.SIZE - 1) / Byte.SIZE;
+        return message;
     }
 
-    /** Adds the counts of {@code keys} to the partial sums, and returns their encoded size. */
-    private long addCounts(int site, int[] keys) {
-        long bytes = 0;
+    /** Adds the counts of {@code keys} to the partial sums and to {@code message}. */
+    private BitWriter addCounts(BitWriter message, int site, int[] keys) {
         for (int key : keys) {
-            bytes += encoding.encodeCount(site, key);
+            encoding.writeCount(message, site, key);
             partialSums[key] += traffic.getCounts(site)[key];
             sent[site].set(key);
         }
-        return bytes;
+        return message;
     }
 
     private long findKthPartialSum() {

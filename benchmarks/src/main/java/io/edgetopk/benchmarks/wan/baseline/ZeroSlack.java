@@ -1,6 +1,7 @@
 package io.edgetopk.benchmarks.wan.baseline;
 
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.protocol.codec.BitWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -16,7 +17,6 @@ final class ZeroSlack extends AbstractBaseline {
     private static final double MAX_BORDER_RATIO = 0.8;
     private static final double EVICTION_RATIO = 0.85;
     private static final double CAP_HEADROOM = 1.1;
-    private static final int SHARE_BYTES = 2;
 
     private final CountEncoding encoding;
     private final BitSet watched = new BitSet();
@@ -46,8 +46,8 @@ final class ZeroSlack extends AbstractBaseline {
             Arrays.stream(rankAllCounts()).forEach(watched::set);
         }
         Arrays.fill(totals, 0);
-        var reportBytes = new long[siteCount];
-        Arrays.setAll(reportBytes, site -> addCounts(site, watched));
+        var reports = new BitWriter[siteCount];
+        Arrays.setAll(reports, site -> addCounts(site, watched));
         long kthTotal = findKthTotal();
         double kthShare = (double) kthTotal / Math.max(1, sumWatermarks());
         if (borderShare == 0) {
@@ -55,14 +55,14 @@ final class ZeroSlack extends AbstractBaseline {
         }
         var bounds = new double[keyCount];
         for (int site = 0; site < siteCount; site++) {
-            sendUp(reportBytes[site] + updateCaps(site, bounds));
+            sendUp(updateCaps(reports[site], site, bounds));
         }
         if (borderShare > MAX_BORDER_RATIO * kthShare || borderShare < BORDER_RATIO * BORDER_RATIO * kthShare) {
             borderShare = BORDER_RATIO * kthShare;
             Arrays.fill(bounds, 0);
             for (int site = 0; site < siteCount; site++) {
-                sendDown(SHARE_BYTES);
-                sendUp(updateCaps(site, bounds));
+                sendDown(createShareMessage());
+                sendUp(updateCaps(new BitWriter(), site, bounds));
             }
         }
         var challengers = new BitSet();
@@ -75,23 +75,23 @@ final class ZeroSlack extends AbstractBaseline {
         return rank(watched.stream(), totals);
     }
 
-    /** Raises the caps that no longer hold, adds the site's bounds to {@code bounds}, and returns the encoded size. */
-    private long updateCaps(int site, double[] bounds) {
+    /** Raises the caps that no longer hold, in {@code message}, and adds the site's bounds to {@code bounds}. */
+    private BitWriter updateCaps(BitWriter message, int site, double[] bounds) {
         long[] counts = traffic.getCounts(site);
         double watermark = (double) traffic.getWatermark(site);
         double[] caps = capShares[site];
-        long bytes = 0;
         for (int key = 0; key < keyCount; key++) {
             double bound = (caps[key] > borderShare ? caps[key] : borderShare) * watermark;
             boolean loose = caps[key] > borderShare && counts[key] * CAP_HEADROOM * CAP_HEADROOM < bound;
             if ((counts[key] > bound || loose) && !watched.get(key)) {
                 caps[key] = CAP_HEADROOM * counts[key] / watermark;
                 bound = Math.max(caps[key], borderShare) * watermark;
-                bytes += encoding.encodeKey(site, key) + SHARE_BYTES;
+                encoding.writeKey(message, site, key);
+                message.writeBits(0, SHARE_BITS);
             }
             bounds[key] += bound;
         }
-        return bytes;
+        return message;
     }
 
     private void changeWatchList(BitSet challengers, long kthTotal) {
@@ -99,12 +99,12 @@ final class ZeroSlack extends AbstractBaseline {
                 .filter(key -> predictBound(key) < EVICTION_RATIO * kthTotal)
                 .toArray();
         for (int site = 0; site < siteCount; site++) {
-            long requestBytes = 0;
+            var request = new BitWriter();
             for (int key : IntStream.concat(challengers.stream(), Arrays.stream(evicted))
                     .toArray()) {
-                requestBytes += encoding.encodeKey(site, key);
+                encoding.writeKey(request, site, key);
             }
-            sendDown(requestBytes);
+            sendDown(request);
             sendUp(addCounts(site, challengers));
         }
         watched.or(challengers);
@@ -119,14 +119,14 @@ final class ZeroSlack extends AbstractBaseline {
                 .sum();
     }
 
-    /** Adds the counts of {@code keys} to the totals, and returns their encoded size. */
-    private long addCounts(int site, BitSet keys) {
-        long bytes = 0;
+    /** Adds the counts of {@code keys} to the totals, and returns the message that holds them. */
+    private BitWriter addCounts(int site, BitSet keys) {
+        var message = new BitWriter();
         for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
             totals[key] += traffic.getCounts(site)[key];
-            bytes += encoding.encodeCount(site, key);
+            encoding.writeCount(message, site, key);
         }
-        return bytes;
+        return message;
     }
 
     private long findKthTotal() {
