@@ -49,7 +49,7 @@ abstract class AbstractBaseline implements Baseline {
     }
 
     final void sendDown(BitWriter body) {
-        long length = DOWN_HEADER_BYTES + body.getByteCount();
+        long length = (long) DOWN_HEADER_BYTES + body.getByteCount();
         totals = totals.add(new CostTotals(1, getWireBytes(length), 0, length));
     }
 
