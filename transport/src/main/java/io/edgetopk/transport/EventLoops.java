@@ -10,10 +10,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -58,6 +60,10 @@ public final class EventLoops implements AutoCloseable {
                 .channel(usesEpoll ? EpollSocketChannel.class : NioSocketChannel.class);
     }
 
+    public Bootstrap createDatagramBootstrap(EventLoop loop) {
+        return new Bootstrap().group(loop).channel(usesEpoll ? EpollDatagramChannel.class : NioDatagramChannel.class);
+    }
+
     /**
      * Listens on {@code address} and passes each accepted connection to {@code initializer}.
      *
@@ -75,7 +81,7 @@ public final class EventLoops implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        listener.addConnection(channel);
+                        listener.addChannel(channel);
                         initializer.accept(channel);
                     }
                 })

@@ -23,7 +23,8 @@ public final class Listener implements AutoCloseable {
         channels.add(channel);
     }
 
-    void addConnection(Channel channel) {
+    /** Closes {@code channel} with this listener. */
+    public void addChannel(Channel channel) {
         channels.add(channel);
     }
 

@@ -6,6 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /** A machine on the simulated network, with its access link and its open sockets. */
 public final class Host {
@@ -15,6 +17,9 @@ public final class Host {
     private final Set<Socket> sockets = new LinkedHashSet<>();
     private final Map<Host, Integer> blockCounts = new HashMap<>();
     private LinkProfile profile;
+    private DatagramFaults datagramFaults = DatagramFaults.NONE;
+    private long lossBurstUs;
+    private int address;
     private boolean poweredOn = true;
     private long uplinkIdleUs;
     private long downlinkIdleUs;
@@ -34,6 +39,24 @@ public final class Host {
 
     public void setProfile(LinkProfile profile) {
         this.profile = profile;
+    }
+
+    public DatagramFaults getDatagramFaults() {
+        return datagramFaults;
+    }
+
+    public void setDatagramFaults(DatagramFaults faults) {
+        datagramFaults = faults;
+    }
+
+    /** Makes the link lose all packets of whole intervals of {@code burstUs}, at the same mean rate. 0 ends that. */
+    public void setLossBurstUs(long burstUs) {
+        lossBurstUs = burstUs;
+    }
+
+    /** Gives the host's datagrams another source address, as a NAT does. Those sent to the old one are dropped. */
+    public void changeAddress() {
+        address++;
     }
 
     public WireCounters getSent() {
@@ -66,6 +89,19 @@ public final class Host {
 
     public void powerOn() {
         poweredOn = true;
+    }
+
+    int getAddress() {
+        return address;
+    }
+
+    boolean drawLoss(RandomGenerator random, long timeUs) {
+        if (profile.lossRate() == 0) {
+            return false;
+        }
+        RandomGenerator source =
+                lossBurstUs == 0 ? random : new SplittableRandom(((long) name.hashCode() << 32) + timeUs / lossBurstUs);
+        return source.nextDouble() < profile.lossRate();
     }
 
     boolean canReach(Host destination) {

@@ -1,7 +1,9 @@
 package io.edgetopk.simulator.network;
 
 import io.edgetopk.simulator.core.SimulatedProcess;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One direction of a connection: direct, or through a process that relays bytes. */
@@ -34,10 +36,27 @@ public record Route(Host source, @Nullable Relay relay, Host destination) {
                 source.getProfile().jitterUs() + destination.getProfile().jitterUs() + 1);
     }
 
-    boolean drawLoss(RandomGenerator random) {
-        double lossRate = Math.max(
-                source.getProfile().lossRate(), destination.getProfile().lossRate());
-        return lossRate > 0 && random.nextDouble() < lossRate;
+    boolean drawLoss(RandomGenerator random, long timeUs) {
+        return source.drawLoss(random, timeUs) || destination.drawLoss(random, timeUs);
+    }
+
+    /** Counts one datagram of {@code length} bytes, and returns the arrival times of its copies: none if it is lost. */
+    List<Long> transmitDatagram(RandomGenerator random, long nowUs, int length) {
+        int byteCount = WireCost.DATAGRAM_HEADER_BYTES + length;
+        source.getSent().addDatagram(byteCount);
+        long arrivalUs = transmit(nowUs, byteCount);
+        DatagramFaults outgoing = source.getDatagramFaults();
+        DatagramFaults incoming = destination.getDatagramFaults();
+        if (!isOpen() || outgoing.blocksOutgoing() || incoming.blocksIncoming() || drawLoss(random, nowUs)) {
+            return List.of();
+        }
+        destination.getReceived().addDatagram(byteCount);
+        DatagramFaults faults = outgoing.equals(DatagramFaults.NONE) ? incoming : outgoing;
+        return LongStream.range(0, random.nextDouble() < faults.duplicationRate() ? 2 : 1)
+                .mapToObj(copy -> arrivalUs
+                        + drawJitterUs(random)
+                        + (random.nextDouble() < faults.reorderingRate() ? random.nextLong(faults.maxHoldUs() + 1) : 0))
+                .toList();
     }
 
     void countMessage(int frameLength) {

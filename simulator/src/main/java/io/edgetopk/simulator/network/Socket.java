@@ -6,6 +6,7 @@ import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import io.edgetopk.simulator.core.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,10 @@ public final class Socket {
     private final RandomGenerator random;
     private final Route route;
     private final Socket peer;
+    private final boolean isClient;
     private final ArrayDeque<Segment> sendQueue = new ArrayDeque<>();
     private @Nullable Listener listener;
+    private ObjIntConsumer<byte[]> datagramListener = (datagram, sourceAddress) -> {};
     private boolean closed;
     private boolean blackHoled;
     private boolean timedOut;
@@ -51,8 +54,21 @@ public final class Socket {
         this.scheduler = scheduler;
         this.random = random;
         this.route = route;
+        this.isClient = peer == null;
         this.lastReceivedUs = scheduler.getNowUs();
         this.peer = peer != null ? peer : new Socket(scheduler, random, route.reverse(), this);
+    }
+
+    boolean isClient() {
+        return isClient;
+    }
+
+    Route getRoute() {
+        return route;
+    }
+
+    RandomGenerator getRandom() {
+        return random;
     }
 
     Socket getPeer() {
@@ -76,10 +92,34 @@ public final class Socket {
 
     /** Sends {@code frame} in its own TLS records and segments. Does nothing on a closed socket. */
     public void send(byte[] frame) {
+        if (!closed) {
+            route.countMessage(frame.length);
+            write(frame);
+        }
+    }
+
+    /** Sends a datagram between the hosts of this connection, which need not be open any more. */
+    void sendDatagram(byte[] datagram, int destinationAddress) {
+        int sourceAddress = route.source().getAddress();
+        for (long arrivalUs : route.transmitDatagram(random, scheduler.getNowUs(), datagram.length)) {
+            scheduler.scheduleAt(arrivalUs, () -> {
+                if (destinationAddress == route.destination().getAddress()) {
+                    peer.datagramListener.accept(datagram, sourceAddress);
+                }
+            });
+        }
+    }
+
+    /** {@code newListener} receives each datagram and its source address. */
+    void setDatagramListener(ObjIntConsumer<byte[]> newListener) {
+        datagramListener = newListener;
+    }
+
+    /** Like {@link #send}, for a caller that counts its messages itself. */
+    void write(byte[] frame) {
         if (closed) {
             return;
         }
-        route.countMessage(frame.length);
         long arrivalUs = route.transmit(scheduler.getNowUs(), WireCost.getSenderBytes(frame.length))
                 + route.drawJitterUs(random);
         long lossDelayUs = drawLossDelayUs(frame.length);
@@ -105,10 +145,11 @@ public final class Socket {
         }
     }
 
-    /** Drops all later packets of this connection in both directions, as a NAT does that has forgotten it. */
+    /** Drops all later packets of this connection in both directions, as a NAT does that has forgotten it. The client's datagrams get a new mapping, and so a new address. */
     public void dropSilently() {
         blackHoled = true;
         peer.blackHoled = true;
+        (isClient ? route.source() : route.destination()).changeAddress();
     }
 
     /** Returns true if the connection can no longer carry frames, whether or not this end knows that. */
@@ -141,13 +182,20 @@ public final class Socket {
         long frameDelayUs = 0;
         for (long i = WireCost.getSegmentCount(frameLength); i > 0; i--) {
             long delayUs = 0;
-            for (long timeoutUs = getRetransmissionTimeoutUs(); route.drawLoss(random); timeoutUs *= 2) {
+            for (long timeoutUs = getRetransmissionTimeoutUs();
+                    route.drawLoss(random, scheduler.getNowUs() + delayUs);
+                    timeoutUs *= 2) {
                 delayUs += timeoutUs;
                 route.transmit(scheduler.getNowUs(), packetBytes);
             }
             frameDelayUs = Math.max(frameDelayUs, delayUs);
         }
-        if (route.drawLoss(random)) { // The last ACK is lost: one packet and its ACK are repeated, with no delay.
+        if (route.drawLoss(
+                random,
+                scheduler.getNowUs()
+                        + frameDelayUs
+                        + route.getLatencyUs())) { // The last ACK is lost: one packet and its ACK are repeated, with
+            // no delay.
             route.transmit(scheduler.getNowUs(), packetBytes);
             peer.route.transmit(scheduler.getNowUs(), WireCost.PACKET_HEADER_BYTES);
         }

@@ -5,6 +5,9 @@ public final class WireCounters {
     private long messageCount;
     private long payloadBytes;
     private long wireBytes;
+    private long packetCount;
+    private long datagramCount;
+    private long datagramBytes;
 
     public long getMessageCount() {
         return messageCount;
@@ -20,6 +23,25 @@ public final class WireCounters {
         return wireBytes;
     }
 
+    /** Returns the IP packets of both TCP and UDP. */
+    public long getPacketCount() {
+        return packetCount;
+    }
+
+    public long getDatagramCount() {
+        return datagramCount;
+    }
+
+    /** Returns the part of {@link #getWireBytes()} that is UDP. */
+    public long getDatagramBytes() {
+        return datagramBytes;
+    }
+
+    void addDatagram(long byteCount) {
+        datagramCount++;
+        datagramBytes += byteCount;
+    }
+
     void addMessage(int frameLength) {
         messageCount++;
         payloadBytes += frameLength;
@@ -27,5 +49,6 @@ public final class WireCounters {
 
     void addWireBytes(long byteCount) {
         wireBytes += byteCount;
+        packetCount += WireCost.getPacketCount(byteCount);
     }
 }

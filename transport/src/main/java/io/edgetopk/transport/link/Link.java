@@ -1,7 +1,9 @@
 package io.edgetopk.transport.link;
 
+import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.datagram.SiteEnd;
 import io.edgetopk.transport.tls.NodeIdentity;
-import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Errors;
 import io.netty.util.AttributeKey;
@@ -30,6 +32,7 @@ public final class Link {
     private final InetSocketAddress remoteAddress;
     private final LinkCounters counters;
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
+    private volatile @Nullable DatagramPath datagramPath;
     private volatile boolean hasTimedOut;
 
     Link(Channel channel, WritePacer pacer, NodeIdentity peer, LinkCounters counters) {
@@ -60,28 +63,54 @@ public final class Link {
         return channel.hasAttr(RELAYED);
     }
 
-    /** Sends {@code frame}, and all later ones, no faster than a link of {@code linkBytesPerSecond} carries them. */
-    public void sendPaced(byte[] frame, int linkBytesPerSecond) {
-        pacer.setRate(linkBytesPerSecond);
-        send(frame);
+    /** Returns true while small frames travel as datagrams. */
+    public boolean usesDatagrams() {
+        DatagramPath path = datagramPath;
+        return path != null && path.usesDatagrams();
     }
 
-    /** Queues {@code frame} and flushes it as one write. It is dropped if the link is closed. */
+    /** Queues {@code frame} for the TLS stream, without pacing. It is dropped if the link is closed. */
     public void send(byte[] frame) {
+        send(frame, Delivery.STREAM, Integer.MAX_VALUE);
+    }
+
+    public void sendPaced(byte[] frame, int linkBytesPerSecond) {
+        send(frame, Delivery.STREAM, linkBytesPerSecond);
+    }
+
+    /** Sends {@code frame} no faster than a link of {@code linkBytesPerSecond} carries it. */
+    public void send(byte[] frame, Delivery delivery, int linkBytesPerSecond) {
         if (frame.length > MAX_FRAME_BYTES) {
             throw new IllegalArgumentException("frame length=" + frame.length + " exceeds " + MAX_FRAME_BYTES);
         }
         if (!channel.isActive() || closeReason.get() != null) {
             return;
         }
-        if (!channel.isWritable()) {
+        pacer.setRate(linkBytesPerSecond);
+        counters.messagesSent.increment();
+        DatagramPath path = datagramPath;
+        if (path == null) {
+            writeFrame(frame);
+        } else {
+            path.sendFrame(frame, delivery, linkBytesPerSecond);
+        }
+    }
+
+    /** States that the site's next tick is in {@code delayMs}. A coordinator uses datagrams only while it calls this. */
+    public void expectFrame(long delayMs) {
+        DatagramPath path = datagramPath;
+        if (path != null) {
+            path.expectFrame(delayMs);
+        }
+    }
+
+    void writeFrame(byte[] frame) {
+        if (channel.isActive() && !channel.isWritable()) {
             close("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
             return;
         }
-        ByteBuf buffer = FrameCodec.encodeFrame(channel.alloc(), frame);
-        counters.messagesSent.increment();
         // The socket reports an error once, and to a pending write rather than to the next read.
-        channel.writeAndFlush(buffer).addListener(written -> {
+        channel.writeAndFlush(Unpooled.wrappedBuffer(frame)).addListener(written -> {
             if (!written.isSuccess()) {
                 handleFailure(written.cause());
             }
@@ -100,7 +129,7 @@ public final class Link {
         }
     }
 
-    /** Returns true if TCP has given up on the peer, as in a partition. A process that ends resets its links instead. */
+    /** Returns true if the peer stopped responding, as in a partition. A process that ends resets its links instead. */
     public boolean hasTimedOut() {
         return hasTimedOut;
     }
@@ -113,6 +142,23 @@ public final class Link {
             hasTimedOut = true;
         }
         close(LinkHandler.describeFailure(cause));
+    }
+
+    void handleDatagramFailure(SiteEnd.Failure failure) {
+        hasTimedOut |= failure == SiteEnd.Failure.TIMED_OUT;
+        close(hasTimedOut ? "the peer does not respond" : "closed by the peer");
+    }
+
+    void setDatagramPath(DatagramPath path) {
+        datagramPath = path;
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    LinkCounters getCounters() {
+        return counters;
     }
 
     @Nullable

@@ -54,7 +54,8 @@ public final class LinkClient {
                 counters.bytesSent.add(Integer.BYTES);
                 channel.write(channel.alloc().buffer().writeInt(Relay.PREAMBLE));
             }
-            return LinkHandler.install(channel, tlsContext.newHandler(channel.alloc()), counters, listener);
+            return LinkHandler.install(
+                    channel, tlsContext.newHandler(channel.alloc()), counters, listener, new DatagramClient(loops));
         });
         // Started on the loop, so that the pipeline is installed before the channel can deliver any event.
         loop.execute(() -> connectSocket(loop, address, connected));

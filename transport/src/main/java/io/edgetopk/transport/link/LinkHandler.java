@@ -26,16 +26,25 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
     private static final int TCP_USER_TIMEOUT_MS = 4000;
 
     private static final int KEEPALIVE_IDLE_SECONDS = 120;
+    private static final int PASSIVE_KEEPALIVE_IDLE_SECONDS = 900;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
 
     private final WritePacer pacer;
     private final SslHandler tls;
     private final LinkCounters counters;
     private final LinkListener listener;
+    private final DatagramPath.Factory pathFactory;
     private final CompletableFuture<Link> connected = new CompletableFuture<>();
     private @Nullable Link link;
+    private @Nullable DatagramPath datagramPath;
 
-    private LinkHandler(WritePacer pacer, SslHandler tls, LinkCounters counters, LinkListener listener) {
+    private LinkHandler(
+            WritePacer pacer,
+            SslHandler tls,
+            LinkCounters counters,
+            LinkListener listener,
+            DatagramPath.Factory pathFactory) {
+        this.pathFactory = pathFactory;
         this.pacer = pacer;
         this.tls = tls;
         this.counters = counters;
@@ -51,13 +60,24 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
         channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MS);
     }
 
+    /** A received keepalive does not reset the timer, so both ends of an idle connection would pay for their own. */
+    static void leaveKeepalivesToPeer(Channel channel) {
+        channel.setOption(EpollChannelOption.TCP_KEEPIDLE, PASSIVE_KEEPALIVE_IDLE_SECONDS);
+    }
+
     /** Appends TLS, framing and the listener to the pipeline. The result completes when the handshake ends. */
     static CompletableFuture<Link> install(
-            Channel channel, SslHandler tls, LinkCounters counters, LinkListener listener) {
+            Channel channel,
+            SslHandler tls,
+            LinkCounters counters,
+            LinkListener listener,
+            DatagramPath.Factory pathFactory) {
         channel.config()
                 .setWriteBufferWaterMark(new WriteBufferWaterMark(Link.MAX_QUEUED_BYTES, Link.MAX_QUEUED_BYTES));
-        var handler = new LinkHandler(new WritePacer(channel), tls, counters, listener);
-        channel.pipeline().addLast(new ByteCounter(counters), handler.pacer, tls, new FrameCodec(), handler);
+        var handler = new LinkHandler(new WritePacer(channel), tls, counters, listener, pathFactory);
+        channel.pipeline().addLast(new ByteCounter(counters), handler.pacer, tls);
+        Framing.install(channel.pipeline());
+        channel.pipeline().addLast(handler);
         return handler.connected;
     }
 
@@ -85,14 +105,24 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
             }
             var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
             NodeIdentity peer = NodeIdentity.fromCertificate(certificate);
-            if (!NodeCredentials.LINK_PROTOCOL.equals(tls.applicationProtocol())) {
+            boolean hasDatagrams = NodeCredentials.DATAGRAM_LINK_PROTOCOL.equals(tls.applicationProtocol());
+            if (!hasDatagrams && !NodeCredentials.LINK_PROTOCOL.equals(tls.applicationProtocol())) {
                 exceptionCaught(
                         context,
                         new SSLHandshakeException(
                                 peer + " does not speak the link protocol there, so it may be its Raft or HTTPS port"));
                 return;
             }
-            link = new Link(context.channel(), pacer, peer, counters);
+            var opened = new Link(context.channel(), pacer, peer, counters);
+            if (hasDatagrams) {
+                datagramPath = pathFactory.createPath(opened, frame -> deliverFrame(opened, frame));
+                if (datagramPath == null) {
+                    exceptionCaught(context, new IllegalStateException("every connection id is in use"));
+                    return;
+                }
+                opened.setDatagramPath(datagramPath);
+            }
+            link = opened;
             listener.handleConnected(link);
             connected.complete(link);
         }
@@ -103,9 +133,17 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
         if (link == null) {
             throw new IllegalStateException("received a frame before the TLS handshake completed");
         }
+        if (datagramPath == null) {
+            deliverFrame(link, (byte[]) frame);
+        } else if (link.getCloseReason() == null) {
+            datagramPath.handleStreamPacket((byte[]) frame);
+        }
+    }
+
+    private void deliverFrame(Link source, byte[] frame) {
         counters.messagesReceived.increment();
-        if (link.getCloseReason() == null) {
-            listener.handleMessage(link, (byte[]) frame);
+        if (source.getCloseReason() == null) {
+            listener.handleMessage(source, frame);
         }
     }
 
@@ -124,6 +162,9 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
         if (link == null) {
             connected.completeExceptionally(new ClosedChannelException());
         } else {
+            if (datagramPath != null) {
+                datagramPath.handleStreamClosed();
+            }
             String reason = link.getCloseReason();
             listener.handleDisconnected(link, reason != null ? reason : "closed by the peer");
         }

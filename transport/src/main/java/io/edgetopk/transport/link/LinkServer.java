@@ -36,6 +36,8 @@ public final class LinkServer {
     private final LinkCounters counters;
     private final LinkListener listener;
     private final Supplier<Optional<InetSocketAddress>> relayTarget;
+    private final DatagramServer datagrams;
+    private final boolean isCoordinator;
     private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
 
     /**
@@ -64,10 +66,17 @@ public final class LinkServer {
         this.counters = counters;
         this.listener = listener;
         this.relayTarget = relayTarget;
+        datagrams = new DatagramServer(counters);
+        isCoordinator = credentials.getIdentity().role() == NodeRole.COORDINATOR;
     }
 
+    /** Listens on TCP and, at a coordinator, on the UDP port of the same number. Call it once. */
     public Listener listen(InetSocketAddress address) throws IOException {
-        return loops.listen(address, this::acceptConnection);
+        Listener bound = loops.listen(address, this::acceptConnection);
+        if (isCoordinator) {
+            datagrams.listen(loops, bound);
+        }
+        return bound;
     }
 
     private void acceptConnection(Channel channel) {
@@ -106,7 +115,12 @@ public final class LinkServer {
                 input.skipBytes(input.readableBytes());
             } else {
                 SocketAddress client = channel.remoteAddress();
-                LinkHandler.install(channel, tlsContext.newHandler(channel.alloc(), verifier), counters, listener)
+                LinkHandler.install(
+                                channel,
+                                tlsContext.newHandler(channel.alloc(), verifier),
+                                counters,
+                                listener,
+                                datagrams)
                         .whenComplete((link, failure) -> {
                             if (failure != null) {
                                 LOG.warn(

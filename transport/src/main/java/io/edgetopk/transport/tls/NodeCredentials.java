@@ -34,12 +34,10 @@ public final class NodeCredentials {
     /** The ALPN name of links. It tells a node's link port from its Raft and HTTPS ports, which use the same certificate. */
     public static final String LINK_PROTOCOL = "etk1";
 
+    /** The ALPN name of links between a site and a coordinator that can also use datagrams. */
+    public static final String DATAGRAM_LINK_PROTOCOL = "etk2";
+
     private static final String PROTOCOL = "TLSv1.3";
-    private static final ApplicationProtocolConfig ALPN = new ApplicationProtocolConfig(
-            ApplicationProtocolConfig.Protocol.ALPN,
-            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-            LINK_PROTOCOL);
 
     private final NodeIdentity identity;
     private final CertifiedKey key;
@@ -104,7 +102,7 @@ public final class NodeCredentials {
     public SslContext createServerContext(NodeRole clientRole) throws SSLException {
         return SslContextBuilder.forServer(key.privateKey(), key.chain())
                 .protocols(PROTOCOL)
-                .applicationProtocolConfig(ALPN)
+                .applicationProtocolConfig(createAlpn(identity.role()))
                 .clientAuth(ClientAuth.REQUIRE)
                 .trustManager(createTrustManager(clientRole))
                 .build();
@@ -113,11 +111,21 @@ public final class NodeCredentials {
     public SslContext createClientContext(NodeRole serverRole) throws SSLException {
         return SslContextBuilder.forClient()
                 .protocols(PROTOCOL)
-                .applicationProtocolConfig(ALPN)
+                .applicationProtocolConfig(createAlpn(serverRole))
                 .keyManager(key.privateKey(), key.chain())
                 .trustManager(createTrustManager(serverRole))
                 .endpointIdentificationAlgorithm(null)
                 .build();
+    }
+
+    private static ApplicationProtocolConfig createAlpn(NodeRole serverRole) {
+        return new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                serverRole == NodeRole.COORDINATOR
+                        ? List.of(DATAGRAM_LINK_PROTOCOL, LINK_PROTOCOL)
+                        : List.of(LINK_PROTOCOL));
     }
 
     private static X509TrustManager createChainValidator(List<X509Certificate> authorities)

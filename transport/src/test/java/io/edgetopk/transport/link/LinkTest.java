@@ -1,10 +1,12 @@
 package io.edgetopk.transport.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
@@ -19,6 +21,7 @@ import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -26,7 +29,12 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -93,7 +101,7 @@ class LinkTest {
     }
 
     @Test
-    void frameCostsOnePrefixByteAnd22BytesOfTls() throws Exception {
+    void frameOnTheStreamCostsTwoHeaderBytesAnd22BytesOfTls() throws Exception {
         Link link = createSiteClient()
                 .connect(startLeader(ANY_PORT).getAddress(), clientEvents)
                 .get();
@@ -102,8 +110,58 @@ class LinkTest {
         long bytesBefore = clientCounters.getBytesSent();
         link.send(createFrame(7));
         serverEvents.frames.take();
-        assertThat(clientCounters.getBytesSent() - bytesBefore).isEqualTo(7 + 1 + 22);
+        assertThat(clientCounters.getBytesSent() - bytesBefore).isEqualTo(7 + 2 + 22);
         assertThat(serverCounters.getBytesReceived()).isEqualTo(clientCounters.getBytesSent());
+    }
+
+    @Test
+    void reportsUseDatagramsAndStrayOnesGetNoReply() throws Exception {
+        InetSocketAddress address = startLeader(ANY_PORT).getAddress();
+        Link link = createSiteClient().connect(address, clientEvents).get();
+        Link accepted = serverEvents.links.take();
+        accepted.expectFrame(60_000);
+        await().until(accepted::usesDatagrams);
+        long bytesBefore = clientCounters.getBytesSent();
+        link.send(createFrame(7), Delivery.ROUTINE, 32_000);
+        assertThat(serverEvents.frames.take()).isEqualTo(createFrame(7));
+        assertThat(clientCounters.getBytesSent() - bytesBefore).isEqualTo(7 + 17);
+        assertThat(clientCounters.getDatagramLinkCount()).isEqualTo(1);
+
+        var metrics = new Metrics();
+        serverCounters.registerMetrics(metrics, "test");
+        long serverBytesBefore = serverCounters.getBytesSent();
+        try (var socket = new java.net.DatagramSocket()) {
+            for (int length : new int[] {1, 30, 5000}) {
+                socket.send(new DatagramPacket(createFrame(length), length, address));
+            }
+        }
+        await().until(() -> new String(metrics.scrape(), UTF_8).contains("test_datagrams_rejected_total 3.0"));
+        assertThat(serverCounters.getBytesSent()).isEqualTo(serverBytesBefore);
+
+        link.close("done");
+        await().until(() -> serverCounters.getDatagramLinkCount() + clientCounters.getDatagramLinkCount() == 0);
+    }
+
+    @Test
+    void peerOfTheFirstReleaseGetsBareFramesAndNoOffer() throws Exception {
+        InetSocketAddress address = startLeader(ANY_PORT).getAddress();
+        NodeCredentials credentials = issueCredentials("ca", NodeRole.SITE, "s1");
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(
+                new KeyManager[] {credentials.createKeyManager()},
+                new TrustManager[] {credentials.createTrustManager(NodeRole.COORDINATOR)},
+                null);
+        try (var socket = (SSLSocket) tls.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            SSLParameters parameters = socket.getSSLParameters();
+            parameters.setApplicationProtocols(new String[] {"etk1"});
+            socket.setSSLParameters(parameters);
+            socket.getOutputStream().write(new byte[] {2, 5, 6});
+            assertThat(serverEvents.frames.take()).containsExactly(5, 6);
+            Link accepted = serverEvents.links.take();
+            accepted.expectFrame(0);
+            accepted.send(new byte[] {9}, Delivery.ROUTINE, 32_000);
+            assertThat(socket.getInputStream().readNBytes(2)).containsExactly(1, 9);
+        }
     }
 
     @Test

@@ -1,0 +1,163 @@
+package io.edgetopk.protocol.datagram;
+
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
+import io.edgetopk.protocol.datagram.Packet.Kind;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The coordinator's end of a link. It offers keys while reports are expected, and knows when each one is overdue. */
+public final class CoordinatorEnd extends LinkEnd {
+    /** Longer than TCP's user timeout, so that a site which was cut off still has the keys of {@link Kind#CLOSE}. */
+    private static final long MIN_OFFER_INTERVAL_MS = 10_000;
+
+    /** Where UDP is blocked, offers at this interval add 0.6% to a site's traffic. */
+    private static final long MAX_OFFER_INTERVAL_MS = 600_000;
+
+    /** Datagrams that have worked for this long are offered again soon after they fail. */
+    private static final long STABLE_PATH_MS = 60_000;
+
+    /** A frame that is overdue for this long belongs to a session that has ended, and TLS is cheaper when idle. */
+    private static final long MAX_OVERDUE_MS = 5000;
+
+    /** A site retries a connection as often. */
+    private static final long CLOSE_INTERVAL_MS = 500;
+
+    private final int connectionId;
+    private final RandomGenerator keySource;
+    private long offerIntervalMs = MIN_OFFER_INTERVAL_MS;
+    private long nextOfferMs = Long.MIN_VALUE;
+    private long offeredAtMs = NEVER;
+    private long startedAtMs;
+
+    private long expectedAtMs;
+    private long nextTickMs = NEVER;
+    private long replyAwaitedSinceMs = NEVER;
+    private long urgentSequence;
+    private long lossDetectedAtMs = NEVER;
+
+    private boolean isStreamClosed;
+    private long lastCloseMs = Long.MIN_VALUE;
+
+    /** {@code keySource} must be cryptographically secure, except in a simulation. */
+    public CoordinatorEnd(int connectionId, RandomGenerator keySource) {
+        this.connectionId = connectionId;
+        this.keySource = keySource;
+    }
+
+    /** States that the site's next tick is in {@code delayMs}. Any frame that is delivered meets the expectation. */
+    public void expectFrame(long delayMs, long nowMs) {
+        expectedAtMs = nowMs;
+        nextTickMs = nowMs + delayMs;
+        if (!usesDatagrams() && nowMs >= nextOfferMs) {
+            byte[] offer = DatagramCodec.createOffer(connectionId, keySource);
+            installKeys(new DatagramCodec(offer, true));
+            writeStream(new Packet(Kind.OFFER, frames.getReceivedCount(), Packet.NO_FRAME, offer), nowMs);
+            offeredAtMs = nowMs;
+            nextOfferMs = nowMs + offerIntervalMs;
+            offerIntervalMs = Math.min(2 * offerIntervalMs, MAX_OFFER_INTERVAL_MS);
+        }
+    }
+
+    /** A NAT that has forgotten the site's datagrams may have forgotten its TCP connection, so this tests it. */
+    public void handleAddressChanged(long nowMs) {
+        requestOnStream(nowMs);
+    }
+
+    /** A site that was cut off has not noticed, so this end repeats {@link Kind#CLOSE} until it must have. */
+    @Override
+    public void handleStreamClosed(long nowMs) {
+        super.handleStreamClosed(nowMs);
+        isStreamClosed = true;
+        if (isStreamRequestPending()) {
+            lastCloseMs = nowMs + HEARTBEAT_INTERVAL_MS + SiteEnd.SILENCE_TIMEOUT_MS;
+        }
+    }
+
+    @Override
+    public void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond, long nowMs) {
+        if (delivery == Delivery.URGENT) {
+            urgentSequence = frames.getSentCount();
+            replyAwaitedSinceMs = nowMs;
+        }
+        super.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
+    }
+
+    @Override
+    public void handleTimer(long nowMs) {
+        if (nowMs < getNextDeadlineMs()) {
+            return;
+        } else if (isStreamClosed) {
+            sendDatagram(createControl(Kind.CLOSE), nowMs);
+        } else if (nowMs - MAX_OVERDUE_MS > getExpectationDeadlineMs()
+                || nowMs - HEARTBEAT_INTERVAL_MS > expectedAtMs) {
+            fallBack(nowMs);
+        } else if (isHeartbeatDue(nowMs)) {
+            sendDatagram(createControl(Kind.DATA), nowMs);
+        } else {
+            super.handleTimer(nowMs);
+        }
+    }
+
+    @Override
+    public long getNextDeadlineMs() {
+        if (isStreamClosed) {
+            return getLastSentMs() < lastCloseMs ? getLastSentMs() + CLOSE_INTERVAL_MS : NEVER;
+        }
+        return usesDatagrams() ? Math.min(getRepairDeadlineMs(), getLastSentMs() + HEARTBEAT_INTERVAL_MS) : NEVER;
+    }
+
+    @Override
+    long getExpectationDeadlineMs() {
+        long startMs = Math.min(nextTickMs, replyAwaitedSinceMs);
+        return Math.min(lossDetectedAtMs, startMs == NEVER ? NEVER : startMs + timeout.getMs());
+    }
+
+    @Override
+    List<SentFrame> listFramesForRequest() {
+        return frames.listUnacknowledged();
+    }
+
+    @Override
+    void observePacket(Packet packet, boolean isDatagram, boolean hasDeliveredFrame, long nowMs) {
+        if (packet.kind() == Kind.OFFER || packet.kind() == Kind.CLOSE) {
+            throw new MalformedDataException("a site must not send kind=" + packet.kind());
+        } else if (packet.kind() == Kind.START) {
+            startDatagrams(nowMs);
+        } else if (isDatagram && offeredAtMs != NEVER) {
+            timeout.addSample(nowMs - offeredAtMs);
+            offeredAtMs = NEVER;
+        }
+        if (hasDeliveredFrame) {
+            if (isDatagram && packet.kind() == Kind.DATA && replyAwaitedSinceMs == NEVER && nowMs >= nextTickMs) {
+                timeout.addSample(nowMs - nextTickMs);
+            }
+            nextTickMs = NEVER;
+            if (frames.getAcknowledgedCount() > urgentSequence) {
+                replyAwaitedSinceMs = NEVER;
+            }
+        }
+        boolean isFrameLost = frames.hasUnacknowledgedBefore(nowMs - timeout.getMs());
+        lossDetectedAtMs = isFrameLost ? Math.min(lossDetectedAtMs, nowMs) : NEVER;
+    }
+
+    @Override
+    void startDatagrams(long nowMs) {
+        super.startDatagrams(nowMs);
+        startedAtMs = nowMs;
+    }
+
+    @Override
+    void stopDatagrams(long nowMs) {
+        super.stopDatagrams(nowMs);
+        replyAwaitedSinceMs = NEVER;
+        if (nowMs - startedAtMs >= STABLE_PATH_MS) {
+            offerIntervalMs = MIN_OFFER_INTERVAL_MS;
+        }
+        nextOfferMs = nowMs + offerIntervalMs;
+    }
+
+    private boolean isHeartbeatDue(long nowMs) {
+        return nowMs - getLastSentMs() >= HEARTBEAT_INTERVAL_MS;
+    }
+}

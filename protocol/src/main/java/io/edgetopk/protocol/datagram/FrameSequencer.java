@@ -1,0 +1,94 @@
+package io.edgetopk.protocol.datagram;
+
+import io.edgetopk.protocol.codec.MalformedDataException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Numbers the frames of one link, and turns what either path delivers into each frame once, in order. */
+final class FrameSequencer {
+    /** What may wait behind a missing frame. It equals the limit of a link's send queue. */
+    private static final long MAX_WAITING_BYTES = 16 << 20;
+
+    private static final int WAITING_FRAME_OVERHEAD_BYTES = 100;
+
+    /** A frame that was sent as a datagram and is not acknowledged. */
+    static final class SentFrame {
+        final long sequence;
+        final byte[] bytes;
+        final long sentAtMs;
+
+        /** True once it was also written to TLS, which will deliver it. */
+        boolean isOnStream;
+
+        private SentFrame(long sequence, byte[] bytes, long sentAtMs) {
+            this.sequence = sequence;
+            this.bytes = bytes;
+            this.sentAtMs = sentAtMs;
+        }
+    }
+
+    private final ArrayDeque<SentFrame> unacknowledged = new ArrayDeque<>();
+    private final Map<Long, byte[]> waitingFrames = new HashMap<>();
+    private long waitingBytes;
+    private long sentCount;
+    private long acknowledgedCount;
+    private long receivedCount;
+
+    long getSentCount() {
+        return sentCount;
+    }
+
+    long getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
+    long getReceivedCount() {
+        return receivedCount;
+    }
+
+    boolean hasGap() {
+        return !waitingFrames.isEmpty();
+    }
+
+    long allocateSequence() {
+        return sentCount++;
+    }
+
+    SentFrame retainUntilAcknowledged(long sequence, byte[] frame, long nowMs) {
+        unacknowledged.add(new SentFrame(sequence, frame, nowMs));
+        return unacknowledged.getLast();
+    }
+
+    List<SentFrame> listUnacknowledged() {
+        return List.copyOf(unacknowledged);
+    }
+
+    /** Returns true if a frame that was sent before {@code timeMs}, and only as a datagram, is not acknowledged. */
+    boolean hasUnacknowledgedBefore(long timeMs) {
+        return unacknowledged.stream().anyMatch(frame -> !frame.isOnStream && frame.sentAtMs < timeMs);
+    }
+
+    /** Adds the frames that {@code packet} makes deliverable to {@code output}. */
+    void handlePacket(Packet packet, List<byte[]> output) {
+        MalformedDataException.checkRange("acknowledgement", packet.acknowledgement(), 0, sentCount);
+        acknowledgedCount = Math.max(acknowledgedCount, packet.acknowledgement());
+        while (!unacknowledged.isEmpty() && unacknowledged.element().sequence < acknowledgedCount) {
+            unacknowledged.remove();
+        }
+        if (packet.sequence() < receivedCount
+                || waitingFrames.putIfAbsent(packet.sequence(), packet.payload()) != null) {
+            return;
+        }
+        waitingBytes += packet.payload().length + WAITING_FRAME_OVERHEAD_BYTES;
+        for (byte[] next = waitingFrames.remove(receivedCount);
+                next != null;
+                next = waitingFrames.remove(receivedCount)) {
+            waitingBytes -= next.length + WAITING_FRAME_OVERHEAD_BYTES;
+            receivedCount++;
+            output.add(next);
+        }
+        MalformedDataException.checkRange("bytes behind a missing frame", waitingBytes, 0, MAX_WAITING_BYTES);
+    }
+}

@@ -1,0 +1,306 @@
+package io.edgetopk.protocol.datagram;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
+import io.edgetopk.protocol.datagram.Packet.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a link that carries frames once and in order over two paths, TLS and datagrams. It performs no I/O and is
+ * not thread-safe. After each call the driver handles {@link #takeOutput()} and arms a timer for {@link
+ * #getNextDeadlineMs()}. See docs/internals/datagrams.md.
+ *
+ * <p>A datagram is not acknowledged by a packet of its own. The end that misses something sends a request on both
+ * paths, and the peer repeats its unacknowledged frames on each. When several requests in a row get no datagram in
+ * response, both ends stop using datagrams, and repeat those frames on TLS.
+ */
+public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
+    static final long NEVER = Long.MAX_VALUE;
+
+    /** The coordinator's longest silence. It bounds how late a site notices a cut that no follower can report, and it keeps a NAT's UDP mapping, which commonly lasts 30 s. */
+    static final long HEARTBEAT_INTERVAL_MS = 10_000;
+
+    /** At 5% loss each way, one repair in 10,000 fails so often. */
+    static final int MAX_UNANSWERED_REQUESTS = 4;
+
+    /** A missing frame may have been overtaken by this much, without being lost. */
+    private static final long REORDERING_MS = 20;
+
+    /** The IP and UDP headers. */
+    private static final int PACKET_HEADER_BYTES = 28;
+
+    /** The work that is left to the driver, in this order. */
+    public record Output(List<byte[]> datagrams, List<byte[]> streamWrites, List<byte[]> receivedFrames) {
+        private Output() {
+            this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        }
+    }
+
+    /** What a received datagram was. The source of the {@link #NEWEST} is the peer's current address. */
+    public enum Receipt {
+        REJECTED,
+        REORDERED,
+        NEWEST
+    }
+
+    final FrameSequencer frames = new FrameSequencer();
+    final ResponseTimeout timeout = new ResponseTimeout();
+    private final StreamCodec streamCodec = new StreamCodec();
+    private @Nullable DatagramCodec datagramCodec;
+    private Output output = new Output();
+    private boolean usesDatagrams;
+
+    private long gapDeadlineMs = NEVER;
+    private long requestedAtMs;
+    private long nextRequestMs = Long.MIN_VALUE;
+    private int unansweredRequestCount;
+    private boolean isStreamRequestPending;
+
+    private int linkBytesPerSecond = Integer.MAX_VALUE;
+
+    /** When the link will have carried all that was sent on either path. */
+    private double linkIdleAtMs = Double.NEGATIVE_INFINITY;
+
+    private long lastSentMs;
+
+    public final Output takeOutput() {
+        Output taken = output;
+        output = new Output();
+        return taken;
+    }
+
+    public final boolean usesDatagrams() {
+        return usesDatagrams;
+    }
+
+    public void sendFrame(byte[] frame, Delivery delivery, int newLinkBytesPerSecond, long nowMs) {
+        linkBytesPerSecond = newLinkBytesPerSecond;
+        var packet = new Packet(Kind.DATA, frames.getReceivedCount(), frames.allocateSequence(), frame);
+        boolean fits = frame.length > 0
+                && frame.length <= DatagramCodec.MAX_FRAME_BYTES
+                && packet.sequence() - frames.getAcknowledgedCount() < DatagramCodec.MAX_FRAMES_AHEAD;
+        boolean isDatagram = usesDatagrams && fits && hasCapacity(nowMs);
+        boolean isOnStream = !isDatagram || delivery == Delivery.STREAM || delivery == Delivery.PROBE;
+        if (isDatagram) {
+            frames.retainUntilAcknowledged(packet.sequence(), frame, nowMs).isOnStream = isOnStream;
+            sendDatagram(packet, nowMs);
+            if (delivery == Delivery.URGENT && hasCapacity(nowMs)) {
+                sendDatagram(packet, nowMs);
+            }
+        }
+        if (isOnStream) {
+            writeStream(packet, nowMs);
+        }
+    }
+
+    /**
+     * Handles one frame of the TLS stream.
+     *
+     * @throws MalformedDataException if the peer violates the protocol; the driver then closes the link
+     */
+    public final void handleStreamPacket(byte[] bytes, long nowMs) {
+        Packet packet = streamCodec.decode(bytes);
+        isStreamRequestPending &= packet.kind() != Kind.RESPONSE;
+        handlePacket(packet, false, nowMs);
+    }
+
+    /**
+     * Handles bytes from any sender. Rejected ones change nothing.
+     *
+     * @throws MalformedDataException only if the datagram is authentic; the driver then closes the link
+     */
+    public final Receipt handleDatagram(byte[] datagram, long nowMs) {
+        DatagramCodec codec = datagramCodec;
+        if (codec == null) {
+            return Receipt.REJECTED;
+        }
+        long highestReceived = codec.getHighestReceived();
+        Packet packet = codec.decode(datagram, frames.getSentCount(), frames.getReceivedCount());
+        if (packet == null) {
+            return Receipt.REJECTED;
+        }
+        if (packet.kind() == Kind.RESPONSE) {
+            if (unansweredRequestCount == 1) { // Otherwise it is not known which request this answers.
+                timeout.addSample(nowMs - requestedAtMs);
+            }
+            unansweredRequestCount = 0;
+        }
+        handlePacket(packet, true, nowMs);
+        return codec.getHighestReceived() > highestReceived ? Receipt.NEWEST : Receipt.REORDERED;
+    }
+
+    /** Handles the end of the TLS connection. The driver then calls only the timer, until there is no deadline. */
+    public void handleStreamClosed(long nowMs) {
+        usesDatagrams = false;
+    }
+
+    public void handleTimer(long nowMs) {
+        if (nowMs < getRepairDeadlineMs()) {
+            return;
+        }
+        if (unansweredRequestCount >= MAX_UNANSWERED_REQUESTS) {
+            fallBack(nowMs);
+            return;
+        }
+        // While responses show that the peer is only late, requests use datagrams alone and become rarer.
+        boolean usesStream = nextRequestMs == Long.MIN_VALUE || unansweredRequestCount > 0;
+        long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
+        requestByDatagram(nowMs);
+        nextRequestMs = Math.max(nextRequestMs, nowMs + overdueMs / 2);
+        if (usesStream) {
+            requestOnStream(nowMs);
+        }
+    }
+
+    /** Returns when {@link #handleTimer} is due, or {@link Long#MAX_VALUE} if it is not needed. */
+    public abstract long getNextDeadlineMs();
+
+    /** Returns when something that this end expects of the peer is overdue, or {@link #NEVER}. */
+    abstract long getExpectationDeadlineMs();
+
+    /** Returns the unacknowledged frames that a request repeats, as they may be what the peer has missed. */
+    abstract List<SentFrame> listFramesForRequest();
+
+    /** Does what only this end does with an authentic packet. */
+    abstract void observePacket(Packet packet, boolean isDatagram, boolean hasDeliveredFrame, long nowMs);
+
+    final long getRepairDeadlineMs() {
+        if (!usesDatagrams) {
+            return NEVER;
+        }
+        return unansweredRequestCount > 0 ? nextRequestMs : Math.max(getMissingSinceMs(), nextRequestMs);
+    }
+
+    final long getLastSentMs() {
+        return lastSentMs;
+    }
+
+    final int getUnansweredRequestCount() {
+        return unansweredRequestCount;
+    }
+
+    final boolean isStreamRequestPending() {
+        return isStreamRequestPending;
+    }
+
+    final void installKeys(DatagramCodec codec) {
+        datagramCodec = codec;
+        unansweredRequestCount = 0;
+    }
+
+    void startDatagrams(long nowMs) {
+        usesDatagrams = datagramCodec != null;
+        unansweredRequestCount = 0;
+        nextRequestMs = Long.MIN_VALUE;
+    }
+
+    void stopDatagrams(long nowMs) {
+        usesDatagrams = false;
+        if (frames.hasUnacknowledgedBefore(NEVER)) {
+            repeatOnStream(Kind.DATA, frames.listUnacknowledged(), nowMs);
+        }
+    }
+
+    final void fallBack(long nowMs) {
+        stopDatagrams(nowMs);
+        writeStream(createControl(Kind.STOP), nowMs);
+    }
+
+    void requestByDatagram(long nowMs) {
+        requestedAtMs = nowMs;
+        nextRequestMs = nowMs + timeout.getMs();
+        unansweredRequestCount++;
+        repeatByDatagram(Kind.REQUEST, listFramesForRequest(), nowMs);
+    }
+
+    final void requestOnStream(long nowMs) {
+        if (!isStreamRequestPending) {
+            isStreamRequestPending = true;
+            repeatOnStream(Kind.REQUEST, listFramesForRequest(), nowMs);
+        }
+    }
+
+    final Packet createControl(Kind kind) {
+        return Packet.createControl(kind, frames.getReceivedCount());
+    }
+
+    final void sendDatagram(Packet packet, long nowMs) {
+        byte[] datagram = requireNonNull(datagramCodec).encode(packet);
+        output.datagrams().add(datagram);
+        occupyLink(datagram.length, nowMs);
+    }
+
+    final void writeStream(Packet packet, long nowMs) {
+        byte[] bytes = streamCodec.encode(packet);
+        output.streamWrites().add(bytes);
+        occupyLink(bytes.length, nowMs);
+    }
+
+    private void handlePacket(Packet packet, boolean isDatagram, long nowMs) {
+        long receivedCount = frames.getReceivedCount();
+        frames.handlePacket(packet, output.receivedFrames());
+        gapDeadlineMs = frames.hasGap() ? Math.min(gapDeadlineMs, nowMs + REORDERING_MS) : NEVER;
+        if (packet.kind() == Kind.REQUEST && isDatagram) {
+            repeatByDatagram(Kind.RESPONSE, frames.listUnacknowledged(), nowMs);
+        } else if (packet.kind() == Kind.REQUEST) {
+            repeatOnStream(Kind.RESPONSE, frames.listUnacknowledged(), nowMs);
+        } else if (packet.kind() == Kind.STOP && usesDatagrams) {
+            stopDatagrams(nowMs);
+        }
+        observePacket(packet, isDatagram, frames.getReceivedCount() > receivedCount, nowMs);
+        if (unansweredRequestCount == 0 && getMissingSinceMs() > nowMs) {
+            nextRequestMs = Long.MIN_VALUE;
+        }
+    }
+
+    private long getMissingSinceMs() {
+        return Math.min(gapDeadlineMs, getExpectationDeadlineMs());
+    }
+
+    /** Sends at least one packet of {@code kind}, and as many of the frames as the link has capacity for. */
+    private void repeatByDatagram(Kind kind, List<SentFrame> repeated, long nowMs) {
+        boolean isKindSent = false;
+        for (int index = 0; index < repeated.size() && hasCapacity(nowMs); index++) {
+            Packet packet = createRepetition(kind, repeated, index);
+            sendDatagram(packet, nowMs);
+            isKindSent = packet.kind() == kind;
+        }
+        if (!isKindSent) {
+            sendDatagram(createControl(kind), nowMs);
+        }
+    }
+
+    private void repeatOnStream(Kind kind, List<SentFrame> candidates, long nowMs) {
+        List<SentFrame> repeated =
+                candidates.stream().filter(frame -> !frame.isOnStream).toList();
+        for (int index = 0; index < repeated.size(); index++) {
+            repeated.get(index).isOnStream = true;
+            writeStream(createRepetition(kind, repeated, index), nowMs);
+        }
+        if (repeated.isEmpty()) {
+            writeStream(createControl(kind), nowMs);
+        }
+    }
+
+    /** Only the last of several frames is a request, so that the peer responds once. */
+    private Packet createRepetition(Kind kind, List<SentFrame> repeated, int index) {
+        SentFrame frame = repeated.get(index);
+        Kind packetKind = kind == Kind.REQUEST && index < repeated.size() - 1 ? Kind.DATA : kind;
+        return new Packet(packetKind, frames.getReceivedCount(), frame.sequence, frame.bytes);
+    }
+
+    /** Datagrams are not queued. While the link has a backlog, frames use TLS, whose driver paces them. */
+    private boolean hasCapacity(long nowMs) {
+        return (linkIdleAtMs - nowMs) * linkBytesPerSecond / 1000 <= DatagramCodec.MAX_DATAGRAM_BYTES;
+    }
+
+    private void occupyLink(int byteCount, long nowMs) {
+        lastSentMs = nowMs;
+        linkIdleAtMs = Math.max(linkIdleAtMs, (double) nowMs)
+                + 1000.0 * (byteCount + PACKET_HEADER_BYTES) / linkBytesPerSecond;
+    }
+}

@@ -1,0 +1,38 @@
+package io.edgetopk.protocol.datagram;
+
+/**
+ * The unit that either path carries.
+ *
+ * @param acknowledgement the number of frames that the sender has received in order
+ * @param sequence the number of the frame in {@code payload}, or {@link #NO_FRAME}
+ */
+@SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+record Packet(Kind kind, long acknowledgement, long sequence, byte[] payload) {
+    static final long NO_FRAME = -1;
+
+    /** The ordinals are the wire format. The first four fit a datagram's header, and the others use only TLS. */
+    enum Kind {
+        /** A frame, or only an acknowledgement. */
+        DATA,
+        /** Asks for a {@link #RESPONSE} on the same path. */
+        REQUEST,
+        /** One for each unacknowledged frame, or one without a frame. */
+        RESPONSE,
+        /** Coordinator to site: the TLS connection has ended. */
+        CLOSE,
+        /** Coordinator to site: the payload is a connection id and new keys. */
+        OFFER,
+        /** Site to coordinator: datagrams work in both directions. */
+        START,
+        /** Either end: all further frames use TLS. */
+        STOP
+    }
+
+    static Packet createControl(Kind kind, long acknowledgement) {
+        return new Packet(kind, acknowledgement, NO_FRAME, new byte[0]);
+    }
+
+    boolean hasFrame() {
+        return sequence != NO_FRAME;
+    }
+}

@@ -1,0 +1,118 @@
+package io.edgetopk.protocol.datagram;
+
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
+import io.edgetopk.protocol.datagram.Packet.Kind;
+import java.util.List;
+import java.util.Optional;
+
+/** The site's end of a link. It tests each offer with a request, and ends the link if the coordinator is silent. */
+public final class SiteEnd extends LinkEnd {
+    /**
+     * How long the coordinator may leave requests unanswered. A follower reports a cut to the site 1.1 s and a round
+     * trip after a report was due, so the sum is below the 4 s of TCP's user timeout.
+     */
+    static final long SILENCE_TIMEOUT_MS = 2500;
+
+    /** Why the driver must close the link. */
+    public enum Failure {
+        TIMED_OUT,
+        CLOSED_BY_PEER
+    }
+
+    private final boolean acceptsOffers;
+    private long nextPathTestMs = NEVER;
+    private long lastHeardMs;
+    private long silenceDeadlineMs = NEVER;
+    private Optional<Failure> failure = Optional.empty();
+
+    /** @param acceptsOffers false if datagrams cannot reach the peer, as through a relay */
+    public SiteEnd(boolean acceptsOffers) {
+        this.acceptsOffers = acceptsOffers;
+    }
+
+    public Optional<Failure> getFailure() {
+        return failure;
+    }
+
+    @Override
+    public void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond, long nowMs) {
+        super.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
+        if (delivery == Delivery.PROBE && usesDatagrams() && getUnansweredRequestCount() == 0) {
+            requestByDatagram(nowMs);
+        }
+    }
+
+    @Override
+    public void handleStreamClosed(long nowMs) {
+        super.handleStreamClosed(nowMs);
+        nextPathTestMs = NEVER;
+        silenceDeadlineMs = NEVER;
+    }
+
+    @Override
+    public void handleTimer(long nowMs) {
+        if (nowMs >= silenceDeadlineMs) {
+            silenceDeadlineMs = NEVER;
+            failure = Optional.of(Failure.TIMED_OUT);
+        } else if (nowMs >= nextPathTestMs) {
+            testPath(nowMs);
+        } else {
+            super.handleTimer(nowMs);
+        }
+    }
+
+    @Override
+    public long getNextDeadlineMs() {
+        return Math.min(getRepairDeadlineMs(), Math.min(nextPathTestMs, silenceDeadlineMs));
+    }
+
+    @Override
+    long getExpectationDeadlineMs() {
+        return lastHeardMs + HEARTBEAT_INTERVAL_MS + timeout.getMs();
+    }
+
+    /** The reports since the last heartbeat have most likely arrived, and the coordinator asks for any other. */
+    @Override
+    List<SentFrame> listFramesForRequest() {
+        return List.of();
+    }
+
+    @Override
+    void requestByDatagram(long nowMs) {
+        super.requestByDatagram(nowMs);
+        if (usesDatagrams()) {
+            silenceDeadlineMs = Math.min(silenceDeadlineMs, nowMs + SILENCE_TIMEOUT_MS);
+        }
+    }
+
+    @Override
+    void observePacket(Packet packet, boolean isDatagram, boolean hasDeliveredFrame, long nowMs) {
+        lastHeardMs = nowMs;
+        silenceDeadlineMs = NEVER;
+        if (packet.kind() == Kind.START) {
+            throw new MalformedDataException("a coordinator must not send kind=" + packet.kind());
+        } else if (packet.kind() == Kind.CLOSE) {
+            failure = Optional.of(Failure.CLOSED_BY_PEER);
+        } else if (packet.kind() == Kind.OFFER && acceptsOffers) {
+            MalformedDataException.checkRange(
+                    "offer length", packet.payload().length, DatagramCodec.OFFER_BYTES, DatagramCodec.OFFER_BYTES);
+            stopDatagrams(nowMs);
+            installKeys(new DatagramCodec(packet.payload(), false));
+            testPath(nowMs);
+        } else if (packet.kind() == Kind.RESPONSE && isDatagram && nextPathTestMs != NEVER) {
+            nextPathTestMs = NEVER;
+            startDatagrams(nowMs);
+            writeStream(createControl(Kind.START), nowMs);
+        }
+    }
+
+    private void testPath(long nowMs) {
+        if (getUnansweredRequestCount() < MAX_UNANSWERED_REQUESTS) {
+            requestByDatagram(nowMs);
+            nextPathTestMs = nowMs + timeout.getMs();
+        } else {
+            nextPathTestMs = NEVER;
+        }
+    }
+}

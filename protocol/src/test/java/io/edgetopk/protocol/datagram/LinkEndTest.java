@@ -1,0 +1,182 @@
+package io.edgetopk.protocol.datagram;
+
+import static io.edgetopk.protocol.datagram.LinkPair.ONE_WAY_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class LinkEndTest {
+    /** The way to the coordinator, the margin of its timeout, and one round trip. */
+    private static final long REPAIR_MS = ONE_WAY_MS + 30 + 2 * ONE_WAY_MS;
+
+    private final LinkPair link = new LinkPair();
+
+    @BeforeEach
+    void startDatagrams() {
+        link.runTicks(20);
+        assertThat(link.siteEnd.usesDatagrams()).isTrue();
+        assertThat(link.coordinatorEnd.usesDatagrams()).isTrue();
+        for (LinkPair.Side side : List.of(link.site, link.coordinator)) {
+            side.sentDatagrams.clear();
+            side.streamWrites.clear();
+        }
+    }
+
+    @Test
+    void reportCostsOneDatagramAndNoAcknowledgement() {
+        assertThat(link.runTicks(400)).isEqualTo(ONE_WAY_MS);
+        assertThat(link.site.sentDatagrams).hasSize(400).allMatch(datagram -> datagram.length == 3 + 17);
+        assertThat(link.coordinator.sentDatagrams).as("heartbeats in 600 s").hasSize(60);
+        assertThat(link.site.streamWrites).isEmpty();
+        assertThat(link.coordinator.streamWrites).isEmpty();
+    }
+
+    @Test
+    void repairsLostReportInOneRoundTripAndKeepsUsingDatagrams() {
+        link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() == 1 ? List.of() : List.of(ONE_WAY_MS);
+        assertThat(link.runTicks(1)).isEqualTo(REPAIR_MS);
+        assertThat(link.siteEnd.usesDatagrams()).isTrue();
+    }
+
+    @Test
+    void repeatsUrgentFrameWhoseCopiesAreBothLost() {
+        link.runTicks(1);
+        link.runFor(1);
+        link.site.send(new byte[1], Delivery.ROUTINE);
+        link.runFor(100);
+        link.coordinator.blockDatagrams(true);
+        link.coordinator.send(new byte[] {7}, Delivery.URGENT);
+        link.coordinator.blockDatagrams(false);
+        link.runFor(REPAIR_MS);
+        assertThat(link.site.receivedFrames).containsExactly(new byte[] {7});
+    }
+
+    @Test
+    void repeatsRoutineFrameThatTheNextReportDoesNotAcknowledge() {
+        link.coordinator.blockDatagrams(true);
+        link.coordinator.send(new byte[] {7}, Delivery.ROUTINE);
+        link.coordinator.blockDatagrams(false);
+        link.runTicks(2);
+        assertThat(link.site.receivedFrames).containsExactly(new byte[] {7});
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,true", "true,true"})
+    void fallsBackInTimeWhileUdpIsBlockedAndRetriesRarely(boolean blocksSite, boolean blocksCoordinator) {
+        link.site.blockDatagrams(blocksSite);
+        link.coordinator.blockDatagrams(blocksCoordinator);
+        assertThat(link.runTicks(2400)).isLessThanOrEqualTo(REPAIR_MS);
+        assertThat(link.siteEnd.usesDatagrams()).isFalse();
+        assertThat(link.siteEnd.getFailure()).isEmpty();
+        assertThat(link.coordinator.streamWrites)
+                .as("offers and requests in an hour")
+                .hasSizeLessThan(20);
+        link.site.blockDatagrams(false);
+        link.coordinator.blockDatagrams(false);
+        assertThat(link.runTicks(402)).isEqualTo(ONE_WAY_MS);
+        assertThat(link.siteEnd.usesDatagrams()).isTrue();
+    }
+
+    @Test
+    void probeEndsASilentLinkButNotOneWithoutUdp() {
+        link.site.blockDatagrams(true);
+        link.site.send(new byte[1], Delivery.PROBE);
+        link.runFor(2 * SiteEnd.SILENCE_TIMEOUT_MS);
+        assertThat(link.siteEnd.getFailure()).isEmpty();
+        link.site.blockDatagrams(false);
+        link.runTicks(30);
+        link.coordinator.cutOff();
+        link.site.send(new byte[1], Delivery.PROBE);
+        link.runFor(SiteEnd.SILENCE_TIMEOUT_MS);
+        assertThat(link.siteEnd.getFailure()).contains(SiteEnd.Failure.TIMED_OUT);
+    }
+
+    @Test
+    void siteNoticesMissingHeartbeat() {
+        link.coordinator.cutOff();
+        link.runTicks(9);
+        assertThat(link.siteEnd.getFailure()).contains(SiteEnd.Failure.TIMED_OUT);
+    }
+
+    @Test
+    void siteLearnsAtTheEndOfAPartitionThatTheCoordinatorHasClosedTheLink() {
+        link.site.cutOff();
+        link.coordinator.cutOff();
+        link.runTicks(3);
+        link.coordinatorEnd.handleStreamClosed(link.nowMs);
+        link.runFor(1000);
+        link.coordinator.blockDatagrams(false);
+        link.runFor(500 + ONE_WAY_MS);
+        assertThat(link.siteEnd.getFailure()).contains(SiteEnd.Failure.CLOSED_BY_PEER);
+        link.runFor(20_000);
+        assertThat(link.coordinatorEnd.getNextDeadlineMs()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void linkWithoutReportsBecomesSilent() {
+        link.runFor(10_000);
+        assertThat(link.siteEnd.usesDatagrams()).isFalse();
+        assertThat(link.siteEnd.getNextDeadlineMs()).isEqualTo(Long.MAX_VALUE);
+        assertThat(link.coordinatorEnd.getNextDeadlineMs()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void datagramsStayWithinTheMtuAndTheLinkRate() {
+        link.linkBytesPerSecond = 4000;
+        link.site.send(new byte[DatagramCodec.MAX_FRAME_BYTES + 1], Delivery.URGENT);
+        assertThat(link.site.sentDatagrams).isEmpty();
+        link.runFor(1000);
+        for (int step = 0; step < 100; step++) {
+            link.site.send(new byte[DatagramCodec.MAX_FRAME_BYTES], Delivery.URGENT);
+            link.runFor(10);
+        }
+        assertThat(link.site.sentDatagrams).isNotEmpty().allMatch(datagram -> datagram.length <= 1200);
+        assertThat(link.site.sentDatagrams.stream()
+                        .mapToInt(bytes -> bytes.length)
+                        .sum())
+                .isLessThan(4000);
+    }
+
+    @Test
+    void deliversEachFrameOnceAndInOrderUnderAnyDatagramFaults() {
+        long datagramCount = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            var pair = new LinkPair();
+            runWithRandomFaults(pair, new SplittableRandom(seed));
+            assertThat(pair.coordinator.receivedFrames)
+                    .as("seed=%d", seed)
+                    .containsExactlyElementsOf(pair.site.sentFrames);
+            assertThat(pair.site.receivedFrames)
+                    .as("seed=%d", seed)
+                    .containsExactlyElementsOf(pair.coordinator.sentFrames);
+            datagramCount += pair.site.sentDatagrams.size();
+        }
+        assertThat(datagramCount).as("the faults must leave datagrams in use").isGreaterThan(20_000);
+    }
+
+    /** Some copies are so late that the counters in their headers have wrapped around. */
+    private static void runWithRandomFaults(LinkPair pair, SplittableRandom random) {
+        pair.runTicks(2);
+        for (LinkPair.Side side : List.of(pair.site, pair.coordinator)) {
+            double lossRate = random.nextDouble() * random.nextDouble();
+            side.datagramDelaysMs = () -> IntStream.range(0, random.nextDouble() < lossRate ? 0 : random.nextInt(1, 3))
+                    .mapToObj(copy -> ONE_WAY_MS + random.nextInt(1 << random.nextInt(copy == 0 ? 8 : 17)))
+                    .toList();
+            side.streamDelayMs = () -> ONE_WAY_MS + random.nextInt(1 << random.nextInt(11));
+        }
+        for (int step = 0; step < 600; step++) {
+            byte[] frame = new byte[random.nextInt(1 << random.nextInt(12))];
+            random.nextBytes(frame);
+            (random.nextBoolean() ? pair.site : pair.coordinator)
+                    .send(frame, List.of(Delivery.values()).get(random.nextInt(4)));
+            pair.runFor(random.nextInt(1 << random.nextInt(11)));
+        }
+        pair.runFor(60_000);
+    }
+}

@@ -1,0 +1,178 @@
+package io.edgetopk.transport.link;
+
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.datagram.CoordinatorEnd;
+import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.datagram.LinkEnd;
+import io.edgetopk.protocol.datagram.SiteEnd;
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link LinkEnd} on its link's I/O thread, so that a busy protocol thread delays no repair. */
+final class DatagramPath {
+    private static final Logger LOG = LoggerFactory.getLogger(DatagramPath.class);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** Bounds the unauthenticated datagrams that wait for the I/O thread. */
+    private static final int MAX_QUEUED_DATAGRAMS = 64;
+
+    /** Creates the path of a link that has negotiated one. */
+    interface Factory {
+        /** Returns null if the link cannot have one. */
+        @Nullable
+        DatagramPath createPath(Link link, Consumer<byte[]> frameHandler);
+    }
+
+    private final Link link;
+    private final Channel channel;
+    private final LinkEnd end;
+    private final BiConsumer<byte[], InetSocketAddress> sender;
+    private final Consumer<byte[]> frameHandler;
+    private final Runnable releaser;
+    private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_DATAGRAMS);
+    private @Nullable InetSocketAddress peerAddress;
+    private @Nullable Future<?> timer;
+    private long timerDeadlineMs = NEVER;
+    private boolean isClosed;
+    private volatile boolean usesDatagrams;
+
+    /** {@code releaser} runs once, when the path sends and receives nothing more. */
+    DatagramPath(
+            Link link,
+            LinkEnd end,
+            BiConsumer<byte[], InetSocketAddress> sender,
+            Consumer<byte[]> frameHandler,
+            Runnable releaser) {
+        this.link = link;
+        this.end = end;
+        this.sender = sender;
+        this.frameHandler = frameHandler;
+        this.releaser = releaser;
+        channel = link.getChannel();
+        peerAddress = end instanceof SiteEnd ? link.getRemoteAddress() : null;
+    }
+
+    boolean usesDatagrams() {
+        return usesDatagrams;
+    }
+
+    /** Thread-safe. */
+    void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond) {
+        execute(nowMs -> end.sendFrame(frame, delivery, linkBytesPerSecond, nowMs));
+    }
+
+    /** Thread-safe. */
+    void expectFrame(long delayMs) {
+        long dueMs = getNowMs() + delayMs;
+        if (end instanceof CoordinatorEnd coordinator) {
+            execute(nowMs -> coordinator.expectFrame(dueMs - nowMs, nowMs));
+        }
+    }
+
+    /** Thread-safe. */
+    void handleDatagram(byte[] datagram, InetSocketAddress source) {
+        if (queuePermits.tryAcquire()) {
+            execute(nowMs -> {
+                queuePermits.release();
+                if (channel.config().isAutoRead()) { // Otherwise the receiver is behind, and asks for it later.
+                    acceptDatagram(datagram, source, nowMs);
+                }
+            });
+        }
+    }
+
+    void handleStreamPacket(byte[] packet) {
+        callEnd(nowMs -> end.handleStreamPacket(packet, nowMs));
+    }
+
+    void handleStreamClosed() {
+        isClosed = true;
+        callEnd(end::handleStreamClosed);
+    }
+
+    private void acceptDatagram(byte[] datagram, InetSocketAddress source, long nowMs) {
+        LinkEnd.Receipt receipt = end.handleDatagram(datagram, nowMs);
+        link.getCounters().countReceivedDatagram(datagram.length, receipt != LinkEnd.Receipt.REJECTED);
+        if (receipt == LinkEnd.Receipt.NEWEST && end instanceof CoordinatorEnd coordinator) {
+            if (peerAddress != null && !peerAddress.equals(source)) {
+                coordinator.handleAddressChanged(nowMs);
+            }
+            peerAddress = source;
+        }
+    }
+
+    private void execute(LongConsumer call) {
+        if (channel.eventLoop().inEventLoop()) {
+            if (!isClosed) {
+                callEnd(call);
+            }
+        } else if (!channel.eventLoop().isShuttingDown()) {
+            channel.eventLoop().execute(() -> execute(call));
+        }
+    }
+
+    private void callEnd(LongConsumer call) {
+        try {
+            call.accept(getNowMs());
+        } catch (MalformedDataException e) {
+            link.close("malformed packet: " + e.getMessage());
+        }
+        LinkEnd.Output output = end.takeOutput();
+        for (byte[] datagram : output.datagrams()) {
+            if (peerAddress != null) {
+                link.getCounters().countSentDatagram(datagram.length);
+                sender.accept(datagram, peerAddress);
+            }
+        }
+        output.streamWrites().forEach(link::writeFrame);
+        output.receivedFrames().forEach(frameHandler);
+        if (end instanceof SiteEnd site) {
+            site.getFailure().ifPresent(link::handleDatagramFailure);
+        }
+        updateStatus();
+        armTimer(end.getNextDeadlineMs());
+    }
+
+    private void updateStatus() {
+        if (usesDatagrams != end.usesDatagrams()) {
+            usesDatagrams = end.usesDatagrams();
+            link.getCounters().datagramLinks.add(usesDatagrams ? 1 : -1);
+            if (!isClosed && end instanceof SiteEnd) {
+                LOG.info("Reports to {} now use {}", link.getPeer(), usesDatagrams ? "UDP" : "TLS");
+            }
+        }
+    }
+
+    /** A later deadline keeps the pending timer, which then finds nothing due. */
+    private void armTimer(long deadlineMs) {
+        boolean isFinished = isClosed && deadlineMs == NEVER;
+        if (timer != null && (deadlineMs < timerDeadlineMs || isFinished)) {
+            timer.cancel(false);
+            timer = null;
+        }
+        if (isFinished) {
+            releaser.run();
+        } else if (timer == null && deadlineMs != NEVER && !channel.eventLoop().isShuttingDown()) {
+            timerDeadlineMs = deadlineMs;
+            timer = channel.eventLoop().schedule(this::handleTimer, deadlineMs - getNowMs(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void handleTimer() {
+        timer = null;
+        callEnd(end::handleTimer);
+    }
+
+    private static long getNowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

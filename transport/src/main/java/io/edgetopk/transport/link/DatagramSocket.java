@@ -1,0 +1,62 @@
+package io.edgetopk.transport.link;
+
+import io.edgetopk.transport.EventLoops;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DatagramPacket;
+import java.net.InetSocketAddress;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A UDP socket. A failure to send or receive is a lost datagram, which the link repairs. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // As above.
+final class DatagramSocket {
+    private static final Logger LOG = LoggerFactory.getLogger(DatagramSocket.class);
+
+    /** Holds one tick's reports of 8,000 sites, which arrive together. Linux limits it to net.core.rmem_max. */
+    private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
+
+    private final ChannelFuture bound;
+
+    /** Starts to bind. {@code receiver} gets each datagram and its source, on {@code loop}. */
+    DatagramSocket(
+            EventLoops loops,
+            EventLoop loop,
+            InetSocketAddress address,
+            BiConsumer<byte[], InetSocketAddress> receiver) {
+        bound = loops.createDatagramBootstrap(loop)
+                .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+                .handler(new SimpleChannelInboundHandler<DatagramPacket>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+                        receiver.accept(ByteBufUtil.getBytes(packet.content()), packet.sender());
+                    }
+
+                    @Override
+                    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                        LOG.debug("UDP socket {} failed: {}", address, cause.toString());
+                    }
+                })
+                .bind(address);
+    }
+
+    ChannelFuture getBound() {
+        return bound;
+    }
+
+    void send(byte[] datagram, InetSocketAddress destination) {
+        if (bound.isSuccess() && bound.channel().isWritable()) {
+            bound.channel().writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), destination));
+        }
+    }
+
+    void close() {
+        bound.channel().close();
+    }
+}
