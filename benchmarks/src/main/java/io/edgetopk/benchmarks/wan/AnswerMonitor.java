@@ -116,11 +116,13 @@ public final class AnswerMonitor {
     public ProtocolResult.Delay finishDelays(int siteCount, double endSeconds) {
         double maxSeconds = 0;
         double p99Seconds = 0;
+        var total = new DelayHistogram();
         for (int site = 0; site < siteCount; site++) {
             recordDelays(site, endSeconds - MAX_FRESH_AGE_SECONDS, endSeconds);
             maxSeconds = Math.max(maxSeconds, delays[site].getMaxSeconds());
             p99Seconds = Math.max(p99Seconds, delays[site].getQuantileSeconds(0.99));
+            total.addAll(delays[site]);
         }
-        return new ProtocolResult.Delay(maxSeconds, p99Seconds);
+        return new ProtocolResult.Delay(maxSeconds, p99Seconds, total.getQuantileSeconds(0.999));
     }
 }

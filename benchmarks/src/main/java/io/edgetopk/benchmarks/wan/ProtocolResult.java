@@ -12,6 +12,7 @@ package io.edgetopk.benchmarks.wan;
 public record ProtocolResult(
         double tickSeconds,
         Cost cost,
+        Packets packets,
         long roundCount,
         long planCount,
         long maxTrackedEntries,
@@ -25,6 +26,14 @@ public record ProtocolResult(
         long checkedAnswerCount,
         double truncatedSearchShare) {
 
-    /** The longest delay of any event, and the 99th percentile at the site where it is highest. */
-    public record Delay(double maxSeconds, double p99Seconds) {}
+    /** The longest delay of any event, the 99th percentile at the site where it is highest, and the 99.9th of all. */
+    public record Delay(double maxSeconds, double p99Seconds, double p999Seconds) {}
+
+    /** IP packets in both directions, and those of them that are UDP, per site and second. */
+    public record Packets(double count, double datagramCount, double datagramBytes) {
+        Packets subtract(Packets other) {
+            return new Packets(
+                    count - other.count, datagramCount - other.datagramCount, datagramBytes - other.datagramBytes);
+        }
+    }
 }

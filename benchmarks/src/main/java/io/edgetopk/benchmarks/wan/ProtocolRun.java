@@ -24,6 +24,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Runs the production protocol classes on one scenario, and checks every answer. */
 final class ProtocolRun implements ClusterObserver {
@@ -58,8 +60,11 @@ final class ProtocolRun implements ClusterObserver {
         var traffic = new Traffic(scenario.traffic, seed);
         Map<String, Integer> siteIndexes = new HashMap<>();
         for (int site = 0; site < scenario.traffic.siteCount; site++) {
-            siteIndexes.put(
-                    cluster.addSite("s" + (site + 1), drawLink(site, random)).getId(), site);
+            Host host =
+                    cluster.addSite("s" + (site + 1), drawLink(site, random)).getHost();
+            host.setLossBurstUs(scenario.lossBurstMs * MILLISECOND_US);
+            host.setDatagramFaults(scenario.datagramFaults);
+            siteIndexes.put(host.getName(), site);
             logs.add(new ModelledLog(traffic, site, this::getNowSeconds));
         }
         mainMonitor = new AnswerMonitor(traffic, logs, siteIndexes);
@@ -137,10 +142,12 @@ final class ProtocolRun implements ClusterObserver {
         costs.addSample(getNowSeconds(), sumCosts());
         ProtocolStatistics initial = leader.getProtocol().getStatistics();
         long initialBusyNanos = leader.getBusyNanos();
+        ProtocolResult.Packets initialPackets = getPacketRates();
         ProtocolStatistics latest = initial;
         double tickCount = 0;
         long maxTrackedEntries = 0;
         for (int second = 1; second <= scenario.durationSeconds; second++) {
+            changeAddresses(second);
             runOneSecond(leader);
             costs.addSample(getNowSeconds(), sumCosts());
             latest = leader.getProtocol().getStatistics();
@@ -154,6 +161,7 @@ final class ProtocolRun implements ClusterObserver {
         return new ProtocolResult(
                 scenario.durationSeconds / tickCount,
                 costs.getCost(),
+                getPacketRates().subtract(initialPackets),
                 latest.rounds() - initial.rounds(),
                 latest.plans() - initial.plans(),
                 maxTrackedEntries,
@@ -185,6 +193,33 @@ final class ProtocolRun implements ClusterObserver {
                 (after.downPayloadBytes() - before.downPayloadBytes()) / siteCount,
                 leader.getProtocol().getAnswer().map(Answer::status).orElse(null),
                 leader.getProtocol().getStatistics()));
+    }
+
+    /** The sites take turns. */
+    private void changeAddresses(int second) {
+        for (int site = 0; site < logs.size() && scenario.addressChangeSeconds > 0; site++) {
+            if ((site + second) % scenario.addressChangeSeconds == 0) {
+                cluster.getSites().get(site).getHost().changeAddress();
+            }
+        }
+    }
+
+    /** Returns the totals so far, divided by the sites and the seconds of the measurement. */
+    private ProtocolResult.Packets getPacketRates() {
+        return new ProtocolResult.Packets(
+                getRate(WireCounters::getPacketCount),
+                getRate(WireCounters::getDatagramCount),
+                getRate(WireCounters::getDatagramBytes));
+    }
+
+    private double getRate(ToLongFunction<WireCounters> counter) {
+        long total = cluster.getSites().stream()
+                .limit(getConnectedSiteCount())
+                .flatMap(site ->
+                        Stream.of(site.getHost().getSent(), site.getHost().getReceived()))
+                .mapToLong(counter)
+                .sum();
+        return (double) total / getConnectedSiteCount() / scenario.durationSeconds;
     }
 
     private CostTotals sumCosts() {

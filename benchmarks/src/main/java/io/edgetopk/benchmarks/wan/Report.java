@@ -19,13 +19,15 @@ final class Report {
         var baselines = new Table("scenario|seed|baseline|msg/tick|wire B/tick|wire B/s|peak minute B/s"
                 + "|messages / edgetopk|bytes / edgetopk");
         var best = new Table("scenario|seed|best baseline|its wire B/s|edgetopk wire B/s|ratio");
+        var paths = new Table("scenario|seed|packets/s|datagrams/s|payload B/s|UDP B/s|TCP B/s|delay p99.9 s");
         for (ScenarioResult result : results) {
+            addPathRow(paths, result);
             addBestBaselineRow(best, result);
             addCostRow(costs, result);
             addDelayRow(delays, result);
             result.baselines().forEach((name, cost) -> addBaselineRow(baselines, result, name, cost));
         }
-        return costs.format() + delays.format() + baselines.format() + best.format();
+        return costs.format() + paths.format() + delays.format() + baselines.format() + best.format();
     }
 
     private static void addCostRow(Table table, ScenarioResult result) {
@@ -50,6 +52,22 @@ final class Report {
                 protocol.maxTrackedEntries(),
                 protocol.finalTrackedEntries(),
                 protocol.finalWatchedKeys()));
+    }
+
+    private static void addPathRow(Table table, ScenarioResult result) {
+        Cost cost = result.protocol().cost();
+        ProtocolResult.Packets packets = result.protocol().packets();
+        table.addRow(String.format(
+                Locale.ROOT,
+                "%s|%d|%.3f|%.3f|%.1f|%.1f|%.1f|%.2f",
+                result.name(),
+                result.seed(),
+                packets.count(),
+                packets.datagramCount(),
+                cost.upPayloadBytes() + cost.downPayloadBytes(),
+                packets.datagramBytes(),
+                cost.wireBytes() - packets.datagramBytes(),
+                result.protocol().delay().p999Seconds()));
     }
 
     private static void addDelayRow(Table table, ScenarioResult result) {

@@ -2,6 +2,7 @@ package io.edgetopk.benchmarks.wan;
 
 import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.simulator.network.DatagramFaults;
 
 /** The traffic, links and faults of one benchmark run. The defaults describe the scenario {@code regional}. */
 final class Scenario {
@@ -23,6 +24,14 @@ final class Scenario {
 
     int linkBytesPerSecond = 256_000 / 8;
     double lossRate;
+
+    /** If positive, a link loses all packets of intervals of this length, which add up to {@link #lossRate}. */
+    int lossBurstMs;
+
+    DatagramFaults datagramFaults = DatagramFaults.NONE;
+
+    /** If positive, each site's datagrams get a new source address at this interval. */
+    int addressChangeSeconds;
 
     /** How many sites are cut off from 20 s before the measurement to its end. */
     int lostSiteCount;

@@ -1,6 +1,7 @@
 package io.edgetopk.benchmarks.wan;
 
 import io.edgetopk.benchmarks.wan.traffic.TrafficSpec.ExtraKeys;
+import io.edgetopk.simulator.network.DatagramFaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,8 +39,27 @@ final class Scenarios {
             define("links", "flash-crowd-300ms", FLASH_CROWD, SLOW_LINKS),
             define("links", "drifting-80-300ms", DRIFTING, MIXED_LINKS),
             define("links", "drifting-few-600ms", DRIFTING, s -> s.distantSiteCount = 4),
-            define("links", "drifting-loss", DRIFTING, s -> s.lossRate = 0.01),
-            define("links", "drifting-300ms-loss", DRIFTING, SLOW_LINKS, s -> s.lossRate = 0.01),
+            define("loss", "drifting-loss", DRIFTING, lose(0.01, 0)),
+            define("loss", "drifting-300ms-loss", DRIFTING, SLOW_LINKS, lose(0.01, 0)),
+            define("loss", "flash-crowd-loss", FLASH_CROWD, lose(0.01, 0)),
+            define("loss", "flash-crowd-300ms-loss", FLASH_CROWD, SLOW_LINKS, lose(0.01, 0)),
+            define("loss", "drifting-loss-5", DRIFTING, lose(0.05, 0)),
+            define("loss", "drifting-300ms-loss-5", DRIFTING, SLOW_LINKS, lose(0.05, 0)),
+            define("loss", "flash-crowd-loss-5", FLASH_CROWD, lose(0.05, 0)),
+            define("loss", "flash-crowd-300ms-loss-5", FLASH_CROWD, SLOW_LINKS, lose(0.05, 0)),
+            define("paths", "drifting-bursts-100ms", DRIFTING, lose(0.01, 100)),
+            define("paths", "drifting-bursts-500ms", DRIFTING, lose(0.01, 500)),
+            define(
+                    "paths",
+                    "drifting-600ms-loss",
+                    DRIFTING,
+                    lose(0.01, 0),
+                    s -> s.minRoundTripMs = s.maxRoundTripMs = 600),
+            define("paths", "drifting-reordered", DRIFTING, s -> {
+                s.datagramFaults = new DatagramFaults(false, false, 0.05, 0.05, 100_000);
+                s.addressChangeSeconds = 120;
+            }),
+            define("paths", "regional-udp-blocked", s -> s.datagramFaults = DatagramFaults.BLOCKED),
             define("full-scale", "minutes-1-5", YOUNG, MIXED_LINKS, measure(60, 240)),
             define("full-scale", "minutes-5-10", YOUNG, DRIFTING, MIXED_LINKS, measure(300, 300)),
             define("full-scale", "minutes-12-15", DRIFTING, FLASH_CROWD, MIXED_LINKS, measure(240, 180), s -> {
@@ -108,6 +128,13 @@ final class Scenarios {
     @SafeVarargs
     private static Definition define(String group, String name, Consumer<Scenario>... changes) {
         return new Definition(group, name, List.of(changes));
+    }
+
+    private static Consumer<Scenario> lose(double lossRate, int burstMs) {
+        return s -> {
+            s.lossRate = lossRate;
+            s.lossBurstMs = burstMs;
+        };
     }
 
     private static Consumer<Scenario> measure(int warmUpSeconds, int durationSeconds) {
