@@ -7,6 +7,7 @@ import io.edgetopk.client.api.Json;
 import io.edgetopk.coordinator.replication.CommitResult;
 import io.edgetopk.coordinator.replication.Replica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.http.HttpException;
@@ -62,8 +63,12 @@ final class AdminApi {
         long clusterId = body.clusterId() == null
                 ? new SecureRandom().nextLong(1, Long.MAX_VALUE)
                 : parseClusterId(body.clusterId());
+        // A replica that is down is presumed to be of this release, so that it does not keep new sites out.
+        int featureLevel = replica.getPeerReports().values().stream()
+                .mapToInt(peer -> peer.featureLevels().supported())
+                .reduce(FormatVersion.LATEST, Math::min);
         return runCommand(
-                Commands.initialize(clusterId, roster),
+                Commands.initialize(clusterId, roster, featureLevel),
                 "initialized cluster " + HexFormat.of().toHexDigits(clusterId));
     }
 

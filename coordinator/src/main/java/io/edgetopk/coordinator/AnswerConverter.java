@@ -1,6 +1,7 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,6 +32,17 @@ public final class AnswerConverter {
     private static TopK.Site convertSite(Answer.Site site) {
         TopK.SiteState state = TopK.SiteState.valueOf(site.state().name());
         return new TopK.Site(
-                site.id(), site.generation(), site.watermark(), site.stale(), site.reachable(), state, site.lagMs());
+                site.id(),
+                site.generation(),
+                site.watermark(),
+                site.stale(),
+                site.reachable(),
+                state,
+                site.lagMs(),
+                site.first(),
+                site.windowStartMs() == Coverage.NO_WINDOW ? null : Instant.ofEpochMilli(site.windowStartMs()),
+                null,
+                site.forked() ? true : null,
+                site.clockOffsetMs() == 0 ? null : site.clockOffsetMs());
     }
 }

@@ -1,10 +1,10 @@
 package io.edgetopk.coordinator;
 
-import io.edgetopk.coordinator.replication.FeatureLevels;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
@@ -59,6 +59,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     private final AtomicLong queuedBytes = new AtomicLong();
 
     private volatile boolean hasFailed;
+    private volatile int featureLevel = FormatVersion.FIRST;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = Long.MAX_VALUE;
     private long proposalCount;
@@ -80,6 +81,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
         return callAndWait(() -> {
             runStep(nowMs -> protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, nowMs));
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
+            featureLevel = protocol.getFeatureLevel();
             publishState(logIndex, term);
             return protocol.getLastCommandError();
         });
@@ -94,6 +96,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     public void restoreSnapshot(long logIndex, byte[] snapshot) {
         callAndWait(() -> {
             protocol.restoreSnapshot(snapshot);
+            featureLevel = protocol.getFeatureLevel();
             history.resetTo(logIndex, AppliedState.INITIAL.captureNext(protocol, 0));
             return Optional.empty();
         });
@@ -106,16 +109,18 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
 
     @Override
     public int getSupportedFeatureLevel() {
-        return FeatureLevels.INITIAL_LEVEL;
+        return FormatVersion.LATEST;
     }
 
     @Override
     public int getFeatureLevel() {
-        return FeatureLevels.INITIAL_LEVEL;
+        return featureLevel;
     }
 
     @Override
-    public void handleGroupFeatureLevel(int level) {}
+    public void handleGroupFeatureLevel(int level) {
+        submitStep(nowMs -> protocol.handleGroupFeatureLevel(level, nowMs));
+    }
 
     @Override
     public void handleLeadershipChanged(Leadership leadership) {

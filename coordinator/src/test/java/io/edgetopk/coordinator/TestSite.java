@@ -5,9 +5,11 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.SiteSettings;
+import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkClient;
@@ -30,13 +32,18 @@ final class TestSite implements LinkListener, SiteLog, AutoCloseable {
     private final Map<Key, Long> counts = new ConcurrentHashMap<>();
     private final Map<Long, Link> links = new HashMap<>();
     private final LinkClient client;
+    private final long logId;
     private final SiteProtocol protocol;
     private volatile Registration registration;
 
     TestSite(NodeCredentials credentials) throws IOException {
+        logId = credentials.getIdentity().id().hashCode();
         client = new LinkClient(loops, credentials, NodeRole.COORDINATOR, new LinkCounters());
         protocol = new SiteProtocol(
-                new SiteSettings(credentials.getIdentity().id(), 32_000), this, MonotonicClock.getNowMs());
+                new SiteSettings(credentials.getIdentity().id(), 32_000),
+                this,
+                System::currentTimeMillis,
+                MonotonicClock.getNowMs());
         var unused = loops.getNextLoop().scheduleWithFixedDelay(this::handleTimer, 0, 10, TimeUnit.MILLISECONDS);
     }
 
@@ -66,7 +73,7 @@ final class TestSite implements LinkListener, SiteLog, AutoCloseable {
 
     @Override
     public long getLogId() {
-        return 1;
+        return logId;
     }
 
     @Override
@@ -75,8 +82,13 @@ final class TestSite implements LinkListener, SiteLog, AutoCloseable {
     }
 
     @Override
+    public long getWatermark() {
+        return new MapCut(counts).getWatermark();
+    }
+
+    @Override
     public boolean containsHistory(long incarnationId, long watermark) {
-        return incarnationId == getIncarnationId() && watermark <= new MapCut(counts).getWatermark();
+        return incarnationId == getIncarnationId() && watermark <= getWatermark();
     }
 
     @Override
@@ -90,7 +102,7 @@ final class TestSite implements LinkListener, SiteLog, AutoCloseable {
     }
 
     @Override
-    public Cut sealCut() {
+    public Cut sealCut(int rankingId, long windowStartMs) {
         return new MapCut(Map.copyOf(counts));
     }
 
@@ -106,6 +118,7 @@ final class TestSite implements LinkListener, SiteLog, AutoCloseable {
     }
 
     private void performOutput(Output output) {
+        new TaskRunner(protocol, this, MonotonicClock::getNowMs).runTasks(output);
         output.sends().forEach(send -> links.get(send.linkId()).send(send.frame()));
         output.closes().forEach(close -> links.get(close.linkId()).close(close.reason()));
     }

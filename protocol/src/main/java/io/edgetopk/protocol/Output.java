@@ -1,11 +1,17 @@
 package io.edgetopk.protocol;
 
 import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.site.StoreTask;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The work that a protocol step leaves to its driver, which handles the sends before the closes. */
-public record Output(List<Send> sends, List<Close> closes, List<Proposal> proposals, List<Expectation> expectations) {
+/** The work that a protocol step leaves to its driver, which handles the tasks, then the sends, then the closes. */
+public record Output(
+        List<Send> sends,
+        List<Close> closes,
+        List<Proposal> proposals,
+        List<Expectation> expectations,
+        List<StoreTask> tasks) {
     /** One frame to write to a link, in packets that are paced to {@code linkBytesPerSecond}. */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
     public record Send(long linkId, byte[] frame, int linkBytesPerSecond, Delivery delivery) {}
@@ -22,6 +28,15 @@ public record Output(List<Send> sends, List<Close> closes, List<Proposal> propos
 
     /** Returns an empty output whose lists are mutable. */
     public static Output create() {
-        return new Output(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        return new Output(
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+
+    public void addAll(Output other) {
+        sends.addAll(other.sends);
+        closes.addAll(other.closes);
+        proposals.addAll(other.proposals);
+        expectations.addAll(other.expectations);
+        tasks.addAll(other.tasks);
     }
 }

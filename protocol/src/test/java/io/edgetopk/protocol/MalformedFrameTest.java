@@ -33,11 +33,11 @@ class MalformedFrameTest {
     void closesLinkWithAnotherWireVersion() {
         BitWriter hello = new BitWriter();
         hello.writeUnsigned(2); // The type of a hello.
-        hello.writeUnsigned(MessageCodec.WIRE_VERSION + 1);
+        hello.writeUnsigned(FormatVersion.LATEST + 1);
         CoordinatorProtocol coordinator = new CoordinatorProtocol(new CoordinatorSettings(1, false, 1));
         coordinator.handleConnected(5, "s1", 0);
         assertThat(coordinator.handleMessage(5, hello.toByteArray(), 0).closes())
-                .containsExactly(new Output.Close(5, "site s1: malformed frame: wire version=2 must be in 1..1"));
+                .containsExactly(new Output.Close(5, "site s1: malformed frame: wire version=3 must be in 1..2"));
     }
 
     @Test

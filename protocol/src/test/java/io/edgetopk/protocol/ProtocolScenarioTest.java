@@ -260,8 +260,8 @@ class ProtocolScenarioTest {
         cluster.runFor(2000);
         assertThat(cluster.getAnswer().sites())
                 .extracting(Answer.Site::generation)
-                .as("s2 takes its generation from the wall clock, 1,007 s, in units of 10 s")
-                .containsExactly(2, 1, 100);
+                .as("s2 takes its generation from the era, above any that it has had")
+                .containsExactly(2, 1, VersionEra.getMinGeneration(1));
     }
 
     @Test
@@ -280,31 +280,31 @@ class ProtocolScenarioTest {
         for (TestCluster tested : List.of(cluster, limited)) {
             for (TestSite site : tested.sites) {
                 for (int index = 0; index < 3000; index++) {
-                    site.add(String.format("%04d-", index) + "padding".repeat(6), 1);
+                    site.add(String.format("%04d-", index) + "padding".repeat(6) + site.id, 1);
                 }
             }
             tested.runFor(20_000);
         }
-        assertCurrentRanking(cluster, "0000-" + "padding".repeat(6), "0001-" + "padding".repeat(6));
+        assertCurrentRanking(cluster, "0000-" + "padding".repeat(6) + "s0", "0000-" + "padding".repeat(6) + "s1");
         assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
         assertThat(limited.coordinator.getStatistics().trackedEntries()).isLessThanOrEqualTo(600);
     }
 
     @Test
-    void siteWithLargeCertificateHasLongerToReport() {
-        TestCluster limited = new TestCluster(1, new CoordinatorSettings(2, false, 150_000));
+    void siteStaysReachableWhileItChecksALargeCertificate() {
+        TestCluster limited = new TestCluster(2, new CoordinatorSettings(2, false, 300_000));
         limited.checksRestoredReplica = false;
         TestSite site = limited.sites.get(0);
-        addTiedKeys(site, 2500, 8000);
+        limited.sites.forEach(tied -> addTiedKeys(tied, 2500, 8000));
         limited.runFor(90_000);
         assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
 
-        site.delayMs = 1150; // Stands for the time that the site takes to check 19 MB of keys.
+        site.readDelayMs = 5000; // Stands for the time that the site takes to check 19 MB of keys.
         for (int step = 0; step < 60; step++) {
-            limited.runFor(50);
+            limited.runFor(150);
             assertThat(limited.getAnswer().sites()).allMatch(Answer.Site::reachable);
         }
-        limited.disconnect(site);
+        limited.sites.forEach(limited::disconnect);
         limited.runFor(3000);
         assertThat(limited.getAnswer().sites()).noneMatch(Answer.Site::reachable);
     }
@@ -388,8 +388,8 @@ class ProtocolScenarioTest {
 
     @Test
     void abandonsFlatCutOnceLaterCutIsProvable() {
-        for (int index = 0; index < 40_000; index++) {
-            first.add(new UUID(index, new Random(index).nextLong()).toString(), 1);
+        for (int index = 0; index < 120_000; index++) {
+            cluster.sites.get(index % 3).add(new UUID(index, new Random(index).nextLong()).toString(), 1);
         }
         cluster.runFor(6000);
         assertThat(cluster.getAnswer().blockedReason()).isEqualTo(BlockedReason.RESOLVING);

@@ -9,6 +9,9 @@ import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.protocol.site.StoreTask;
+import io.edgetopk.protocol.site.TaskRunner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +63,7 @@ final class TestCluster {
         startEmptyCoordinator();
         commit(Commands.initialize(CLUSTER_ID, List.of()));
         for (int index = 0; index < siteCount; index++) {
-            sites.add(new TestSite("s" + index, nextId++));
+            sites.add(new TestSite("s" + index, nextId++, () -> 1_000_000 + nowMs));
             restart(sites.get(index));
         }
         runFor(1000);
@@ -161,6 +164,8 @@ final class TestCluster {
     }
 
     private void handleSiteOutput(TestSite site, Output output) {
+        new TaskRunner(site.protocol, site, () -> site.readClockMs(nowMs), task -> deferRead(site, task))
+                .runTasks(output);
         assertThat(output.closes()).isEmpty();
         for (Output.Send send : output.sends()) {
             sent.add(new Sent(site, MessageCodec.decode(send.frame()), send.frame().length, nowMs));
@@ -169,6 +174,19 @@ final class TestCluster {
                     0,
                     () -> handleCoordinatorOutput(coordinator.handleMessage(send.linkId(), send.frame(), nowMs)));
         }
+    }
+
+    private boolean deferRead(TestSite site, StoreTask task) {
+        SiteProtocol protocol = site.protocol;
+        if (site.readDelayMs > 0) {
+            schedule(site.readDelayMs, () -> {
+                if (site.protocol == protocol) {
+                    task.run(site);
+                    handleSiteOutput(site, protocol.handleTaskCompleted(task, site.readClockMs(nowMs)));
+                }
+            });
+        }
+        return site.readDelayMs > 0;
     }
 
     private void handleCoordinatorOutput(Output output) {

@@ -1,16 +1,19 @@
 package io.edgetopk.protocol;
 
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.SiteSettings;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** A site of a {@link TestCluster}, with its log in memory. */
 final class TestSite implements SiteLog {
     final String id;
+    private final LongSupplier epochMs;
     final Map<Key, Long> counts = new HashMap<>();
 
     /** Every cut that this log has sealed, by watermark. */
@@ -23,10 +26,13 @@ final class TestSite implements SiteLog {
     long incarnationId;
     long delayMs = 40;
     long clockOffsetMs;
+    long epochOffsetMs;
+    long readDelayMs;
     Registration registration;
     SiteProtocol protocol;
 
-    TestSite(String id, long logId) {
+    TestSite(String id, long logId, LongSupplier epochMs) {
+        this.epochMs = epochMs;
         this.id = id;
         this.logId = logId;
     }
@@ -34,7 +40,8 @@ final class TestSite implements SiteLog {
     void start(long newIncarnationId, long nowMs) {
         endedIncarnations.put(incarnationId, getWatermark());
         incarnationId = newIncarnationId;
-        protocol = new SiteProtocol(new SiteSettings(id, 32_000), this, readClockMs(nowMs));
+        protocol = new SiteProtocol(
+                new SiteSettings(id, 32_000), this, () -> epochMs.getAsLong() + epochOffsetMs, readClockMs(nowMs));
     }
 
     long readClockMs(long clusterTimeMs) {
@@ -45,7 +52,8 @@ final class TestSite implements SiteLog {
         counts.merge(Key.of(key), count, Long::sum);
     }
 
-    long getWatermark() {
+    @Override
+    public long getWatermark() {
         return new MapCut(counts).getWatermark();
     }
 
@@ -75,7 +83,7 @@ final class TestSite implements SiteLog {
     }
 
     @Override
-    public Cut sealCut() {
+    public Cut sealCut(int rankingId, long windowStartMs) {
         MapCut cut = new MapCut(counts);
         cuts.put(cut.getWatermark(), cut);
         return cut;

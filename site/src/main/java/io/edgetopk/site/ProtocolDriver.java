@@ -1,8 +1,10 @@
 package io.edgetopk.site;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
 import java.util.LinkedHashMap;
@@ -20,6 +22,7 @@ final class ProtocolDriver implements LinkListener {
 
     private final SiteProtocol protocol;
     private final SiteLog log;
+    private final TaskRunner tasks;
     private final LinkInbox inbox;
     private final RelayConnector relay;
     private final int replicaCount;
@@ -42,6 +45,7 @@ final class ProtocolDriver implements LinkListener {
     ProtocolDriver(SiteProtocol protocol, SiteLog log, LinkInbox inbox, RelayConnector relay, int replicaCount) {
         this.protocol = protocol;
         this.log = log;
+        tasks = new TaskRunner(protocol, log, SiteWriter::getNowMs);
         this.inbox = inbox;
         this.relay = relay;
         this.replicaCount = replicaCount;
@@ -103,6 +107,7 @@ final class ProtocolDriver implements LinkListener {
     }
 
     private void handleOutput(Output output) {
+        tasks.runTasks(output);
         for (Output.Send send : output.sends()) {
             Link link = links.get(send.linkId());
             if (link != null) {
@@ -120,7 +125,7 @@ final class ProtocolDriver implements LinkListener {
 
     private void updateStatus(@Nullable Link leader) {
         var current = new Status(
-                log.getRegistration().map(SiteLog.Registration::clusterId),
+                log.getRegistration().map(Registration::clusterId),
                 leader == null ? null : leader.getPeer().id(),
                 leader != null && leader.isRelayed(),
                 protocol.getCoordinatorRefusal().orElse(null));

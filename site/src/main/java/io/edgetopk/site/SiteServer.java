@@ -177,7 +177,7 @@ public final class SiteServer {
 
     private void runWriter(SiteStore store, Committer committer, CoordinatorLinks links) throws InterruptedException {
         LOG.info("Opened {} at watermark={}", settings.dataDirectory(), store.getWatermark());
-        var protocol = new SiteProtocol(settings.protocol(), store, SiteWriter.getNowMs());
+        var protocol = new SiteProtocol(settings.protocol(), store, System::currentTimeMillis, SiteWriter.getNowMs());
         ProtocolDriver driver = links.createDriver(protocol, store);
         var writer = new SiteWriter(store, committer, queue, driver, wakeup);
         var started = new SiteMonitor(siteId, store.getLogId(), queue, writer, driver, wan);

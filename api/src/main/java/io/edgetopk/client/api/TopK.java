@@ -72,6 +72,8 @@ public record TopK(
      * @param first the position of the first event that the ranking covers, starting at 1
      * @param windowStart earlier events are not counted; null for a ranking over all time
      * @param mergedInto the site that has taken over the counts of this retired site, or null
+     * @param forked true if a second process of the site has acknowledged events that are not counted; otherwise null
+     * @param clockOffsetMs the site's wall clock minus the leader's, or null if they differ by at most 2 s
      */
     public record Site(
             String id,
@@ -83,7 +85,9 @@ public record TopK(
             long lagMs,
             long first,
             @Nullable Instant windowStart,
-            @Nullable String mergedInto) {
+            @Nullable String mergedInto,
+            @Nullable Boolean forked,
+            @Nullable Long clockOffsetMs) {
 
         public Site {
             first = Math.max(first, 1); // A 0.1 coordinator omits the field.
@@ -98,7 +102,7 @@ public record TopK(
                 boolean reachable,
                 SiteState state,
                 long lagMs) {
-            this(id, generation, watermark, stale, reachable, state, lagMs, 1, null, null);
+            this(id, generation, watermark, stale, reachable, state, lagMs, 1, null, null, null, null);
         }
     }
 }

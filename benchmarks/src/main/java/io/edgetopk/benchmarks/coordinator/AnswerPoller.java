@@ -5,6 +5,7 @@ import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import java.io.IOException;
 import java.time.Duration;
@@ -152,7 +153,9 @@ final class AnswerPoller implements AutoCloseable {
                         Answer.SiteState.ACTIVE,
                         site.lagMs(),
                         false,
-                        0))
+                        0,
+                        1,
+                        Coverage.NO_WINDOW))
                 .toList();
         TopK.BlockedReason reason = answer.blockedReason();
         return new Answer(

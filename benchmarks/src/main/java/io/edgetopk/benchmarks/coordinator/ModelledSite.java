@@ -1,7 +1,10 @@
 package io.edgetopk.benchmarks.coordinator;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.protocol.site.SiteSettings;
+import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
 import java.util.HashMap;
@@ -10,10 +13,12 @@ import java.util.Map;
 /** Drives the production site protocol over real links. All calls come from one I/O thread. */
 final class ModelledSite implements LinkListener {
     private final SiteProtocol protocol;
+    private final TaskRunner tasks;
     private final Map<Long, Link> links = new HashMap<>();
 
-    ModelledSite(SiteProtocol protocol) {
-        this.protocol = protocol;
+    ModelledSite(SiteSettings settings, SiteLog log) {
+        protocol = new SiteProtocol(settings, log, System::currentTimeMillis, getNowMs());
+        tasks = new TaskRunner(protocol, log, ModelledSite::getNowMs);
     }
 
     static long getNowMs() {
@@ -44,6 +49,7 @@ final class ModelledSite implements LinkListener {
     }
 
     private void performOutput(Output output) {
+        tasks.runTasks(output);
         for (Link link : links.values()) {
             output.sends().stream()
                     .filter(send -> send.linkId() == link.getId())

@@ -3,7 +3,6 @@ package io.edgetopk.benchmarks.coordinator;
 import io.edgetopk.benchmarks.wan.AnswerMonitor;
 import io.edgetopk.benchmarks.wan.ModelledLog;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
-import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.SiteSettings;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.link.LinkClient;
@@ -70,7 +69,7 @@ final class SiteFleet implements AutoCloseable {
                 List<ModelledSite> sites = new ArrayList<>();
                 for (int index = firstIndex; index < logs.size(); index += THREAD_COUNT) {
                     var settings = new SiteSettings(getSiteId(index), LINK_BYTES_PER_SECOND);
-                    var site = new ModelledSite(new SiteProtocol(settings, logs.get(index), ModelledSite.getNowMs()));
+                    var site = new ModelledSite(settings, logs.get(index));
                     sites.add(site);
                     for (ReplicaProcess replica : replicas) {
                         clients.get(index).connectPersistently(replica.getSiteAddress(), site);

@@ -5,6 +5,7 @@ import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -124,7 +125,7 @@ public final class ModelledLog implements SiteLog {
 
     /** Sites on several threads may share one model, which is not thread-safe. */
     @Override
-    public Cut sealCut() {
+    public Cut sealCut(int rankingId, long windowStartMs) {
         synchronized (traffic) {
             return advanceAndSeal();
         }
@@ -152,6 +153,11 @@ public final class ModelledLog implements SiteLog {
     @Override
     public long getIncarnationId() {
         return ~getLogId();
+    }
+
+    @Override
+    public long getWatermark() {
+        return traffic.getWatermark(site);
     }
 
     @Override

@@ -61,7 +61,8 @@ class RankingTrendTest {
     @Test
     void lowersACountAndKeepsTheEventRateWhenTheWindowMoves() {
         addExactAnswer(0, 100, createSite(1, 100, 0));
-        var moved = new TopK.Site("s1", 1, 150, false, true, TopK.SiteState.ACTIVE, 0, 1, Instant.EPOCH, null);
+        var moved =
+                new TopK.Site("s1", 1, 150, false, true, TopK.SiteState.ACTIVE, 0, 1, Instant.EPOCH, null, null, null);
         assertThat(addExactAnswer(1000, 60, moved).countMin()).isEqualTo(60);
         assertThat(trend.findKeyRate("/a")).isEmpty();
         assertThat(trend.findEventRate()).contains(new RateBounds(50, 50));

@@ -123,6 +123,10 @@ public final class BitReader {
         return (int) (-position & 7);
     }
 
+    public void skipToByteBoundary() {
+        readAligned(0);
+    }
+
     /** Checks that only padding remains. */
     public void checkEnd() {
         checkRange("trailing byte count", getRemainingBits() / Byte.SIZE, 0, 0);

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Coverage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,8 @@ public record Answer(
      * @param lagMs upper bound on the age of the watermark when the version was made, or -1 if it is unknown
      * @param forked true if a second process of the site has acknowledged events that the counted log lacks
      * @param clockOffsetMs the site's wall clock minus the leader's, or 0 if they agree
+     * @param first the position of the first event that the ranking covers
+     * @param windowStartMs earlier events are not counted; {@link Coverage#NO_WINDOW} for a ranking over all time
      */
     public record Site(
             String id,
@@ -64,5 +67,7 @@ public record Answer(
             SiteState state,
             long lagMs,
             boolean forked,
-            long clockOffsetMs) {}
+            long clockOffsetMs,
+            long first,
+            long windowStartMs) {}
 }

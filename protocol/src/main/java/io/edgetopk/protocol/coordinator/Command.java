@@ -1,6 +1,9 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
 
 /** An entry of the replicated log. */
@@ -13,6 +16,11 @@ sealed interface Command {
     record Retire(String siteId) implements Command {}
 
     record Reset(String siteId) implements Command {}
+
+    /** Creates a ranking, or changes its {@code k} and {@code exactCounts}. */
+    record PutRanking(String name, RankingDefinition definition) implements Command {}
+
+    record DeleteRanking(String name) implements Command {}
 
     /**
      * What the leader has learned from the sites. It takes effect only in {@code term}, whose clock its times use, and
@@ -28,8 +36,20 @@ sealed interface Command {
         String siteId();
     }
 
-    /** A site has connected. */
-    record Open(String siteId, long clusterId, int generation, long logId) implements Update {}
+    /**
+     * A site has connected.
+     *
+     * @param catalog the site's, if it is newer than the cluster's; otherwise the initial one
+     */
+    record Open(
+            String siteId,
+            long clusterId,
+            int generation,
+            long logId,
+            int wireVersion,
+            int versionEra,
+            RankingCatalog catalog)
+            implements Update {}
 
     /**
      * A site's next certificate. It includes the plans that the site adopted, so plans need no entry of their own.
@@ -55,4 +75,8 @@ sealed interface Command {
     record MarkLogLost(String siteId, int generation) implements Update {}
 
     record SetReachable(String siteId, boolean reachable) implements Update {}
+
+    record MarkForked(String siteId, int generation) implements Update {}
+
+    record SetStatus(String siteId, SiteStatus status) implements Update {}
 }

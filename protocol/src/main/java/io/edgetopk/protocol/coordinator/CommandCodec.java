@@ -1,50 +1,63 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Command.Barrier;
 import io.edgetopk.protocol.coordinator.Command.Batch;
 import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.coordinator.Command.DeleteRanking;
 import io.edgetopk.protocol.coordinator.Command.Initialize;
+import io.edgetopk.protocol.coordinator.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.Command.Open;
+import io.edgetopk.protocol.coordinator.Command.PutRanking;
 import io.edgetopk.protocol.coordinator.Command.Reset;
 import io.edgetopk.protocol.coordinator.Command.Retire;
 import io.edgetopk.protocol.coordinator.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.message.ReportCodec;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 
-/** The format of replicated log entries. */
+/** The format of replicated log entries. Declaration order is part of it, in both enums. */
 final class CommandCodec {
-    private static final int FORMAT_VERSION = 1;
+    /** A command and the version of its encoding, to which applying it raises the cluster's feature level. */
+    record Decoded(Command command, int formatVersion) {}
 
     private enum CommandType {
         BARRIER,
         BATCH,
         INITIALIZE,
         RETIRE,
-        RESET
+        RESET,
+        PUT_RANKING,
+        DELETE_RANKING
     }
 
     private enum UpdateType {
         CERTIFY,
         OPEN,
         MARK_LOG_LOST,
-        SET_REACHABLE
+        SET_REACHABLE,
+        MARK_FORKED,
+        SET_STATUS
     }
 
     private CommandCodec() {}
 
-    static byte[] encode(Command command) {
+    static byte[] encode(Command command, int version) {
         BitWriter writer = new BitWriter();
-        writer.writeUnsigned(FORMAT_VERSION);
+        writer.writeUnsigned(version);
         if (command instanceof Batch batch) {
             writer.writeEnum(CommandType.BATCH);
             writer.writeUnsigned(batch.term());
             writer.writeUnsigned(batch.number());
             writeSettings(writer, batch.settings());
             writer.writeBoolean(batch.defersVerification());
-            writer.writeList(batch.updates(), update -> writeUpdate(writer, update));
+            writer.writeList(batch.updates(), update -> writeUpdate(writer, update, version));
         } else if (command instanceof Initialize initialize) {
             writer.writeEnum(CommandType.INITIALIZE);
             writer.writeLong(initialize.clusterId());
@@ -55,6 +68,13 @@ final class CommandCodec {
         } else if (command instanceof Reset reset) {
             writer.writeEnum(CommandType.RESET);
             writer.writeString(reset.siteId());
+        } else if (command instanceof PutRanking put) {
+            writer.writeEnum(CommandType.PUT_RANKING);
+            writer.writeString(put.name());
+            put.definition().write(writer);
+        } else if (command instanceof DeleteRanking delete) {
+            writer.writeEnum(CommandType.DELETE_RANKING);
+            writer.writeString(delete.name());
         } else if (command instanceof Barrier barrier) {
             writer.writeEnum(CommandType.BARRIER);
             writer.writeBoolean(barrier.afterRestart());
@@ -62,10 +82,10 @@ final class CommandCodec {
         return writer.toByteArray();
     }
 
-    static Command decode(byte[] bytes) {
+    static Decoded decode(byte[] bytes) {
         BitReader reader = new BitReader(bytes);
-        reader.readInt("log entry format version", FORMAT_VERSION, FORMAT_VERSION);
-        return switch (reader.readEnum(CommandType.class)) {
+        int version = reader.readInt("log entry format version", FormatVersion.FIRST, FormatVersion.LATEST);
+        Command command = switch (reader.readEnum(CommandType.class)) {
             case BARRIER -> new Barrier(reader.readBoolean());
             case BATCH ->
                 new Batch(
@@ -73,16 +93,19 @@ final class CommandCodec {
                         reader.readUnsigned(),
                         readSettings(reader),
                         reader.readBoolean(),
-                        reader.readList(() -> readUpdate(reader)));
+                        reader.readList(() -> readUpdate(reader, version)));
             case INITIALIZE -> new Initialize(reader.readLong(), reader.readList(reader::readString));
             case RETIRE -> new Retire(reader.readString());
             case RESET -> new Reset(reader.readString());
+            case PUT_RANKING -> new PutRanking(reader.readString(), RankingDefinition.read(reader));
+            case DELETE_RANKING -> new DeleteRanking(reader.readString());
         };
+        return new Decoded(command, version);
     }
 
     static int getEncodedLength(Update update) {
         BitWriter writer = new BitWriter();
-        writeUpdate(writer, update);
+        writeUpdate(writer, update, FormatVersion.LATEST);
         return writer.getByteCount();
     }
 
@@ -96,11 +119,15 @@ final class CommandCodec {
         return new CoordinatorSettings(reader.readInt("k"), reader.readBoolean(), reader.readInt("maxTrackedEntries"));
     }
 
-    private static void writeUpdate(BitWriter writer, Update update) {
+    private static void writeUpdate(BitWriter writer, Update update, int version) {
         writer.writeString(update.siteId());
         if (update instanceof Certify certify) {
             writer.writeEnum(UpdateType.CERTIFY);
             writer.writeUnsigned(certify.generation());
+            if (version > 1) {
+                writer.writeUnsigned(certify.rankingId());
+                writer.writeUnsigned(certify.formatVersion());
+            }
             MessageCodec.writeStreamId(writer, certify.streamId());
             writer.writeUnsigned(certify.sequence());
             writer.writeLong(certify.sealedAtMs());
@@ -111,32 +138,53 @@ final class CommandCodec {
             writer.writeLong(open.clusterId());
             writer.writeUnsigned(open.generation());
             writer.writeLong(open.logId());
+            if (version > 1) {
+                writer.writeUnsigned(open.wireVersion());
+                writer.writeUnsigned(open.versionEra());
+                open.catalog().write(writer);
+            }
         } else if (update instanceof MarkLogLost lost) {
             writer.writeEnum(UpdateType.MARK_LOG_LOST);
             writer.writeUnsigned(lost.generation());
         } else if (update instanceof SetReachable change) {
             writer.writeEnum(UpdateType.SET_REACHABLE);
             writer.writeBoolean(change.reachable());
+        } else if (update instanceof MarkForked forked) {
+            writer.writeEnum(UpdateType.MARK_FORKED);
+            writer.writeUnsigned(forked.generation());
+        } else if (update instanceof SetStatus change) {
+            writer.writeEnum(UpdateType.SET_STATUS);
+            ReportCodec.writeStatus(writer, change.status());
         }
     }
 
-    private static Update readUpdate(BitReader reader) {
+    private static Update readUpdate(BitReader reader, int version) {
         String siteId = reader.readString();
         return switch (reader.readEnum(UpdateType.class)) {
             case CERTIFY ->
                 new Certify(
                         siteId,
                         reader.readInt("generation"),
-                        0,
-                        1,
+                        version > 1 ? reader.readInt("rankingId") : RankingCatalog.BUILT_IN_ID,
+                        version > 1 ? reader.readInt("formatVersion", 1, version) : 1,
                         MessageCodec.readStreamId(reader),
                         reader.readUnsigned(),
                         reader.readLong(),
                         reader.readList(reader::readBytes),
                         reader.readBytes());
-            case OPEN -> new Open(siteId, reader.readLong(), reader.readInt("generation"), reader.readLong());
+            case OPEN ->
+                new Open(
+                        siteId,
+                        reader.readLong(),
+                        reader.readInt("generation"),
+                        reader.readLong(),
+                        version > 1 ? reader.readInt("wireVersion", 1, version) : 1,
+                        version > 1 ? reader.readInt("versionEra") : 0,
+                        version > 1 ? RankingCatalog.read(reader) : RankingCatalog.INITIAL);
             case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));
             case SET_REACHABLE -> new SetReachable(siteId, reader.readBoolean());
+            case MARK_FORKED -> new MarkForked(siteId, reader.readInt("generation"));
+            case SET_STATUS -> new SetStatus(siteId, ReportCodec.readStatus(reader));
         };
     }
 }

@@ -1,14 +1,16 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
 
-/** The commands that any replica may append to the replicated log. */
+/** The commands that any replica may append to the replicated log, each in the oldest format that has it. */
 public final class Commands {
     private Commands() {}
 
     /** A replica that has applied this command has an answer at least as new as any that was read before it. */
     public static byte[] barrier() {
-        return CommandCodec.encode(new Command.Barrier(false));
+        return CommandCodec.encode(new Command.Barrier(false), FormatVersion.FIRST);
     }
 
     /**
@@ -16,7 +18,7 @@ public final class Commands {
      * idle links to it are dead, so the leader tells them to probe their links.
      */
     public static byte[] barrierAfterRestart() {
-        return CommandCodec.encode(new Command.Barrier(true));
+        return CommandCodec.encode(new Command.Barrier(true), FormatVersion.FIRST);
     }
 
     /**
@@ -26,16 +28,31 @@ public final class Commands {
      * @param roster sites that must report before the first answer; empty for a new cluster
      */
     public static byte[] initialize(long clusterId, List<String> roster) {
-        return CommandCodec.encode(new Command.Initialize(clusterId, roster));
+        return initialize(clusterId, roster, FormatVersion.LATEST);
+    }
+
+    /** Forms the cluster at {@code featureLevel}, which every replica must support. */
+    public static byte[] initialize(long clusterId, List<String> roster, int featureLevel) {
+        return CommandCodec.encode(new Command.Initialize(clusterId, roster), featureLevel);
     }
 
     /** Stops treating an unreachable site as a fault. Its last certificate stays in the sum. */
     public static byte[] retire(String siteId) {
-        return CommandCodec.encode(new Command.Retire(siteId));
+        return CommandCodec.encode(new Command.Retire(siteId), FormatVersion.FIRST);
     }
 
     /** Drops a site's certificate and starts its next generation, with whichever log connects next. */
     public static byte[] reset(String siteId) {
-        return CommandCodec.encode(new Command.Reset(siteId));
+        return CommandCodec.encode(new Command.Reset(siteId), FormatVersion.FIRST);
+    }
+
+    /** Creates a ranking, or changes its {@code k} and {@code exactCounts}. The cluster must be at feature level 2. */
+    public static byte[] putRanking(String name, RankingDefinition definition) {
+        return CommandCodec.encode(new Command.PutRanking(name, definition), 2);
+    }
+
+    /** Deletes a ranking and its data on every node. The cluster must be at feature level 2. */
+    public static byte[] deleteRanking(String name) {
+        return CommandCodec.encode(new Command.DeleteRanking(name), 2);
     }
 }

@@ -1,16 +1,24 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.Command.Batch;
+import io.edgetopk.protocol.coordinator.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
+import io.edgetopk.protocol.message.Message.ForkCheck;
+import io.edgetopk.protocol.message.Message.ForkFound;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,8 +27,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +43,10 @@ import org.jspecify.annotations.Nullable;
  * current only after a {@link Commands#barrier()} that was submitted after the read arrived.
  */
 public final class CoordinatorProtocol implements LinkProtocol {
+    /** What a site may send after its hello. */
+    private static final Set<Class<?>> SESSION_MESSAGES =
+            Set.of(Report.class, Resumed.class, Probe.class, ForkCheck.class, ForkFound.class);
+
     private final CoordinatorSettings settings;
 
     /** The authenticated site of each open link. */
@@ -41,7 +57,10 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     private ReplicatedState state = new ReplicatedState();
     private @Nullable Leader leader;
-    private @Nullable ProposalQueue queue;
+
+    /** That of the last term in which this replica led. Its batch numbers continue if the same term is announced twice. */
+    private @Nullable Batcher batcher;
+
     private @Nullable String lastCommandError;
     private long knownTerm;
     private String knownLeaderId = "";
@@ -66,7 +85,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             String siteId = siteIds.get(linkId);
             try {
                 if (siteId != null) {
-                    dispatch(linkId, siteId, MessageCodec.decode(frame), nowMs, output);
+                    dispatch(linkId, siteId, frame, nowMs, output);
                 }
             } catch (MalformedDataException exception) {
                 String reason = "site " + siteId + ": malformed frame: " + exception.getMessage();
@@ -97,8 +116,8 @@ public final class CoordinatorProtocol implements LinkProtocol {
         leader = null;
         return runStep(nowMs, output -> {
             if (isSelf) {
-                queue = new ProposalQueue(term, queue == null ? 0 : queue.getBatchNumber(), settings);
-                leader = new Leader(state, links, queue, nowMs);
+                batcher = new Batcher(state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, nowMs);
+                leader = new Leader(state, links, batcher, nowMs, output);
             } else {
                 links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));
             }
@@ -107,23 +126,37 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     /** Call when a proposal has failed or timed out. It is proposed again, and takes effect at most once. */
     public Output handleProposalFailed(long nowMs) {
-        if (leader != null) {
-            leader.handleProposalFailed(nowMs);
+        if (batcher != null) {
+            batcher.handleFailure(nowMs);
         }
         return Output.create();
     }
 
+    /** Call with a feature level that every replica supports. If this one leads, it raises the cluster's level to that. */
+    public Output handleGroupFeatureLevel(int level, long nowMs) {
+        if (leader != null && batcher != null) {
+            batcher.raiseFormatVersion(Math.min(level, FormatVersion.LATEST), nowMs);
+        }
+        return Output.create();
+    }
+
+    public int getFeatureLevel() {
+        return state.featureLevel;
+    }
+
     /** Applies the next committed entry. */
     public Output handleCommitted(Stamp stamp, byte[] commandBytes, long nowMs) {
-        Command command = CommandCodec.decode(commandBytes);
-        ReplicatedState.Result result = state.apply(stamp, command);
+        CommandCodec.Decoded decoded = CommandCodec.decode(commandBytes);
+        ReplicatedState.Result result = state.apply(stamp, decoded.command(), decoded.formatVersion());
         lastCommandError = result.error();
         Output output =
                 stamp.term() > knownTerm ? handleLeaderChanged(stamp.term(), null, false, nowMs) : Output.create();
         if (leader != null) {
-            leader.handleCommitted(command, result, nowMs, output);
+            leader.handleCommitted(stamp, decoded.command(), result, nowMs, output);
+        } else if (decoded.command() instanceof Batch batch) {
+            probeUnreachableSites(batch, output);
         }
-        finishStep(nowMs, output);
+        removeClosedLinks(output);
         return output;
     }
 
@@ -132,12 +165,24 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return Optional.ofNullable(lastCommandError);
     }
 
+    /** Returns the rankings by name. */
+    public SortedMap<String, RankingView> getRankings() {
+        SortedMap<String, RankingView> views = new TreeMap<>();
+        for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
+            views.put(
+                    entry.name(),
+                    RankingView.capture(state.rankings.get(entry.id()), state.rankings.getDefinition(entry)));
+        }
+        return views;
+    }
+
+    /** Returns the answer of the ranking {@code default}. */
     public Optional<Answer> getAnswer() {
-        return Optional.ofNullable(state.ranking.publication.getAnswer());
+        return findRanking(RankingDefinition.DEFAULT_NAME).map(ranking -> ranking.publication.getAnswer());
     }
 
     public Optional<Answer> getReachableAnswer() {
-        return Optional.ofNullable(state.ranking.reachablePublication.getAnswer());
+        return findRanking(RankingDefinition.DEFAULT_NAME).map(ranking -> ranking.reachablePublication.getAnswer());
     }
 
     /**
@@ -145,7 +190,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
      * entry. Until then a barrier changes nothing, so a driver may prove in another way that the state is current.
      */
     public long getAnswerExpiryMs() {
-        return state.getNextExpiryMs();
+        return state.rankings.getNextExpiryMs();
     }
 
     /** Returns why there is no answer yet. */
@@ -153,18 +198,17 @@ public final class CoordinatorProtocol implements LinkProtocol {
         if (state.clusterId == 0) {
             return "the cluster is not initialized: run 'edgetopk init'";
         }
-        List<String> awaited = state.sites.values().stream()
-                .filter(site -> site.awaited)
-                .map(site -> site.id)
-                .toList();
+        List<String> awaited = state.sites.getAwaitedIds();
         return awaited.isEmpty()
                 ? "the first ranking is not proved yet"
                 : "these sites of the roster have not reported yet: " + String.join(", ", awaited);
     }
 
     /** Returns the committed certificate of a registered site. */
-    public Optional<Certificate> getCertificate(String siteId) {
-        return Optional.ofNullable(state.ranking.sites.get(siteId)).map(site -> site.certificate);
+    public Optional<Certificate> getCertificate(String rankingName, String siteId) {
+        return findRanking(rankingName)
+                .map(ranking -> ranking.sites.get(siteId))
+                .map(site -> site.certificate);
     }
 
     public OptionalLong getClusterId() {
@@ -172,10 +216,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     public ProtocolStatistics getStatistics() {
-        int watchedKeys = state.ranking.getWatchedKeyCount();
+        long entryCount = state.rankings.getEntryCount();
+        int watchedKeyCount = state.rankings.getAll().stream()
+                .mapToInt(RankingState::getWatchedKeyCount)
+                .sum();
         return leader == null
-                ? new ProtocolStatistics(0, state.getEntryCount(), watchedKeys, 0, 0)
-                : leader.getStatistics(watchedKeys);
+                ? new ProtocolStatistics(0, entryCount, watchedKeyCount, 0, 0)
+                : leader.getStatistics(entryCount, watchedKeyCount);
     }
 
     public byte[] createSnapshot() {
@@ -199,45 +246,57 @@ public final class CoordinatorProtocol implements LinkProtocol {
         leader = null;
     }
 
-    private Output runStep(long nowMs, Consumer<Output> step) {
-        Output output = Output.create();
-        if (leader != null) {
-            leader.beginStep(nowMs, output);
-        }
-        step.accept(output);
-        finishStep(nowMs, output);
-        return output;
+    private Optional<RankingState> findRanking(String name) {
+        return state.rankings.catalog.findEntry(name).map(entry -> state.rankings.get(entry.id()));
     }
 
-    private void finishStep(long nowMs, Output output) {
+    private Output runStep(long nowMs, Consumer<Output> step) {
+        Output output = Output.create();
+        step.accept(output);
         if (leader != null) {
             leader.runDueWork(nowMs, output);
         }
+        removeClosedLinks(output);
+        return output;
+    }
+
+    private void removeClosedLinks(Output output) {
         output.closes().forEach(close -> removeLink(close.linkId()));
     }
 
-    private void dispatch(long linkId, String siteId, Message message, long nowMs, Output output) {
-        SiteLink link = links.get(linkId);
-        if (message instanceof Hello hello) {
-            handleHello(new SiteLink(linkId, siteId, hello), output);
-        } else if (link == null
-                || !(message instanceof Report || message instanceof Resumed || message instanceof Probe)) {
-            throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
-        } else if (leader != null && message instanceof Report report) {
-            leader.handleReport(link, report, nowMs, output);
-        } else if (leader != null && message instanceof Resumed resumed) {
-            leader.handleResumed(link, resumed);
+    /** A site that reports in datagrams gets no acknowledgements, so only a follower can tell it that they are lost. */
+    private void probeUnreachableSites(Batch batch, Output output) {
+        Set<String> unreachableIds = batch.updates().stream()
+                .filter(update -> update instanceof SetReachable change && !change.reachable())
+                .map(Update::siteId)
+                .collect(Collectors.toSet());
+        if (!unreachableIds.isEmpty()) {
+            links.values().stream()
+                    .filter(link -> unreachableIds.contains(link.siteId()))
+                    .forEach(link -> link.send(new Probe(), output));
         }
     }
 
-    private void handleHello(SiteLink link, Output output) {
-        if (link.hello().logId() == 0 || link.hello().streamId().incarnationId() == 0) {
+    private void dispatch(long linkId, String siteId, byte[] frame, long nowMs, Output output) {
+        SiteLink link = links.get(linkId);
+        Message message = MessageCodec.decode(frame, link == null ? FormatVersion.LATEST : link.getWireVersion());
+        if (message instanceof Hello hello) {
+            handleHello(new SiteLink(linkId, siteId, hello), nowMs, output);
+        } else if (link == null || !SESSION_MESSAGES.contains(message.getClass())) {
+            throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
+        } else if (leader != null) {
+            leader.handleMessage(link, message, nowMs, output);
+        }
+    }
+
+    private void handleHello(SiteLink link, long nowMs, Output output) {
+        if (link.hello().logId() == 0 || link.hello().incarnationId() == 0) {
             throw new MalformedDataException("logId and incarnationId must not be 0");
         }
         links.remove(link.id());
         links.put(link.id(), link);
         if (leader != null) {
-            leader.handleHello(link, output);
+            leader.handleHello(link, nowMs, output);
         }
     }
 

@@ -3,22 +3,30 @@ package io.edgetopk.protocol.coordinator;
 /**
  * Limits the rate of all sites' reports to what the replicated log takes. Thousands of links together are faster than
  * the log, and without a limit a burst of new keys queues until every session is closed (journal/flow-control.md).
+ *
+ * <p>Each change costs one message a site, so a site's limit is always a power of two.
  */
 final class FlowController {
-    private static final double MAX_BYTES_PER_SECOND = 8e6;
-    private static final double MIN_BYTES_PER_SECOND = MAX_BYTES_PER_SECOND / 16;
-    private static final double GROWTH_PER_TICK = 1.2;
+    /** About what one core decodes. */
+    private static final int MAX_BYTES_PER_SECOND = 1 << 23;
 
-    private double bytesPerSecond = MAX_BYTES_PER_SECOND;
+    private static final int MAX_HALVING_COUNT = 5;
+
+    /** The rate doubles after this many ticks in a row without a backlog. */
+    private static final int RECOVERY_TICKS = 4;
+
+    private int halvingCount;
+    private int clearTickCount;
 
     /** {@code hasBacklog} is true if the reports of the tick that has ended are still queued. */
     void handleTick(boolean hasBacklog) {
-        bytesPerSecond = hasBacklog
-                ? Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond / 2)
-                : Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * GROWTH_PER_TICK);
+        clearTickCount = hasBacklog ? 0 : (clearTickCount + 1) % RECOVERY_TICKS;
+        if (clearTickCount == 0) {
+            halvingCount = hasBacklog ? Math.min(MAX_HALVING_COUNT, halvingCount + 1) : Math.max(0, halvingCount - 1);
+        }
     }
 
     int getSiteBytesPerSecond(int siteCount) {
-        return (int) (bytesPerSecond / Math.max(1, siteCount));
+        return (MAX_BYTES_PER_SECOND >> halvingCount) / Integer.highestOneBit(Math.max(1, siteCount));
     }
 }

@@ -1,179 +1,155 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.Command.Barrier;
+import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.coordinator.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.Command.Open;
+import io.edgetopk.protocol.coordinator.Command.Reset;
+import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.ForkCheck;
+import io.edgetopk.protocol.message.Message.ForkFound;
 import io.edgetopk.protocol.message.Message.Probe;
-import io.edgetopk.protocol.message.Message.Refusal;
+import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One term of leadership: opens sessions, collects reports into batches, and sends the planner's targets.
+ * One term of leadership. It holds the sessions, and routes each event to the class that has the job: {@link Admission}
+ * opens sessions, {@link Batcher} proposes reports, {@link PlanDispatcher} sends plans, {@link TickSchedule} and {@link
+ * FlowController} pace the sites, and {@link ReachabilityMonitor} flags those that are overdue.
  *
- * <p>Nothing here is replicated and nothing here can make an answer wrong.
+ * <p>Nothing here is replicated, and nothing here can make an answer wrong.
  */
 final class Leader {
     private static final long SCAN_INTERVAL_MS = 100;
 
-    /** This many updates are applied ahead of their batch's time, while the reports of distant sites are in flight. */
-    private static final int EARLY_BATCH_UPDATES = 500;
-
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
     private static final long SESSION_TIMEOUT_MS = 10_000;
 
-    /** With this many updates a site uncommitted, the log has stalled, and sites that report are disconnected. */
-    private static final int MAX_QUEUED_UPDATES_PER_SITE = 32;
+    /** What every session has told its site. When the state's differs, all sessions start again. */
+    private record Announcement(long clusterId, int featureLevel, int versionEra, int catalogVersion) {
+        static Announcement of(ReplicatedState state) {
+            return new Announcement(
+                    state.clusterId, state.featureLevel, state.versionEra, state.rankings.catalog.version());
+        }
+    }
 
     private final ReplicatedState state;
     private final Map<Long, SiteLink> links;
-    private final ProposalQueue queue;
-    private final ReachabilityMonitor reachability;
+    private final Batcher batcher;
+    private final Admission admission;
     private final TickSchedule schedule;
-    private final BatchTimer batchTimer;
+    private final ReachabilityMonitor reachability;
+    private final PlanDispatcher plans;
     private final FlowController flowController = new FlowController();
-
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
-    private final OpeningLinks openingLinks = new OpeningLinks();
-
-    /** Null until this term's first batch is applied, which shows that the state is current. */
-    private @Nullable RankingPlanner planner;
-
+    private Announcement announcement;
+    private boolean hasCommittedBatch;
     private long nextScanMs;
-    private long proposedAtMs;
 
-    /** When the last committed batch was proposed, until the next step shows how long it took to process. */
-    private OptionalLong processedBatchStartMs = OptionalLong.empty();
-
-    /** The planner runs in the step after a commit, so that the driver can publish the answer first. */
-    private boolean plannerDue;
-
-    private long roundCount;
-    private long planCount;
+    /** When the last committed batch was proposed, until the next step shows how long it took to publish. */
+    private OptionalLong publishingSinceMs = OptionalLong.empty();
 
     /** {@code links} is a live view of the replica's links. */
-    Leader(ReplicatedState state, Map<Long, SiteLink> links, ProposalQueue queue, long nowMs) {
+    Leader(ReplicatedState state, Map<Long, SiteLink> links, Batcher batcher, long nowMs, Output output) {
         this.state = state;
         this.links = links;
-        this.queue = queue;
-        reachability = new ReachabilityMonitor(queue);
+        this.batcher = batcher;
+        admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
         schedule = new TickSchedule(nowMs);
-        batchTimer = new BatchTimer(nowMs);
+        reachability = new ReachabilityMonitor(batcher);
+        plans = new PlanDispatcher(state.rankings, schedule, reachability);
+        announcement = Announcement.of(state);
         nextScanMs = nowMs;
-        openAllLinks();
+        links.values().forEach(link -> handleHello(link, nowMs, output));
     }
 
-    ProtocolStatistics getStatistics(int watchedKeys) {
-        return new ProtocolStatistics(schedule.getTickMs(), state.getEntryCount(), watchedKeys, roundCount, planCount);
+    ProtocolStatistics getStatistics(long entryCount, int watchedKeyCount) {
+        return new ProtocolStatistics(
+                schedule.getTickMs(), entryCount, watchedKeyCount, plans.getRoundCount(), plans.getPlanCount());
     }
 
     long getNextDeadlineMs() {
-        long deadlineMs = processedBatchStartMs.orElse(Math.min(nextScanMs, schedule.getNextTickMs()));
-        return Math.min(deadlineMs, queue.hasBatchInFlight() ? queue.getRetryAtMs() : getProposalTimeMs());
+        return publishingSinceMs.orElse(
+                Math.min(Math.min(nextScanMs, schedule.getNextTickMs()), batcher.getNextDeadlineMs()));
     }
 
-    /** Ends the site's session, unless it belongs to another log, and asks the log for a new one. */
-    void handleHello(SiteLink link, Output output) {
+    /** Ends the site's session if the link may have a new one, unless the link is that of another log. */
+    void handleHello(SiteLink link, long nowMs, Output output) {
         Session session = sessions.get(link.siteId());
-        if (session != null && session.getLink().hello().logId() == link.hello().logId()) {
+        if (admission.requestSession(link, getLateTimeMs(nowMs), nowMs, output)
+                && session != null
+                && session.getLink().hello().logId() == link.hello().logId()) {
             endSession(link.siteId());
             if (session.getLink().id() != link.id()) {
                 session.getLink().close("a newer link replaces this one", output);
             }
         }
-        openLink(link);
     }
 
-    void handleReport(SiteLink link, Report report, long nowMs, Output output) {
-        Session session = findSession(link);
-        if (session == null || !session.isConfirmed()) {
-            return; // The report belongs to an earlier session.
-        }
-        if (queue.size() > MAX_QUEUED_UPDATES_PER_SITE * (state.sites.size() + 1)) {
-            closeSession(session, "the replicated log does not accept reports", output);
+    void handleMessage(SiteLink link, Message message, long nowMs, Output output) {
+        Session session = sessions.get(link.siteId());
+        if (session == null) {
             return;
-        }
-        queue.add(session.handleReport(report, nowMs));
-        boolean currentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
-        boolean earlyTick = session.getReportedAtMs() >= schedule.getNextTickMs();
-        long dueMs =
-                currentTick && !earlyTick ? schedule.getNextTickMs() : session.getReportedAtMs() + schedule.getTickMs();
-        reachability.handleReport(session, dueMs, nowMs);
-        output.expectations().add(new Output.Expectation(link.id(), dueMs - nowMs));
-        if (currentTick && !session.owesReply()) {
-            batchTimer.handleAwaitedReport(link.siteId(), nowMs);
-        }
-    }
-
-    void handleResumed(SiteLink link, Resumed resumed) {
-        Session session = findSession(link);
-        if (session != null && session.confirm(resumed) && resumed.logLost()) {
-            queue.add(new MarkLogLost(link.siteId(), session.getGeneration()));
+        } else if (session.getLink().id() != link.id()) {
+            if (message instanceof ForkCheck && session.getLink().getWireVersion() > 1) {
+                session.getLink().send(message, output);
+            }
+        } else if (message instanceof Report report && session.isConfirmed()) {
+            handleReport(session, report, nowMs, output);
+        } else if (message instanceof Resumed resumed && session.confirm(resumed) && resumed.logLost()) {
+            batcher.add(new MarkLogLost(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
+            admission.releaseHolder(link.siteId());
             endSession(link.siteId());
+        } else if (message instanceof ForkFound && link.getWireVersion() > 1) {
+            batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
         }
     }
 
     void handleLinkClosed(SiteLink link) {
-        if (findSession(link) != null) {
+        Session session = sessions.get(link.siteId());
+        boolean hadSession = session != null && session.getLink().id() == link.id();
+        admission.handleLinkClosed(link, hadSession);
+        if (hadSession) {
             endSession(link.siteId());
         }
     }
 
-    void handleProposalFailed(long nowMs) {
-        queue.handleFailure(nowMs);
-    }
-
-    void handleCommitted(Command command, ReplicatedState.Result result, long nowMs, Output output) {
-        if (command instanceof Command.Initialize && result.error() == null) {
-            openAllLinks();
-        } else if (command instanceof Command.Barrier barrier && barrier.afterRestart()) {
+    /** Planners do not run here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
+    void handleCommitted(Stamp stamp, Command command, ReplicatedState.Result result, long nowMs, Output output) {
+        if (stamp.term() == batcher.getTerm()) {
+            schedule.handleStamp(stamp);
+        }
+        if (command instanceof Barrier barrier && barrier.afterRestart()) {
             sessions.values().forEach(session -> session.getLink().send(new Probe(), output));
-        } else if (command instanceof Command.Reset reset && result.error() == null) {
+        } else if (command instanceof Reset reset && result.error() == null) {
             // Sites reconnect, which discards whatever the old generation has in flight.
             endSession(reset.siteId());
             links.values().stream()
                     .filter(link -> link.siteId().equals(reset.siteId()))
                     .forEach(link -> link.close("an operator has reset the site", output));
         }
-        List<Update> committed = queue.takeCommitted(state);
-        if (committed == null) {
-            return;
+        result.rejectedSites().forEach((siteId, cause) -> closeSession(siteId, "invalid report: " + cause, output));
+        if (!announcement.equals(Announcement.of(state))) {
+            restartSessions(nowMs, output);
         }
-        processedBatchStartMs = OptionalLong.of(proposedAtMs);
-        if (planner == null) {
-            reachability.inherit(state.sites.values(), nowMs);
-            planner = new RankingPlanner(state.ranking, state.settings, nowMs);
-        }
-        result.rejectedSites().forEach((siteId, cause) -> {
-            Session session = sessions.get(siteId);
-            if (session != null) {
-                closeSession(session, "invalid report: " + cause, output);
-            }
-        });
-        sessions.values().forEach(Session::handleCommitted);
-        for (Update update : committed) {
-            if (update instanceof Open) {
-                SiteLink link = openingLinks.removeFirst();
-                if (link != null) {
-                    completeOpen(link, planner, nowMs, output);
-                }
-            }
-        }
-        // Within a round, the planner runs when the replies are committed or overdue.
-        plannerDue = !batchTimer.isRoundOpen(queue.size() > 0, nowMs) && !state.ranking.needsVerification;
+        batcher.takeCommitted().ifPresent(batch -> handleBatchCommitted(batch, nowMs, output));
     }
 
-    /** The caller runs this after each event. */
+    /** Does whatever is due, and may be called at any time. */
     void runDueWork(long nowMs, Output output) {
+        publishingSinceMs.ifPresent(startMs -> schedule.addCommitSample(nowMs - startMs));
+        publishingSinceMs = OptionalLong.empty();
+        plans.runDuePlanners(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
         if (nowMs >= nextScanMs) {
             // After a pause of this process the reports are still in the sockets, so the scan waits for them.
@@ -182,54 +158,73 @@ final class Leader {
             }
             nextScanMs = nowMs + SCAN_INTERVAL_MS;
         }
-        if (queue.size() > 0) {
-            batchTimer.scheduleUpdates(state::getEntryCount, nowMs);
-        }
-        queue.retryIfDue(nowMs, output);
-        boolean isDue = nowMs >= getProposalTimeMs();
-        if (!plannerDue && !queue.hasBatchInFlight() && (isDue || queue.size() >= EARLY_BATCH_UPDATES)) {
-            queue.proposeNextBatch(/* isEarly= */ !isDue, nowMs, output);
-            proposedAtMs = nowMs;
-            if (isDue) {
-                batchTimer.handleProposed(queue.size() > 0, nowMs);
-            }
-        }
+        batcher.runDueWork(nowMs, output);
     }
 
-    private void runPlanner(long nowMs, Output output) {
-        RankingPlanner.Decision decision = Objects.requireNonNull(planner).update(state.settings, nowMs);
-        boolean urgent = decision.isUrgent();
-        boolean sent = false;
-        for (Session session : sessions.values()) {
-            if (session.sendTargets(decision, output)) {
-                sent = true;
-                if (urgent) {
-                    awaitSite(session, nowMs);
-                }
-            }
-        }
-        if (sent && urgent) {
-            roundCount++;
-            batchTimer.startRound();
-        } else if (sent) {
-            planCount++;
-        }
-    }
-
-    private long getProposalTimeMs() {
-        long proposeAtMs = batchTimer.getProposeAtMs();
-        return planner == null ? proposeAtMs : Math.min(proposeAtMs, state.getNextExpiryMs());
-    }
-
-    /** The caller runs this before each event, so that a report is never compared with a tick that has passed. */
-    void beginStep(long nowMs, Output output) {
-        processedBatchStartMs.ifPresent(startMs -> schedule.addCommitSample(nowMs - startMs));
-        processedBatchStartMs = OptionalLong.empty();
-        if (plannerDue) {
-            plannerDue = false;
-            runPlanner(nowMs, output);
+    private void handleReport(Session session, Report report, long nowMs, Output output) {
+        String siteId = session.getSiteId();
+        if (batcher.isStalled()) {
+            closeSession(siteId, "the replicated log does not accept reports", output);
+            return;
         }
         startTickIfDue(nowMs, output);
+        session.handleReport(report, nowMs);
+        boolean isCurrentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
+        long proposeByMs = report.rankings().isEmpty() ? getLateTimeMs(nowMs) : Long.MAX_VALUE;
+        for (RankingReport part : report.rankings()) {
+            Certify certify = session.createCertify(part);
+            boolean isAwaited = isCurrentTick && !session.owesReply(certify.rankingId());
+            proposeByMs = plans.getRanking(certify.rankingId())
+                    .handleReport(siteId, isAwaited, schedule.getLateDelayMs(), nowMs);
+            batcher.add(certify, proposeByMs);
+        }
+        if (report.status() != null) {
+            batcher.add(new SetStatus(siteId, report.status()), proposeByMs);
+        }
+        long dueMs = isCurrentTick && session.getReportedAtMs() < schedule.getNextTickMs()
+                ? schedule.getNextTickMs()
+                : session.getReportedAtMs() + schedule.getTickMs();
+        reachability.handleReport(session, dueMs, proposeByMs, nowMs);
+        renewHolder(session, nowMs);
+        output.expectations().add(new Output.Expectation(session.getLink().id(), dueMs - nowMs));
+    }
+
+    private void handleBatchCommitted(Batcher.Committed batch, long nowMs, Output output) {
+        publishingSinceMs = OptionalLong.of(batch.proposedAtMs());
+        if (!hasCommittedBatch) {
+            hasCommittedBatch = true;
+            reachability.inherit(state.sites.getAll(), nowMs);
+        }
+        plans.handleCommitted(batch.updates(), sessions.values(), batcher, nowMs);
+        for (Update update : batch.updates()) {
+            if (update instanceof Open) {
+                admission.completeOpen(links, nowMs, output).ifPresent(link -> openSession(link, nowMs, output));
+            }
+        }
+    }
+
+    private void openSession(SiteLink link, long nowMs, Output output) {
+        if (sessions.containsKey(link.siteId())) {
+            link.close("another link of the site has a session", output);
+            return;
+        }
+        Session session = new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), output);
+        sessions.put(link.siteId(), session);
+        renewHolder(session, nowMs);
+        session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
+        plans.startSession(session, nowMs, output);
+    }
+
+    /** The links of a cluster that was not initialized have had no answer, so they are opened too. */
+    private void restartSessions(long nowMs, Output output) {
+        List<SiteLink> restarted = announcement.clusterId() == 0
+                ? List.copyOf(links.values())
+                : sessions.values().stream().map(Session::getLink).toList();
+        announcement = Announcement.of(state);
+        sessions.clear();
+        plans.retainAwaited(siteId -> false);
+        restarted.forEach(link -> admission.requestSession(link, nowMs, nowMs, output));
+        batcher.proposeBy(nowMs);
     }
 
     private void startTickIfDue(long nowMs, Output output) {
@@ -241,81 +236,45 @@ final class Leader {
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
                 .ifPresent(schedule::adaptTo);
-        flowController.handleTick(queue.hasBacklog());
+        flowController.handleTick(batcher.hasBacklog());
         for (Session session : sessions.values()) {
             session.sendScheduleIfNeeded(schedule, nowMs, output);
             session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
             if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
-                awaitSite(session, schedule.getCurrentTickMs());
+                plans.awaitReports(session, schedule.getCurrentTickMs());
             }
-        }
-    }
-
-    private void awaitSite(Session session, long startMs) {
-        if (reachability.isReachable(session.getLink().siteId())) {
-            batchTimer.awaitSite(session.getLink().siteId(), startMs + schedule.getReportTimeoutMs());
         }
     }
 
     private void scanSites(long nowMs, Output output) {
-
-        // While the borders fall, the links are busy and every report is late.
-        reachability.expireSites(planner != null && planner.isWaitingForCounts(), nowMs);
-        batchTimer.retainAwaited(reachability::isReachable);
-        for (Session session : new ArrayList<>(sessions.values())) {
+        reachability.expireSites(plans.isWaitingForCounts(), getLateTimeMs(nowMs), nowMs);
+        plans.retainAwaited(reachability::isReachable);
+        for (Session session : List.copyOf(sessions.values())) {
             if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
-                closeSession(session, "no report for " + SESSION_TIMEOUT_MS + " ms", output);
+                closeSession(session.getSiteId(), "no report for " + SESSION_TIMEOUT_MS + " ms", output);
             }
         }
+        admission.getWaitingLinks().forEach(link -> handleHello(link, nowMs, output));
     }
 
-    private void openAllLinks() {
-        links.values().forEach(this::openLink);
+    private void renewHolder(Session session, long nowMs) {
+        admission.renewHolder(session.getLink(), nowMs + schedule.getTickMs() + ReachabilityMonitor.TIMEOUT_MS);
     }
 
-    private void openLink(SiteLink link) {
-        openingLinks.add(link);
-        queue.add(new Open(
-                link.siteId(),
-                link.hello().clusterId(),
-                link.hello().generation(),
-                link.hello().logId()));
+    private long getLateTimeMs(long nowMs) {
+        return nowMs + schedule.getLateDelayMs();
     }
 
-    private void completeOpen(SiteLink link, RankingPlanner currentPlanner, long nowMs, Output output) {
-        if (state.clusterId == 0 || !link.equals(links.get(link.id()))) {
-            return;
+    private void closeSession(String siteId, String reason, Output output) {
+        Session session = sessions.get(siteId);
+        if (session != null) {
+            session.getLink().close(reason, output);
+            endSession(siteId);
         }
-        SiteRecord site = state.sites.get(link.siteId());
-        if (link.hello().clusterId() != 0 && link.hello().clusterId() != state.clusterId) {
-            link.send(new Refusal(Refusal.Reason.OTHER_CLUSTER), output);
-        } else if (site == null) {
-            link.send(new Refusal(Refusal.Reason.TOO_MANY_SITES), output);
-        } else if (site.logId != link.hello().logId()) {
-            link.send(new Refusal(Refusal.Reason.OTHER_LOG), output);
-        } else if (sessions.containsKey(site.id)) {
-            link.close("another link of the site has a session", output);
-        } else {
-            Session session = new Session(link, state, site, queue.getBatchNumber(), schedule, nowMs, output);
-            session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
-            session.sendFirstPlan(currentPlanner.getFirstDecision(), output);
-            sessions.put(site.id, session);
-            awaitSite(session, nowMs);
-        }
-    }
-
-    private @Nullable Session findSession(SiteLink link) {
-        Session session = sessions.get(link.siteId());
-        return session != null && session.getLink().id() == link.id() ? session : null;
-    }
-
-    private void closeSession(Session session, String reason, Output output) {
-        session.getLink().close(reason, output);
-        endSession(session.getLink().siteId());
     }
 
     private void endSession(String siteId) {
         sessions.remove(siteId);
-        batchTimer.stopAwaiting(siteId);
+        plans.stopAwaiting(siteId);
     }
 }

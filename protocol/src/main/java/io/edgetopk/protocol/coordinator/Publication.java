@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer.RankedKey;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Answer.Status;
@@ -17,12 +18,12 @@ final class Publication {
     static final long MAX_FRESH_AGE_MS = 2000;
 
     /** The position of one site in a proof. */
-    record Position(int generation, long watermark, long sealedAtMs) {}
+    record Position(int generation, long watermark, long sealedAtMs, long first, long windowStartMs) {}
 
     /** A ranking that the verifier proved, at {@code positions}. */
     record Proof(int k, long provedAtEpochMs, List<RankedKey> ranking, Map<String, Position> positions) {}
 
-    private static final Position NO_EVENTS = new Position(1, 0, RankedSite.UNKNOWN_TIME);
+    private static final Position NO_EVENTS = new Position(1, 0, RankedSite.UNKNOWN_TIME, 1, Coverage.NO_WINDOW);
 
     private final boolean listsAllSites;
     private @Nullable Proof proof;
@@ -62,8 +63,15 @@ final class Publication {
         }
         Map<String, Position> positions = new TreeMap<>();
         for (RankedSite site : scope.sites()) {
+            Coverage coverage = site.certificate.coverage();
             positions.put(
-                    site.getId(), new Position(site.site.generation, site.certificate.watermark(), site.sealedAtMs));
+                    site.getId(),
+                    new Position(
+                            site.site.generation,
+                            coverage.watermark(),
+                            site.sealedAtMs,
+                            coverage.first(),
+                            coverage.windowStartMs()));
         }
         List<RankedKey> ranking = scope.result().getRanking().stream()
                 .map(bounds -> new RankedKey(bounds.key(), bounds.lower(), bounds.upper()))
@@ -75,7 +83,12 @@ final class Publication {
     void forgetSealTimes() {
         if (proof != null) {
             proof.positions()
-                    .replaceAll((id, old) -> new Position(old.generation(), old.watermark(), RankedSite.UNKNOWN_TIME));
+                    .replaceAll((id, old) -> new Position(
+                            old.generation(),
+                            old.watermark(),
+                            RankedSite.UNKNOWN_TIME,
+                            old.first(),
+                            old.windowStartMs()));
             nextExpiryMs = Long.MIN_VALUE;
         }
     }
@@ -113,7 +126,9 @@ final class Publication {
                     site.state,
                     lagMs,
                     site.forked,
-                    site.clockOffsetMs));
+                    site.status.clockOffsetMs(),
+                    position.first(),
+                    position.windowStartMs()));
         }
         // A resolution that ends while the last proof is still fresh is normal operation.
         Blockage blockage = scope.result().isProved() || anyFresh ? null : scope.explainBlockage();
@@ -144,7 +159,9 @@ final class Publication {
                         site.state(),
                         0,
                         site.forked(),
-                        site.clockOffsetMs()))
+                        site.clockOffsetMs(),
+                        site.first(),
+                        site.windowStartMs()))
                 .toList();
         return new Answer(
                 0,

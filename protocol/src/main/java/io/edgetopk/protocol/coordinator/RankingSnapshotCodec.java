@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
@@ -102,6 +103,10 @@ final class RankingSnapshotCodec {
             writer.writeUnsigned(entry.getValue().generation());
             writer.writeUnsigned(entry.getValue().watermark());
             writer.writeLong(entry.getValue().sealedAtMs());
+            if (formatVersion > 1) {
+                writer.writeUnsigned(entry.getValue().first());
+                writer.writeLong(entry.getValue().windowStartMs());
+            }
         });
         writer.writeLong(answer.version());
         writer.writeEnum(answer.status());
@@ -121,6 +126,8 @@ final class RankingSnapshotCodec {
             if (formatVersion > 1) {
                 writer.writeBoolean(site.forked());
                 writer.writeSigned(site.clockOffsetMs(), 0);
+                writer.writeUnsigned(site.first());
+                writer.writeLong(site.windowStartMs());
             }
         });
         writer.writeList(answer.excludedSites(), writer::writeString);
@@ -140,7 +147,12 @@ final class RankingSnapshotCodec {
             proof.positions()
                     .put(
                             reader.readString(),
-                            new Position(reader.readInt("generation"), reader.readUnsigned(), reader.readLong()));
+                            new Position(
+                                    reader.readInt("generation"),
+                                    reader.readUnsigned(),
+                                    reader.readLong(),
+                                    formatVersion > 1 ? reader.readUnsigned() : 1,
+                                    formatVersion > 1 ? reader.readLong() : Coverage.NO_WINDOW));
         }
         Answer answer = new Answer(
                 reader.readLong(),
@@ -159,7 +171,9 @@ final class RankingSnapshotCodec {
                         reader.readEnum(SiteState.class),
                         reader.readLong(),
                         formatVersion > 1 && reader.readBoolean(),
-                        formatVersion > 1 ? reader.readSigned(0) : 0)),
+                        formatVersion > 1 ? reader.readSigned(0) : 0,
+                        formatVersion > 1 ? reader.readUnsigned() : 1,
+                        formatVersion > 1 ? reader.readLong() : Coverage.NO_WINDOW)),
                 reader.readList(reader::readString));
         publication.restore(proof, answer, reader.readLong());
     }

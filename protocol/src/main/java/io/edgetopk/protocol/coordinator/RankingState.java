@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
@@ -122,6 +123,11 @@ final class RankingState {
         DiffCodec.Step step = DiffCodec.decode(draft, certify.diff(), keyPool::intern);
         Certificate next = step.certificate();
         checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
+        checkRange(
+                "windowStartMs",
+                next.coverage().windowStartMs(),
+                site.certificate.coverage().windowStartMs(),
+                Long.MAX_VALUE);
         dormantKeys.applyReport(
                 site.getId(),
                 !extendsStored,
@@ -132,6 +138,27 @@ final class RankingState {
         site.sequence = certify.sequence();
         site.sealedAtMs = Math.min(certify.sealedAtMs(), monotonicMs);
         return next;
+    }
+
+    /**
+     * A lost site contributes exactly zero once the window has passed its last event. The window's start is taken from
+     * the other sites, each of which moves it only when its own clock and the leader's agree.
+     */
+    void expireLostSites() {
+        long windowStartMs = sites.values().stream()
+                .mapToLong(site -> site.certificate.coverage().windowStartMs())
+                .max()
+                .orElse(Coverage.NO_WINDOW);
+        for (RankedSite site : sites.values()) {
+            Coverage coverage = site.certificate.coverage();
+            if (!site.isReachable()
+                    && coverage.windowStartMs() < coverage.windowEndMs()
+                    && coverage.windowEndMs() <= windowStartMs) {
+                site.certificate = site.certificate.expire();
+                site.endStream();
+                dormantKeys.removeHolder(site.getId());
+            }
+        }
     }
 
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */

@@ -1,104 +1,109 @@
 package io.edgetopk.protocol.coordinator;
 
-import io.edgetopk.protocol.certificate.Certificate;
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.codec.MalformedDataException;
-import io.edgetopk.protocol.coordinator.Answer.SiteState;
+import io.edgetopk.protocol.coordinator.Command.Barrier;
 import io.edgetopk.protocol.coordinator.Command.Batch;
 import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.coordinator.Command.DeleteRanking;
 import io.edgetopk.protocol.coordinator.Command.Initialize;
+import io.edgetopk.protocol.coordinator.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.Command.Open;
+import io.edgetopk.protocol.coordinator.Command.PutRanking;
 import io.edgetopk.protocol.coordinator.Command.Reset;
 import io.edgetopk.protocol.coordinator.Command.Retire;
 import io.edgetopk.protocol.coordinator.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic state machine: the site registry, each site's latest certificate and the published answers. It
- * depends only on the committed entries and their stamps. The non-private fields are what a snapshot stores.
+ * The deterministic state machine. It depends only on the committed entries and their stamps. The non-private fields
+ * are what a snapshot stores.
+ *
+ * <p>At feature level 1 it must publish exactly what a replica of release 0.1 publishes from the same entries.
  */
 final class ReplicatedState {
-    /** With {@link Certificate#MAX_WATERMARK}, this keeps every sum of counts within a long. */
-    static final int MAX_SITES = 8000;
-
-    /** With this unit, the wall clock fits a generation until the year 2650. */
-    private static final long MS_PER_GENERATION = 10_000;
-
     /**
      * What an entry did.
      *
      * @param error why an operator's command was refused
      * @param rejectedSites the sites whose reports were invalid, with the cause
      */
-    record Result(@Nullable String error, Map<String, String> rejectedSites) {
-        static final Result SUCCESS = new Result(null, Map.of());
-    }
+    record Result(@Nullable String error, Map<String, String> rejectedSites) {}
+
+    /** The highest format version of any entry so far. */
+    int featureLevel = FormatVersion.FIRST;
 
     /** 0 until the cluster is initialized. */
     long clusterId;
+
+    /** The {@link VersionEra} of the versions that are published now. */
+    int versionEra;
 
     long term;
     long monotonicMs;
     long batchNumber;
 
-    CoordinatorSettings settings = new CoordinatorSettings(1, false, 1);
-    final SortedMap<String, SiteRecord> sites = new TreeMap<>();
-    final RankingState ranking = new RankingState(0);
+    final RankingRegistry rankings = new RankingRegistry();
+    final SiteRegistry sites = new SiteRegistry(rankings);
 
-    long getEntryCount() {
-        return ranking.getEntryCount();
-    }
-
-    long getNextExpiryMs() {
-        return ranking.getNextExpiryMs();
-    }
-
-    Result apply(Stamp stamp, Command command) {
+    Result apply(Stamp stamp, Command command, int formatVersion) {
+        featureLevel = Math.max(featureLevel, formatVersion);
         advanceClock(stamp);
-        Result result = Result.SUCCESS;
-        boolean changed = ranking.needsVerification;
-        boolean mayDefer = ranking.needsVerification;
+        Map<String, String> rejectedSites = new LinkedHashMap<>();
+        String error = null;
+        boolean mayDefer = true;
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
-                batchNumber = batch.number();
-                changed |= !batch.updates().isEmpty()
-                        || !batch.settings().equals(settings)
-                        || ranking.publication.getAnswer() == null;
-                settings = batch.settings();
                 int siteCount = sites.size();
-                result = applyUpdates(batch.updates());
-                // A new site acknowledges events from now on, so the answer must list it.
+                applyBatch(batch, rejectedSites);
+                // A new site acknowledges events from now on, so the answers must list it.
                 mayDefer = batch.defersVerification() && sites.size() == siteCount;
             }
-        } else if (!(command instanceof Command.Barrier)) {
-            result = new Result(applyOperatorCommand(command, stamp), Map.of());
+        } else if (!(command instanceof Barrier)) {
+            error = applyOperatorCommand(command, stamp);
             mayDefer = false;
-            changed |= result.error() == null;
+            if (error == null) {
+                rankings.invalidateAll();
+            }
         }
-        ranking.needsVerification = changed;
-        if (!(changed && mayDefer && monotonicMs < getNextExpiryMs())) {
-            ranking.publish(new RankingState.Context(
-                    1,
-                    settings,
-                    monotonicMs,
-                    stamp.epochMs(),
-                    stamp.epochMs(),
-                    clusterId != 0 && batchNumber > 0,
-                    sites.values().stream().noneMatch(site -> site.awaited)));
-        }
-        return result;
+        publishRankings(mayDefer, stamp.epochMs());
+        return new Result(error, rejectedSites);
     }
 
-    private SiteRecord registerSite(String siteId) {
-        SiteRecord site = new SiteRecord(siteId);
-        ranking.resetSite(site);
-        return site;
+    /** Verification may wait for a later batch, but not beyond the time at which a stale flag is due. */
+    private void publishRankings(boolean mayDefer, long epochMs) {
+        boolean isRosterComplete = sites.getAll().stream().noneMatch(site -> site.awaited);
+        // A rebuilt cluster learns its era from the first site, and any cluster its options from the first batch.
+        boolean isEraKnown = isRosterComplete
+                || featureLevel == 1
+                || sites.getAll().stream().anyMatch(site -> site.certifiedIncarnationId != 0);
+        boolean mayPublish = clusterId != 0 && batchNumber > 0 && isEraKnown;
+        long minVersion = Math.max(VersionEra.getMinVersion(versionEra, epochMs), rankings.maxDeletedVersion + 1);
+        for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
+            RankingState ranking = rankings.get(entry.id());
+            if (!mayDefer || monotonicMs >= ranking.getNextExpiryMs()) {
+                if (ranking.needsVerification && !entry.definition().window().isAllTime()) {
+                    ranking.expireLostSites();
+                }
+                ranking.publish(new RankingState.Context(
+                        featureLevel,
+                        rankings.getSettings(entry),
+                        monotonicMs,
+                        epochMs,
+                        minVersion,
+                        mayPublish,
+                        isRosterComplete));
+            }
+        }
     }
 
     private void advanceClock(Stamp stamp) {
@@ -109,93 +114,116 @@ final class ReplicatedState {
         term = stamp.term();
         monotonicMs = stamp.monotonicMs();
         batchNumber = 0;
-        ranking.forgetSealTimes();
+        rankings.getAll().forEach(RankingState::forgetSealTimes);
     }
 
-    private Result applyUpdates(List<Update> updates) {
-        Map<String, String> rejected = new LinkedHashMap<>();
-        for (Update update : updates) {
-            SiteRecord site = sites.get(update.siteId());
-            if (update instanceof Open open) {
-                applyOpen(open, site);
-            } else if (site != null && update instanceof Certify certify) {
+    private void applyBatch(Batch batch, Map<String, String> rejectedSites) {
+        batchNumber = batch.number();
+        for (RankingState ranking : rankings.getAll()) {
+            ranking.needsVerification |=
+                    !batch.settings().equals(rankings.options) || ranking.publication.getAnswer() == null;
+        }
+        rankings.options = batch.settings();
+        for (Update update : batch.updates()) {
+            SiteRecord site = sites.find(update.siteId());
+            if (site != null && update instanceof Certify certify) {
                 try {
                     applyCertify(certify, site);
                 } catch (MalformedDataException exception) {
-                    rejected.putIfAbsent(site.id, String.valueOf(exception.getMessage()));
+                    rejectedSites.putIfAbsent(site.id, String.valueOf(exception.getMessage()));
                 }
-            } else if (site != null && update instanceof MarkLogLost lost && lost.generation() == site.generation) {
-                markLogLost(site);
-            } else if (site != null && update instanceof SetReachable change) {
-                site.reachable = change.reachable();
+            } else if (site != null && update instanceof SetStatus change) {
+                if (change.status().clockOffsetMs() != site.status.clockOffsetMs()) {
+                    rankings.invalidateAll();
+                }
+                site.status = change.status();
+            } else {
+                applySiteUpdate(update, site);
+                rankings.invalidateAll();
             }
         }
-        return new Result(null, rejected);
     }
 
-    private void applyOpen(Open open, @Nullable SiteRecord registered) {
-        boolean otherCluster = open.clusterId() != 0 && open.clusterId() != clusterId;
-        if (clusterId == 0 || otherCluster || (registered == null && sites.size() == MAX_SITES)) {
+    private void applySiteUpdate(Update update, @Nullable SiteRecord site) {
+        if (update instanceof Open open) {
+            applyOpen(open);
+        } else if (site != null && update instanceof MarkLogLost lost && lost.generation() == site.generation) {
+            sites.markLogLost(site);
+        } else if (site != null && update instanceof MarkForked forked && forked.generation() == site.generation) {
+            site.forked = true;
+        } else if (site != null && update instanceof SetReachable change) {
+            site.reachable = change.reachable();
+        }
+    }
+
+    private void applyOpen(Open open) {
+        boolean isOtherCluster = open.clusterId() != 0 && open.clusterId() != clusterId;
+        if (clusterId == 0
+                || isOtherCluster
+                || (featureLevel > 1 && sites.isLogOfOtherSite(open.siteId(), open.logId()))) {
             return;
         }
-        SiteRecord site = sites.computeIfAbsent(open.siteId(), this::registerSite);
-        if (registered == null && open.clusterId() == 0) {
-            ranking.getSite(site.id).sealedAtMs = monotonicMs; // A log acknowledges nothing before it is registered.
+        SiteRecord site = sites.open(open, monotonicMs);
+        if (site == null || featureLevel == 1) {
+            return;
         }
-        // A rebuilt cluster expects the intact log that the site had, and continues its generation.
-        if (site.logId == 0 && !(site.awaited && open.generation() == 0)) {
-            if (site.awaited || registered == null) {
-                site.generation = Math.max(site.generation, open.generation());
-            }
-            site.logId = open.logId();
-        } else if (site.logId != open.logId()) {
-            markLogLost(site);
+        // A site that has had a session with this cluster returns the era that the cluster gave it.
+        if (site.wireVersion == 1 || open.versionEra() > versionEra + 1) {
+            versionEra = Math.max(versionEra, open.versionEra());
         }
-    }
-
-    private static void markLogLost(SiteRecord site) {
-        if (site.state == SiteState.ACTIVE) {
-            site.state = SiteState.LOG_LOST;
+        site.wireVersion = open.wireVersion();
+        if (open.catalog().version() > rankings.catalog.version()) {
+            rankings.setCatalog(open.catalog(), sites.getAll());
         }
+        sites.updateAwaited(site);
     }
 
     private void applyCertify(Certify certify, SiteRecord site) {
-        MalformedDataException.checkRange("generation", certify.generation(), site.generation, site.generation);
-        site.certifiedWatermark = ranking.applyReport(certify, monotonicMs).watermark();
-        site.certifiedIncarnationId = certify.streamId().incarnationId();
-        site.state = SiteState.ACTIVE;
-        site.awaited = false;
+        RankingState ranking = rankings.find(certify.rankingId());
+        if (ranking == null) {
+            return; // The ranking was deleted while the report was queued.
+        }
+        ranking.needsVerification = true;
+        checkRange("generation", certify.generation(), site.generation, site.generation);
+        try {
+            long watermark = ranking.applyReport(certify, monotonicMs).watermark();
+            sites.handleCertified(site, certify.streamId().incarnationId(), watermark);
+        } catch (MalformedDataException exception) {
+            if (featureLevel > 1) {
+                ranking.getSite(site.id).endStream(); // The two ends may disagree on the certificate before it too.
+            }
+            throw exception;
+        }
     }
 
     /** Returns why the command was refused, or null. */
     private @Nullable String applyOperatorCommand(Command command, Stamp stamp) {
         if (command instanceof Initialize initialize) {
             return applyInitialize(initialize);
+        } else if (command instanceof PutRanking || command instanceof DeleteRanking) {
+            return applyCatalogChange(command);
         }
         String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
-        SiteRecord site = sites.get(siteId);
+        SiteRecord site = sites.find(siteId);
         if (site == null) {
             return "site " + siteId + " is not registered";
-        } else if (command instanceof Reset) {
-            site.generation = chooseNextGeneration(site, stamp);
-            site.logId = 0;
-            site.certifiedIncarnationId = 0;
-            site.certifiedWatermark = 0;
-            ranking.resetSite(site);
-            site.state = SiteState.ACTIVE;
-        } else if (site.reachable) {
-            return "site " + siteId + " is reporting: stop it before you retire it";
-        } else {
-            site.state = SiteState.RETIRED;
+        } else if (command instanceof Retire) {
+            return sites.retire(site);
         }
-        site.awaited = false;
+        sites.reset(site, featureLevel, versionEra, stamp.epochMs());
         return null;
     }
 
-    /** A rebuilt cluster does not know the generations of a site that has not connected, so it takes one from the clock. */
-    private static int chooseNextGeneration(SiteRecord site, Stamp stamp) {
-        boolean isUnknown = site.logId == 0 && site.generation == 1;
-        return Math.max(site.generation + 1, isUnknown ? (int) (stamp.epochMs() / MS_PER_GENERATION) : 0);
+    private @Nullable String applyCatalogChange(Command command) {
+        if (clusterId == 0) {
+            return "the cluster is not initialized: run 'edgetopk init'";
+        } else if (!sites.getAwaitedIds().isEmpty()) {
+            return "the rebuilt cluster recovers its rankings from the sites, and these have not reported yet: "
+                    + String.join(", ", sites.getAwaitedIds());
+        }
+        return command instanceof PutRanking put
+                ? rankings.putRanking(put, versionEra, sites.getAll())
+                : rankings.deleteRanking(((DeleteRanking) command).name(), versionEra);
     }
 
     private @Nullable String applyInitialize(Initialize initialize) {
@@ -203,11 +231,12 @@ final class ReplicatedState {
             return "the cluster is initialized already";
         } else if (initialize.clusterId() == 0) {
             return "clusterId must not be 0";
-        } else if (initialize.roster().size() > MAX_SITES) {
-            return "the roster has " + initialize.roster().size() + " sites, and the limit is " + MAX_SITES;
+        } else if (initialize.roster().size() > SiteRegistry.MAX_SITES) {
+            return "the roster has " + initialize.roster().size() + " sites, and the limit is "
+                    + SiteRegistry.MAX_SITES;
         }
         clusterId = initialize.clusterId();
-        initialize.roster().forEach(siteId -> sites.computeIfAbsent(siteId, this::registerSite).awaited = true);
+        initialize.roster().forEach(siteId -> sites.register(siteId).awaited = true);
         return null;
     }
 }

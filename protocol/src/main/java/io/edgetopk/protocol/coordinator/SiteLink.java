@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.Message;
@@ -8,12 +9,19 @@ import io.edgetopk.protocol.message.MessageCodec;
 
 /** A link on which an authenticated site has sent {@code hello}. */
 record SiteLink(long id, String siteId, Hello hello) {
+    /** Returns the highest version that both ends support. */
+    int getWireVersion() {
+        return Math.min(hello.maxWireVersion(), FormatVersion.LATEST);
+    }
+
     void send(Message message, Output output) {
         send(message, Delivery.STREAM, output);
     }
 
     void send(Message message, Delivery delivery, Output output) {
-        output.sends().add(new Output.Send(id, MessageCodec.encode(message), hello.linkBytesPerSecond(), delivery));
+        output.sends()
+                .add(new Output.Send(
+                        id, MessageCodec.encode(message, getWireVersion()), hello.linkBytesPerSecond(), delivery));
     }
 
     void close(String reason, Output output) {

@@ -1,7 +1,10 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+
 /**
- * The replicated state of one registered site that all rankings share. Only {@link ReplicatedState} and its snapshot
+ * The replicated state of one registered site that all rankings share. Only {@link SiteRegistry} and the snapshot
  * codec write to it.
  */
 final class SiteRecord {
@@ -27,8 +30,7 @@ final class SiteRecord {
     /** True if a second process of this site has acknowledged events that the counted log lacks. */
     boolean forked;
 
-    /** The site's wall clock minus the leader's, or 0 while the difference is within the tolerance. */
-    long clockOffsetMs;
+    SiteStatus status = SiteStatus.DEFAULT;
 
     SiteRecord(String id) {
         this.id = id;
@@ -36,6 +38,6 @@ final class SiteRecord {
 
     /** Wire version 1 has only the built-in ranking. */
     boolean canServe(int rankingId) {
-        return wireVersion > 1 || rankingId == 0;
+        return wireVersion > 1 || rankingId == RankingCatalog.BUILT_IN_ID;
     }
 }

@@ -1,79 +1,148 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.message.ReportCodec;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The format of a snapshot of {@link ReplicatedState}.  */
+/**
+ * The format of a snapshot of {@link ReplicatedState}. Its version is the state's feature level, so that every replica
+ * can install it. Version 1 has one ranking, whose stream positions are part of the sites' records.
+ */
 final class SnapshotCodec {
-    private static final int FORMAT_VERSION = 1;
-
     private SnapshotCodec() {}
 
-    /** Encodes the mutable state now. The certificates are immutable and most of the work, so the result adds them, and returns consecutive chunks. */
+    /** Encodes the mutable state now. The result adds the certificates, and returns consecutive chunks. */
     static Supplier<List<byte[]>> startEncoding(ReplicatedState state) {
-        BitWriter writer = new BitWriter();
-        writer.writeUnsigned(FORMAT_VERSION);
-        writer.writeLong(state.clusterId);
-        writer.writeUnsigned(state.term);
-        writer.writeLong(state.monotonicMs);
-        writer.writeUnsigned(state.batchNumber);
-        writer.writeBoolean(state.ranking.needsVerification);
-        CommandCodec.writeSettings(writer, state.settings);
-        writer.writeList(state.ranking.sites.values(), site -> writeSite(writer, site));
-        return RankingSnapshotCodec.startEncoding(writer, state.ranking, FORMAT_VERSION);
+        int version = state.featureLevel;
+        BitWriter header = new BitWriter();
+        header.writeUnsigned(version);
+        header.writeLong(state.clusterId);
+        header.writeUnsigned(state.term);
+        header.writeLong(state.monotonicMs);
+        header.writeUnsigned(state.batchNumber);
+        if (version == 1) {
+            RankingState ranking = state.rankings.get(RankingCatalog.BUILT_IN_ID);
+            header.writeBoolean(ranking.needsVerification);
+            CommandCodec.writeSettings(header, state.rankings.options);
+            header.writeList(state.sites.getAll(), site -> writeSite(header, site, ranking.getSite(site.id)));
+            return RankingSnapshotCodec.startEncoding(header, ranking, version);
+        }
+        header.writeUnsigned(state.versionEra);
+        header.writeUnsigned(state.rankings.maxDeletedVersion);
+        state.rankings.catalog.write(header);
+        CommandCodec.writeSettings(header, state.rankings.options);
+        header.writeList(state.sites.getAll(), site -> writeSite(header, site, null));
+        List<Supplier<List<byte[]>>> sections = new ArrayList<>();
+        sections.add(() -> List.of(header.toByteArray()));
+        for (RankingState ranking : state.rankings.getAll()) {
+            BitWriter writer = new BitWriter();
+            writer.writeBoolean(ranking.needsVerification);
+            ranking.sites.values().forEach(site -> writeStreamPosition(writer, site));
+            sections.add(RankingSnapshotCodec.startEncoding(writer, ranking, version));
+        }
+        return () ->
+                sections.stream().flatMap(section -> section.get().stream()).toList();
     }
 
     static ReplicatedState decode(byte[] bytes) {
         BitReader reader = new BitReader(bytes);
-        reader.readInt("snapshot format version", FORMAT_VERSION, FORMAT_VERSION);
         ReplicatedState state = new ReplicatedState();
+        int version = reader.readInt("snapshot format version", FormatVersion.FIRST, FormatVersion.LATEST);
+        state.featureLevel = version;
         state.clusterId = reader.readLong();
         state.term = reader.readUnsigned();
         state.monotonicMs = reader.readLong();
         state.batchNumber = reader.readUnsigned();
-        state.ranking.needsVerification = reader.readBoolean();
-        state.settings = CommandCodec.readSettings(reader);
-
-        for (RankedSite site : reader.readList(() -> readSite(reader))) {
-            state.sites.put(site.getId(), site.site);
-            state.ranking.sites.put(site.getId(), site);
+        if (version == 1) {
+            state.rankings.get(RankingCatalog.BUILT_IN_ID).needsVerification = reader.readBoolean();
+        } else {
+            state.versionEra = reader.readInt("versionEra");
+            state.rankings.maxDeletedVersion = reader.readUnsigned();
+            state.rankings.setCatalog(RankingCatalog.read(reader), List.of());
         }
-        RankingSnapshotCodec.readRanking(reader, state.ranking, FORMAT_VERSION);
-        state.ranking.sites.values().forEach(site -> site.site.certifiedWatermark = site.certificate.watermark());
+        state.rankings.options = CommandCodec.readSettings(reader);
+        for (int remaining = reader.readInt("site count"); remaining > 0; remaining--) {
+            readSite(reader, state);
+        }
+        for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
+            RankingState ranking = state.rankings.get(entry.id());
+            readRanking(reader, ranking, version);
+            ranking.verifyScopes(state.rankings.getSettings(entry));
+        }
         reader.checkEnd();
-        state.ranking.verifyScopes(state.settings);
         return state;
     }
 
-    private static void writeSite(BitWriter writer, RankedSite ranked) {
-        SiteRecord site = ranked.site;
+    private static void readRanking(BitReader reader, RankingState ranking, int version) {
+        if (version > 1) {
+            reader.skipToByteBoundary();
+            ranking.needsVerification = reader.readBoolean();
+            ranking.sites.values().forEach(site -> readStreamPosition(reader, site));
+        }
+        RankingSnapshotCodec.readRanking(reader, ranking, version);
+        if (version == 1) {
+            for (RankedSite site : ranking.sites.values()) {
+                site.site.certifiedIncarnationId = site.streamId.incarnationId();
+                site.site.certifiedWatermark = site.certificate.watermark();
+            }
+        }
+    }
+
+    /** {@code version1Stream} is null from version 2 on. */
+    private static void writeSite(BitWriter writer, SiteRecord site, @Nullable RankedSite version1Stream) {
         writer.writeString(site.id);
         writer.writeUnsigned(site.generation);
         writer.writeLong(site.logId);
-        MessageCodec.writeStreamId(writer, ranked.streamId);
-        writer.writeUnsigned(ranked.sequence);
-        writer.writeLong(ranked.sealedAtMs);
+        if (version1Stream != null) {
+            writeStreamPosition(writer, version1Stream);
+        } else {
+            writer.writeLong(site.certifiedIncarnationId);
+            writer.writeUnsigned(site.certifiedWatermark);
+            writer.writeUnsigned(site.wireVersion);
+            writer.writeBoolean(site.forked);
+            ReportCodec.writeStatus(writer, site.status);
+        }
         writer.writeEnum(site.state);
         writer.writeBoolean(site.reachable);
         writer.writeBoolean(site.awaited);
     }
 
-    private static RankedSite readSite(BitReader reader) {
-        SiteRecord site = new SiteRecord(reader.readString());
-        RankedSite ranked = new RankedSite(site, 0);
+    private static void readSite(BitReader reader, ReplicatedState state) {
+        SiteRecord site = state.sites.register(reader.readString());
         site.generation = reader.readInt("generation");
         site.logId = reader.readLong();
-        ranked.streamId = MessageCodec.readStreamId(reader);
-        ranked.sequence = reader.readUnsigned();
-        ranked.sealedAtMs = reader.readLong();
+        if (state.featureLevel == 1) {
+            readStreamPosition(
+                    reader, state.rankings.get(RankingCatalog.BUILT_IN_ID).getSite(site.id));
+        } else {
+            site.certifiedIncarnationId = reader.readLong();
+            site.certifiedWatermark = reader.readUnsigned();
+            site.wireVersion = reader.readInt("wireVersion");
+            site.forked = reader.readBoolean();
+            site.status = ReportCodec.readStatus(reader);
+        }
         site.state = reader.readEnum(SiteState.class);
         site.reachable = reader.readBoolean();
         site.awaited = reader.readBoolean();
-        site.certifiedIncarnationId = ranked.streamId.incarnationId();
-        return ranked;
+    }
+
+    private static void writeStreamPosition(BitWriter writer, RankedSite site) {
+        MessageCodec.writeStreamId(writer, site.streamId);
+        writer.writeUnsigned(site.sequence);
+        writer.writeLong(site.sealedAtMs);
+    }
+
+    private static void readStreamPosition(BitReader reader, RankedSite site) {
+        site.streamId = MessageCodec.readStreamId(reader);
+        site.sequence = reader.readUnsigned();
+        site.sealedAtMs = reader.readLong();
     }
 }

@@ -34,6 +34,13 @@ final class TickSchedule {
 
     private static final long REPORT_GRACE_MS = 100;
 
+    /** Updates that nothing waits for are collected for at least this long. */
+    private static final long MIN_LATE_DELAY_MS = 30;
+
+    /** A smaller change of the wall clock against the monotonic one is not worth a message to each site. */
+    private static final long EPOCH_TOLERANCE_MS = 100;
+
+    private long epochOffsetMs;
     private long currentTickMs;
     private int tickMs = MIN_TICK_MS;
     private int shortTickCount;
@@ -86,7 +93,21 @@ final class TickSchedule {
     }
 
     Schedule createMessage(long maxRewindMs, long nowMs) {
-        return new Schedule(nowMs, getNextTickMs(), tickMs, maxRewindMs);
+        return new Schedule(nowMs, getNextTickMs(), tickMs, maxRewindMs, epochOffsetMs);
+    }
+
+    boolean hasChangedSince(Schedule sent) {
+        return sent.tickMs() != tickMs || Math.abs(sent.epochOffsetMs() - epochOffsetMs) > EPOCH_TOLERANCE_MS;
+    }
+
+    /** Takes the leader's wall clock from one of its own log entries. */
+    void handleStamp(Stamp stamp) {
+        epochOffsetMs = stamp.epochMs() - stamp.monotonicMs();
+    }
+
+    /** Returns how long to collect updates that nothing waits for: so long that their commits take half of the time at most. */
+    long getLateDelayMs() {
+        return Math.max(MIN_LATE_DELAY_MS, Math.min((long) commitMs, getReportTimeoutMs()));
     }
 
     private boolean canGrowWithin(double availableMs) {

@@ -1,10 +1,19 @@
 package io.edgetopk.protocol.message;
 
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Everything that crosses a link between a site and a coordinator replica.
  *
  * <p>A site sends {@link Hello} on each link. The leader answers with {@link Resume} and an urgent {@link PlanUpdate},
- * or with {@link Refusal}. The site confirms with {@link Resumed}, and then sends one {@link Report} a tick and one for each urgent plan.
+ * or with {@link Refusal}. The site confirms with {@link Resumed}, and then sends one {@link Report} a tick and one for
+ * each urgent plan. A session has a fixed list of rankings, to which a {@code rankingIndex} refers. When the catalog
+ * changes, the leader starts a new session on the same link.
  */
 public sealed interface Message {
     /** Names a sequence of certificates. A site starts a new one whenever it cannot continue the last. */
@@ -13,20 +22,38 @@ public sealed interface Message {
     }
 
     /**
-     * Site to replica: identifies the site's log.
+     * Site to replica: identifies the site's log and process.
      *
      * @param clusterId 0 if the log is not registered yet
      * @param generation for a rebuilt cluster; 0 if the log is not registered or is known to lack events
+     * @param streamNumbers by ranking id; an absent one is 0
+     * @param versionEra for a rebuilt cluster: every version that was published so far belongs to an earlier era
+     * @param catalog for a rebuilt cluster
      */
-    record Hello(long clusterId, int generation, long logId, StreamId streamId, int linkBytesPerSecond)
-            implements Message {}
+    record Hello(
+            int minWireVersion,
+            int maxWireVersion,
+            long clusterId,
+            int generation,
+            long logId,
+            long incarnationId,
+            SortedMap<Integer, Integer> streamNumbers,
+            int linkBytesPerSecond,
+            int versionEra,
+            RankingCatalog catalog)
+            implements Message {
+        public StreamId getStreamId(int rankingId) {
+            return new StreamId(incarnationId, streamNumbers.getOrDefault(rankingId, 0));
+        }
+    }
 
     /**
      * Leader to site: opens a session.
      *
      * @param sessionNumber increases within a term
      * @param certifiedIncarnationId with {@code certifiedWatermark}, the history that the log must contain; or 0
-     * @param baseSequence the certificate that the next report extends; 0 for the empty one
+     * @param versionEra for the site to save, and to repeat in its hellos
+     * @param streams one for each entry of {@code catalog}
      */
     record Resume(
             long term,
@@ -35,19 +62,42 @@ public sealed interface Message {
             int generation,
             long certifiedIncarnationId,
             long certifiedWatermark,
-            StreamId streamId,
-            long baseSequence,
-            int baseDigest,
+            int versionEra,
+            RankingCatalog catalog,
+            List<StreamStart> streams,
             Schedule schedule)
             implements Message {}
 
-    /** Leader to site: no session is possible. */
-    record Refusal(Reason reason) implements Message {
+    /**
+     * Where a session continues one ranking.
+     *
+     * @param baseSequence the certificate that the next report extends; 0 for the empty one
+     * @param minWindowStartMs the start that the answer shows for this site, which must not go back
+     */
+    record StreamStart(StreamId streamId, long baseSequence, int baseDigest, long minWindowStartMs) {}
+
+    /**
+     * Site to leader: the answer to {@link Resume}. Reports before it on the link belong to an earlier session, and
+     * would decode to wrong counts in this one.
+     *
+     * @param logLost true if the log lacks the certified history, so that no report follows
+     */
+    record Resumed(long term, long sessionNumber, boolean logLost) implements Message {}
+
+    /** Leader to site: no session is possible now. A {@link Resume} follows if the cause ends. */
+    record Refusal(Reason reason, long term) implements Message {
+        /** Declaration order is part of the wire format. */
         public enum Reason {
             /** The site is registered with another log. */
             OTHER_LOG,
             OTHER_CLUSTER,
-            TOO_MANY_SITES
+            TOO_MANY_SITES,
+            /** The log is a copy of one with which another site is registered. */
+            LOG_OF_OTHER_SITE,
+            /** Another process of the site is reporting. */
+            OTHER_PROCESS,
+            /** The site needs a feature level that not every replica supports yet. */
+            OLD_REPLICAS
         }
     }
 
@@ -57,41 +107,67 @@ public sealed interface Message {
      *
      * @param maxRewindMs the gain of the site's clock that the leader has observed, with a tolerance. A schedule that
      *     would set the bound back further is taken to be delayed
+     * @param epochOffsetMs the leader's wall clock minus its monotonic clock. It announces where every window starts
+     *     at every tick, so that all sites step together without a message.
      */
-    record Schedule(long leaderTimeMs, long nextTickMs, int tickMs, long maxRewindMs) implements Message {}
+    record Schedule(long leaderTimeMs, long nextTickMs, int tickMs, long maxRewindMs, long epochOffsetMs)
+            implements Message {}
 
     /** Leader to site: the leader can take reports at this rate, which may be below that of the link. */
     record RateLimit(int bytesPerSecond) implements Message {}
 
-    /** Leader to site: an encoded plan. The replicated log gets the same bytes, so keys are compressed once. */
+    /** Leader to site: new rules. The replicated log gets the same bytes, so keys are compressed once. */
+    record PlanUpdate(List<RankingPlan> plans) implements Message {}
+
+    /** An encoded plan. */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    record PlanUpdate(byte[] plan) implements Message {}
+    record RankingPlan(int rankingIndex, byte[] plan) {}
 
     /**
-     * Site to leader: the next certificate.
+     * Site to leader: the next certificates. A tick without any shows that the site is reachable while it computes them.
      *
-     * @param timeCode the time of the tick, coded by {@link TickTimeCoder}; 0 in a reply
+     * @param timeCode the time of the tick, coded by {@link TickTimeCoder}; 0 unless {@code isTick}
+     * @param status only in a tick, and only if it has changed
+     */
+    record Report(
+            boolean isTick,
+            long timeCode,
+            List<RankingReport> rankings,
+            @Nullable SiteStatus status) implements Message {}
+
+    /**
+     * The next certificate of one ranking.
+     *
+     * @param sealAgeMs how long before the session's latest tick its cut was sealed, or one of the constants
      * @param diff the encoded changes to the previous certificate after it has adopted those plans
      */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    record Report(Kind kind, int adoptedPlanCount, long timeCode, byte[] diff) implements Message {
-        public enum Kind {
-            /** A tick that sealed a cut. */
-            NEW_CUT,
-            /** At the previous cut: the answer to an urgent plan, or keys that did not fit in the last report. */
-            REPLY,
-            /** A tick that kept the previous cut. */
-            HELD_CUT
-        }
+    record RankingReport(int rankingIndex, long sealAgeMs, int adoptedPlanCount, byte[] diff) {
+        /** The cut is that of the previous certificate. */
+        public static final long SAME_CUT = -1;
+
+        /** The cut is new, but the clocks disagree on where its window should start. The answer shows it as stale. */
+        public static final long MISALIGNED_CUT = -2;
     }
 
     /**
-     * Site to leader: the answer to {@link Resume}. Reports before it on the link belong to an earlier session, and
-     * would decode to wrong counts in this one.
+     * What operators see of a site besides its certificates.
      *
-     * @param logLost true if the log lacks the certified history, so that no report follows
+     * @param clockOffsetMs the site's wall clock minus the leader's, or 0 if they agree
+     * @param eventCounts by ranking id, for the rankings that have not counted every record
      */
-    record Resumed(long term, long sessionNumber, boolean logLost) implements Message {}
+    record SiteStatus(long clockOffsetMs, SortedMap<Integer, EventCounts> eventCounts) {
+        public static final SiteStatus DEFAULT = new SiteStatus(0, Collections.emptySortedMap());
+    }
+
+    /**
+     * From a process that is refused as {@link Refusal.Reason#OTHER_PROCESS} after it has saved events: the end of its
+     * log. The leader forwards it to the process that has the session.
+     */
+    record ForkCheck(long incarnationId, long watermark) implements Message {}
+
+    /** Site to leader: its log lacks the events of a {@link ForkCheck}. */
+    record ForkFound() implements Message {}
 
     /**
      * Replica to site: this replica does not lead {@code term}.
@@ -102,7 +178,7 @@ public sealed interface Message {
 
     /**
      * Site to replica: makes TCP detect a link that was dropped silently. A site probes its idle links in turn, and
-     * all links while it cannot report, when one ends, and when the leader sends it this message.
+     * all links while it cannot report, when one ends, and when a replica sends it this message.
      */
     record Probe() implements Message {}
 }

@@ -2,10 +2,14 @@ package io.edgetopk.protocol.message;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.VersionEra;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
-import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
+import io.edgetopk.protocol.message.Message.ForkCheck;
+import io.edgetopk.protocol.message.Message.ForkFound;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
@@ -16,14 +20,21 @@ import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.message.Message.StreamStart;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** The wire format: one message a frame. A keepalive report has a header of one byte. */
+/**
+ * The wire format: one message a frame. A {@link Hello} states its own version, and the other frames of a link have the
+ * highest version that both ends support.
+ */
 public final class MessageCodec {
-    /** Sent first in {@link Hello}. */
-    public static final int WIRE_VERSION = 1;
+    private static final int MAX_TICK_MS = 60_000;
 
-    private static final long MAX_TIME_CODE = 1L << 40;
-
+    /** Declaration order is part of the wire format. */
     private enum Type {
         REPORT,
         PLAN,
@@ -34,39 +45,38 @@ public final class MessageCodec {
         RESUMED,
         FOLLOWER_NOTICE,
         PROBE,
-        RATE_LIMIT
+        RATE_LIMIT,
+        FORK_CHECK,
+        FORK_FOUND
     }
 
     private MessageCodec() {}
 
     public static byte[] encode(Message message) {
+        return encode(message, FormatVersion.LATEST);
+    }
+
+    /** Version 1 omits what it cannot express. */
+    public static byte[] encode(Message message, int version) {
         BitWriter writer = new BitWriter();
         if (message instanceof Report report) {
             writer.writeEnum(Type.REPORT);
-            writer.writeEnum(report.kind());
-            writer.writeUnsigned(report.adoptedPlanCount());
-            writer.writeSigned(report.timeCode(), 0);
-            writer.writeTrailingBytes(report.diff());
+            ReportCodec.writeReport(writer, report, version);
         } else if (message instanceof PlanUpdate update) {
             writer.writeEnum(Type.PLAN);
-            writer.writeTrailingBytes(update.plan());
+            ReportCodec.writePlans(writer, update, version);
         } else if (message instanceof Hello hello) {
             writer.writeEnum(Type.HELLO);
-            writer.writeUnsigned(WIRE_VERSION);
-            writer.writeLong(hello.clusterId());
-            writer.writeUnsigned(hello.generation());
-            writer.writeLong(hello.logId());
-            writeStreamId(writer, hello.streamId());
-            writer.writeUnsigned(hello.linkBytesPerSecond());
+            writeHello(writer, hello);
         } else if (message instanceof Resume resume) {
             writer.writeEnum(Type.RESUME);
-            writeResume(writer, resume);
+            writeResume(writer, resume, version);
         } else if (message instanceof Refusal refusal) {
             writer.writeEnum(Type.REFUSAL);
-            writer.writeEnum(refusal.reason());
+            writeRefusal(writer, refusal, version);
         } else if (message instanceof Schedule schedule) {
             writer.writeEnum(Type.SCHEDULE);
-            writeSchedule(writer, schedule);
+            writeSchedule(writer, schedule, version);
         } else if (message instanceof RateLimit limit) {
             writer.writeEnum(Type.RATE_LIMIT);
             writer.writeUnsigned(limit.bytesPerSecond());
@@ -79,35 +89,40 @@ public final class MessageCodec {
             writer.writeUnsigned(resumed.term());
             writer.writeUnsigned(resumed.sessionNumber());
             writer.writeBoolean(resumed.logLost());
+        } else if (message instanceof ForkCheck check) {
+            writer.writeEnum(Type.FORK_CHECK);
+            writer.writeLong(check.incarnationId());
+            writer.writeUnsigned(check.watermark());
         } else {
-            writer.writeEnum(Type.PROBE);
+            writer.writeEnum(message instanceof ForkFound ? Type.FORK_FOUND : Type.PROBE);
         }
         return writer.toByteArray();
+    }
+
+    public static Message decode(byte[] frame) {
+        return decode(frame, FormatVersion.LATEST);
     }
 
     /**
      * Decodes one frame.
      *
-     * @throws MalformedDataException if the frame is invalid or has another wire version
+     * @throws MalformedDataException if the frame is invalid, or is a hello that needs a later version
      */
-    public static Message decode(byte[] frame) {
+    public static Message decode(byte[] frame, int version) {
         BitReader reader = new BitReader(frame);
         Message message = switch (reader.readEnum(Type.class)) {
-            case REPORT ->
-                new Report(
-                        reader.readEnum(Report.Kind.class),
-                        reader.readInt("adoptedPlanCount"),
-                        checkRange("timeCode", reader.readSigned(0), -MAX_TIME_CODE, MAX_TIME_CODE),
-                        reader.readTrailingBytes());
-            case PLAN -> new PlanUpdate(reader.readTrailingBytes());
+            case REPORT -> ReportCodec.readReport(reader, version);
+            case PLAN -> ReportCodec.readPlans(reader, version);
             case HELLO -> readHello(reader);
-            case RESUME -> readResume(reader);
-            case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class));
-            case SCHEDULE -> readSchedule(reader);
+            case RESUME -> readResume(reader, version);
+            case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class), version > 1 ? reader.readUnsigned() : 0);
+            case SCHEDULE -> readSchedule(reader, version);
             case RESUMED -> new Resumed(reader.readUnsigned(), reader.readUnsigned(), reader.readBoolean());
             case FOLLOWER_NOTICE -> new FollowerNotice(reader.readUnsigned(), reader.readString());
             case RATE_LIMIT -> new RateLimit(reader.readInt("bytesPerSecond", 1, Integer.MAX_VALUE));
             case PROBE -> new Probe();
+            case FORK_CHECK -> new ForkCheck(reader.readLong(), reader.readUnsigned());
+            case FORK_FOUND -> new ForkFound();
         };
         reader.checkEnd();
         return message;
@@ -122,30 +137,89 @@ public final class MessageCodec {
         return new StreamId(reader.readLong(), reader.readInt("stream number"));
     }
 
-    private static Hello readHello(BitReader reader) {
-        reader.readInt("wire version", WIRE_VERSION, WIRE_VERSION);
-        return new Hello(
-                reader.readLong(),
-                reader.readInt("generation"),
-                reader.readLong(),
-                readStreamId(reader),
-                reader.readInt("linkBytesPerSecond", 1, Integer.MAX_VALUE));
+    /** A hello has the format of its lowest version, so that a replica that supports any of its range can read it. */
+    private static void writeHello(BitWriter writer, Hello hello) {
+        writer.writeUnsigned(hello.minWireVersion());
+        writer.writeLong(hello.clusterId());
+        writer.writeUnsigned(hello.generation());
+        writer.writeLong(hello.logId());
+        writeStreamId(writer, hello.getStreamId(RankingCatalog.BUILT_IN_ID));
+        writer.writeUnsigned(hello.linkBytesPerSecond());
+        if (hello.minWireVersion() > 1) {
+            writer.writeUnsigned(hello.maxWireVersion());
+            writer.writeList(
+                    hello.streamNumbers()
+                            .tailMap(RankingCatalog.BUILT_IN_ID + 1)
+                            .entrySet(),
+                    entry -> {
+                        writer.writeUnsigned(entry.getKey());
+                        writer.writeUnsigned(entry.getValue());
+                    });
+            writer.writeUnsigned(hello.versionEra());
+            hello.catalog().write(writer);
+        }
     }
 
-    private static void writeResume(BitWriter writer, Resume resume) {
+    private static Hello readHello(BitReader reader) {
+        int minVersion = reader.readInt("wire version", FormatVersion.FIRST, FormatVersion.LATEST);
+        long clusterId = reader.readLong();
+        int generation = reader.readInt("generation");
+        long logId = reader.readLong();
+        StreamId builtInStream = readStreamId(reader);
+        int linkBytesPerSecond = reader.readInt("linkBytesPerSecond", 1, Integer.MAX_VALUE);
+        SortedMap<Integer, Integer> streamNumbers =
+                new TreeMap<>(Map.of(RankingCatalog.BUILT_IN_ID, builtInStream.number()));
+        int maxVersion = minVersion;
+        if (minVersion > 1) {
+            maxVersion = reader.readInt("maxWireVersion", minVersion, Integer.MAX_VALUE);
+            for (int remaining = reader.readInt("stream count", 0, RankingCatalog.MAX_RANKINGS);
+                    remaining > 0;
+                    remaining--) {
+                streamNumbers.put(reader.readInt("ranking id"), reader.readInt("stream number"));
+            }
+        }
+        return new Hello(
+                minVersion,
+                maxVersion,
+                clusterId,
+                generation,
+                logId,
+                builtInStream.incarnationId(),
+                streamNumbers,
+                linkBytesPerSecond,
+                minVersion > 1 ? reader.readInt("versionEra", 0, VersionEra.MAX) : 0,
+                minVersion > 1 ? RankingCatalog.read(reader) : RankingCatalog.INITIAL);
+    }
+
+    private static void writeResume(BitWriter writer, Resume resume, int version) {
+        if (version > 1) {
+            writer.writeUnsigned(version);
+            writer.writeUnsigned(resume.versionEra());
+            resume.catalog().write(writer);
+        }
         writer.writeUnsigned(resume.term());
         writer.writeUnsigned(resume.sessionNumber());
         writer.writeLong(resume.clusterId());
         writer.writeUnsigned(resume.generation());
         writer.writeLong(resume.certifiedIncarnationId());
         writer.writeUnsigned(resume.certifiedWatermark());
-        writeStreamId(writer, resume.streamId());
-        writer.writeUnsigned(resume.baseSequence());
-        writer.writeBits(resume.baseDigest(), Integer.SIZE);
-        writeSchedule(writer, resume.schedule());
+        for (StreamStart stream : resume.streams()) {
+            writeStreamId(writer, stream.streamId());
+            writer.writeUnsigned(stream.baseSequence());
+            writer.writeBits(stream.baseDigest(), Integer.SIZE);
+            if (version > 1) {
+                writer.writeLong(stream.minWindowStartMs());
+            }
+        }
+        writeSchedule(writer, resume.schedule(), version);
     }
 
-    private static Resume readResume(BitReader reader) {
+    private static Resume readResume(BitReader reader, int version) {
+        if (version > 1) {
+            reader.readInt("wire version", version, version);
+        }
+        int versionEra = version > 1 ? reader.readInt("versionEra") : 0;
+        RankingCatalog catalog = version > 1 ? RankingCatalog.read(reader) : RankingCatalog.INITIAL;
         return new Resume(
                 reader.readUnsigned(),
                 reader.readUnsigned(),
@@ -153,23 +227,50 @@ public final class MessageCodec {
                 reader.readInt("generation"),
                 reader.readLong(),
                 reader.readUnsigned(),
+                versionEra,
+                catalog,
+                Stream.generate(() -> readStreamStart(reader, version))
+                        .limit(catalog.entries().size())
+                        .toList(),
+                readSchedule(reader, version));
+    }
+
+    private static StreamStart readStreamStart(BitReader reader, int version) {
+        return new StreamStart(
                 readStreamId(reader),
                 reader.readUnsigned(),
                 (int) reader.readBits(Integer.SIZE),
-                readSchedule(reader));
+                version > 1 ? reader.readLong() : Coverage.NO_WINDOW);
     }
 
-    private static void writeSchedule(BitWriter writer, Schedule schedule) {
+    /** Version 1 has one reason that stops a site's ingest, which stands for the later ones. */
+    private static void writeRefusal(BitWriter writer, Refusal refusal, int version) {
+        if (version > 1) {
+            writer.writeEnum(refusal.reason());
+            writer.writeUnsigned(refusal.term());
+        } else {
+            boolean isKnown = refusal.reason().compareTo(Refusal.Reason.TOO_MANY_SITES) <= 0;
+            writer.writeEnum(isKnown ? refusal.reason() : Refusal.Reason.OTHER_LOG);
+        }
+    }
+
+    private static void writeSchedule(BitWriter writer, Schedule schedule, int version) {
         writer.writeLong(schedule.leaderTimeMs());
         writer.writeSigned(schedule.nextTickMs() - schedule.leaderTimeMs(), 10);
         writer.writeUnsigned(schedule.tickMs());
         writer.writeUnsigned(schedule.maxRewindMs());
+        if (version > 1) {
+            writer.writeLong(schedule.epochOffsetMs());
+        }
     }
 
-    private static Schedule readSchedule(BitReader reader) {
+    private static Schedule readSchedule(BitReader reader, int version) {
         long leaderTimeMs = reader.readLong();
-        long delayMs = checkRange("tick delay", reader.readSigned(10), -60_000, 60_000);
         return new Schedule(
-                leaderTimeMs, leaderTimeMs + delayMs, reader.readInt("tickMs", 10, 60_000), reader.readUnsigned());
+                leaderTimeMs,
+                leaderTimeMs + checkRange("tick delay", reader.readSigned(10), -MAX_TICK_MS, MAX_TICK_MS),
+                reader.readInt("tickMs", 10, MAX_TICK_MS),
+                reader.readUnsigned(),
+                version > 1 ? reader.readLong() : 0);
     }
 }

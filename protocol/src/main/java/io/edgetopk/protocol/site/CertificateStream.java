@@ -1,6 +1,6 @@
 package io.edgetopk.protocol.site;
 
-import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.message.Message.StreamId;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ final class CertificateStream {
     }
 
     SiteCertificate getLatest() {
-        return history.isEmpty() ? SiteCertificate.createEmpty(Certificate.EMPTY.formatVersion()) : history.getLast();
+        return history.isEmpty() ? SiteCertificate.createEmpty(FormatVersion.LATEST) : history.getLast();
     }
 
     void append(SiteCertificate certificate) {

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.site;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.EventCounts;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,6 +28,11 @@ public interface Cut {
     /** Returns which events the cut counts. The default describes unit weights over all time. */
     default Coverage getCoverage() {
         return Coverage.createAllTime(getWatermark());
+    }
+
+    /** Returns what became of the records that the cut covers. */
+    default EventCounts getEventCounts() {
+        return EventCounts.createComplete(getCoverage());
     }
 
     /** Returns the exact count of {@code key}, or 0 if it has no event. Called for every entry in every tick. */

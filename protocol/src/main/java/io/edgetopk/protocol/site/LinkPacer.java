@@ -1,8 +1,8 @@
 package io.edgetopk.protocol.site;
 
 /**
- * A token bucket that keeps new keys from queueing on the link or at the leader. Counts that a rule demands are never
- * held, but a site that is over its budget seals no new cut.
+ * A token bucket that keeps one ranking's new keys from queueing on the link or at the leader. Counts that a rule
+ * demands are never held, but a ranking that is over its budget seals no new cut.
  */
 final class LinkPacer {
     /** The part of the link that reports may take. The rest is for headers. */
@@ -18,23 +18,27 @@ final class LinkPacer {
 
     private final double linkBytesPerSecond;
     private double bytesPerSecond;
-    private double budget;
+    private double burstBytes;
+    private double budget = MAX_BURST_BYTES;
     private long updatedAtMs;
 
     LinkPacer(int linkBytesPerSecond, long nowMs) {
         this.linkBytesPerSecond = linkBytesPerSecond * LINK_UTILIZATION;
-        bytesPerSecond = this.linkBytesPerSecond;
-        budget = getBurstBytes();
         updatedAtMs = nowMs;
     }
 
-    void limitRate(int maxBytesPerSecond) {
-        bytesPerSecond = Math.min(linkBytesPerSecond, maxBytesPerSecond);
-    }
-
-    /** Returns the bytes that may be sent now; negative while earlier ones are still being sent. */
-    long refillBudget(long nowMs) {
-        budget = Math.min(getBurstBytes(), budget + (nowMs - updatedAtMs) * bytesPerSecond / 1000);
+    /**
+     * Returns the bytes that may be sent now; negative while earlier ones are still being sent.
+     *
+     * @param rateLimit the leader's limit for the site, in bytes per second
+     * @param shareCount the number of rankings that divide the rate
+     */
+    long refillBudget(int rateLimit, int shareCount, long nowMs) {
+        bytesPerSecond = Math.min(linkBytesPerSecond, rateLimit) / shareCount;
+        burstBytes = Math.min(
+                Math.min(MAX_BURST_BYTES, linkBytesPerSecond * LINK_BURST_SECONDS) / shareCount,
+                bytesPerSecond * LIMITED_BURST_SECONDS);
+        budget = Math.min(burstBytes, budget + (nowMs - updatedAtMs) * bytesPerSecond / 1000);
         updatedAtMs = nowMs;
         return (long) budget;
     }
@@ -45,12 +49,6 @@ final class LinkPacer {
 
     /** Returns when the budget is full again. */
     long getRefilledAtMs() {
-        return updatedAtMs + 1 + (long) ((getBurstBytes() - budget) * 1000 / bytesPerSecond);
-    }
-
-    private double getBurstBytes() {
-        return Math.min(
-                MAX_BURST_BYTES,
-                Math.min(linkBytesPerSecond * LINK_BURST_SECONDS, bytesPerSecond * LIMITED_BURST_SECONDS));
+        return updatedAtMs + 1 + (long) ((burstBytes - budget) * 1000 / bytesPerSecond);
     }
 }

@@ -1,111 +1,188 @@
 package io.edgetopk.protocol.site;
 
-import io.edgetopk.protocol.certificate.PlanCodec;
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.message.Message.RankingPlan;
+import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Schedule;
+import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.TickTimeCoder;
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.site.LeaderClock.Tick;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The site's end of one session: seals cuts on the leader's schedule and turns them into reports. */
+/**
+ * The site's end of one session: starts the rankings' certificates on the leader's schedule, and collects them into one
+ * frame a tick. A ranking that is slow or has many keys to send gets frames of its own, so that it delays no other.
+ */
 final class Reporter {
-    /** A tick that runs at most this late reports its nominal time, which is cheaper and still a lower bound. */
-    private static final long TICK_TOLERANCE_MS = 50;
+    /** A frame waits this long for a certificate in progress: half of what the leader allows beyond the round trip. */
+    static final long MAX_FRAME_DELAY_MS = 50;
 
-    /** Checking the entries takes the thread that ingests, so a site with very many checks them less often. */
-    private static final int ENTRIES_PER_MS = 80;
+    /** A certificate above this size does not fit in one packet. */
+    private static final int MAX_SHARED_DIFF_BYTES = 1000;
 
-    private final SiteLog log;
-    private final CertificateStream stream;
+    /** Event counts are for operators, and are sent at most this often. */
+    private static final long STATUS_INTERVAL_MS = 5000;
+
+    /** A certificate that waits for its frame. {@code sealTick} is null unless its cut is new. */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    private record Finished(int index, @Nullable Tick sealTick, boolean isAligned, int adoptedPlanCount, byte[] diff) {}
+
+    private final List<RankingReporter> rankings = new ArrayList<>();
+    private final LeaderClock clock;
     private final TickTimeCoder timeCoder;
-    private final CertificateBuilder builder;
-    private final LinkPacer pacer;
-    private final List<byte[]> pendingPlans = new ArrayList<>();
+    private final List<Finished> finished = new ArrayList<>();
+    private int rateLimit = Integer.MAX_VALUE;
 
-    private @Nullable Cut cut;
-    private long sealedAtMs;
-    private long leaderClockOffsetMs;
-    private long nextTickMs;
-    private int tickMs;
-    /** When to send the keys that the last report had no room for. */
-    private long continueAtMs = Long.MAX_VALUE;
+    private @Nullable Tick latestTick;
+    private boolean isTickUnsent;
+    private long frameDeadlineMs = Long.MAX_VALUE;
 
-    Reporter(SiteSettings settings, SiteLog log, CertificateStream stream, Schedule schedule, long nowMs) {
-        this.log = log;
-        this.stream = stream;
-        builder = new CertificateBuilder(stream.getLatest());
-        timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
-        pacer = new LinkPacer(settings.linkBytesPerSecond(), nowMs);
-        leaderClockOffsetMs = schedule.leaderTimeMs() - nowMs;
-        nextTickMs = schedule.nextTickMs();
-        handleSchedule(schedule, nowMs);
+    /** Null until the first tick, which replaces whatever status an earlier session left. */
+    private @Nullable SiteStatus sentStatus;
+
+    private long nextStatusMs = Long.MIN_VALUE;
+
+    /** {@code streams} has one element for each ranking of {@code resume}. */
+    Reporter(SiteSettings settings, Resume resume, List<RankingStream> streams, LongSupplier epochMs, long nowMs) {
+        clock = new LeaderClock(resume.schedule(), epochMs, nowMs);
+        timeCoder = new TickTimeCoder(resume.schedule().leaderTimeMs());
+        for (RankingStream stream : streams) {
+            LinkPacer pacer = new LinkPacer(settings.linkBytesPerSecond(), nowMs);
+            rankings.add(new RankingReporter(rankings.size(), resume, stream, pacer, this::handleCertificate));
+        }
     }
 
-    /** A tick that was due before the schedule's first one still takes place. */
     void handleSchedule(Schedule schedule, long nowMs) {
-        leaderClockOffsetMs = Math.max(schedule.leaderTimeMs() - nowMs, leaderClockOffsetMs - schedule.maxRewindMs());
-        tickMs = schedule.tickMs();
-        boolean tickPending = nextTickMs <= schedule.leaderTimeMs();
-        nextTickMs = tickPending ? schedule.nextTickMs() - tickMs : schedule.nextTickMs();
+        clock.handleSchedule(schedule, nowMs);
     }
 
     void handleRateLimit(int bytesPerSecond) {
-        pacer.limitRate(bytesPerSecond);
+        rateLimit = bytesPerSecond;
     }
 
-    Optional<Report> handlePlan(byte[] plan, long nowMs) {
-        pendingPlans.add(plan);
-        if (!PlanCodec.isUrgent(plan)) {
-            return Optional.empty();
+    void handlePlans(List<RankingPlan> plans, long nowMs) {
+        for (RankingPlan plan : plans) {
+            checkRange("rankingIndex", plan.rankingIndex(), 0, rankings.size() - 1);
+            if (rankings.get(plan.rankingIndex()).handlePlan(plan.plan(), nowMs) && latestTick == null) {
+                startTick(clock.createImmediateTick(nowMs), nowMs);
+            }
         }
-        return Optional.of(createReport(cut == null, nowMs + leaderClockOffsetMs, nowMs));
+    }
+
+    void close() {
+        rankings.forEach(RankingReporter::close);
     }
 
     long getNextDeadlineMs() {
-        return Math.min(continueAtMs, nextTickMs - leaderClockOffsetMs);
+        long deadlineMs = Math.min(clock.getNextTickMs(), frameDeadlineMs);
+        for (RankingReporter ranking : rankings) {
+            deadlineMs = Math.min(deadlineMs, ranking.getNextDeadlineMs());
+        }
+        return deadlineMs;
     }
 
-    Optional<Report> handleTimer(long nowMs) {
-        long lateMs = nowMs + leaderClockOffsetMs - nextTickMs;
-        if (lateMs < 0) {
-            return nowMs < continueAtMs ? Optional.empty() : Optional.of(createReport(false, 0, nowMs));
+    /** Adds the tasks that are due to {@code output}, and returns the frames that are. */
+    List<Report> runDueWork(long nowMs, Output output) {
+        if (!isTickUnsent && nowMs >= clock.getNextTickMs()) {
+            startTick(clock.takeDueTick(nowMs), nowMs);
         }
-        long timeMs = lateMs <= TICK_TOLERANCE_MS ? nextTickMs : nextTickMs + lateMs;
-        nextTickMs += (lateMs / tickMs + 1) * tickMs;
-        return Optional.of(createReport(true, timeMs, nowMs));
+        int waitingCount =
+                (int) rankings.stream().filter(RankingReporter::hasWaitingKeys).count();
+        boolean isComplete = true;
+        for (RankingReporter ranking : rankings) {
+            ranking.startIfDue(rateLimit, waitingCount + (ranking.hasWaitingKeys() ? 0 : 1), nowMs, output);
+            isComplete &= ranking.getStartedAtMs() <= nowMs - MAX_FRAME_DELAY_MS;
+        }
+        boolean isDue = isComplete || nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs());
+        return frameDeadlineMs != Long.MAX_VALUE && isDue ? takeFrames(nowMs) : List.of();
     }
 
-    private Report createReport(boolean isTick, long leaderTimeMs, long nowMs) {
-        long byteBudget = pacer.refillBudget(nowMs);
-        CertificateBuilder.CutKind kind = isTick ? CertificateBuilder.CutKind.HELD : CertificateBuilder.CutKind.SAME;
-        Report.Kind reportKind = isTick ? Report.Kind.HELD_CUT : Report.Kind.REPLY;
-        double elapsedTicks = (double) (nowMs - sealedAtMs) / tickMs;
-        boolean maySeal = !CertificateBuilder.holdsCut(stream.getLatest(), pendingPlans)
-                && byteBudget > 0
-                && nowMs >= sealedAtMs + getMinIntervalMs(stream.getLatest());
-        if (cut == null || (isTick && maySeal)) {
-            kind = cut == null ? CertificateBuilder.CutKind.FIRST : CertificateBuilder.CutKind.NEW;
-            reportKind = Report.Kind.NEW_CUT;
-            cut = log.sealCut();
-            sealedAtMs = nowMs;
-        }
-        CertificateBuilder.Result result = builder.build(pendingPlans, cut, kind, elapsedTicks, byteBudget);
-        stream.append(result.certificate());
-        pacer.consume(result.diff().length);
-        if (kind != CertificateBuilder.CutKind.HELD || !pendingPlans.isEmpty()) {
-            continueAtMs = result.hasWaitingKeys()
-                    ? Math.max(pacer.getRefilledAtMs(), nowMs + 2 * getMinIntervalMs(result.certificate()))
-                    : Long.MAX_VALUE;
-        }
-        Report report =
-                new Report(reportKind, pendingPlans.size(), isTick ? timeCoder.encode(leaderTimeMs) : 0, result.diff());
-        pendingPlans.clear();
-        return report;
+    private void startTick(Tick tick, long nowMs) {
+        latestTick = tick;
+        isTickUnsent = true;
+        frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
+        rankings.forEach(ranking -> ranking.handleTick(tick));
     }
 
-    private static long getMinIntervalMs(SiteCertificate certificate) {
-        return certificate.certificate().entries().size() / ENTRIES_PER_MS;
+    private void handleCertificate(
+            RankingReporter source, @Nullable Tick sealTick, int adoptedPlanCount, byte[] diff, long nowMs) {
+        long windowStartMs = source.getCut().orElseThrow().getCoverage().windowStartMs();
+        boolean isAligned = sealTick == null
+                || sealTick.isAligned(source.ranking.definition().window(), windowStartMs);
+        finished.add(new Finished(source.index, sealTick, isAligned, adoptedPlanCount, diff));
+        frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
+    }
+
+    private List<Report> takeFrames(long nowMs) {
+        Tick tick = Objects.requireNonNull(latestTick);
+        List<RankingReport> shared = new ArrayList<>();
+        List<Report> frames = new ArrayList<>();
+        BitSet largeRankings = new BitSet();
+        for (Finished certificate : finished) {
+            RankingReport report = new RankingReport(
+                    certificate.index(),
+                    getSealAgeMs(certificate, tick),
+                    certificate.adoptedPlanCount(),
+                    certificate.diff());
+            if (finished.size() > 1
+                    && (certificate.diff().length > MAX_SHARED_DIFF_BYTES || largeRankings.get(certificate.index()))) {
+                largeRankings.set(certificate.index());
+                frames.add(new Report(false, 0, List.of(report), null));
+            } else {
+                shared.add(report);
+            }
+        }
+        if (isTickUnsent) {
+            frames.add(0, new Report(true, timeCoder.encode(tick.timeMs()), shared, takeChangedStatus(tick, nowMs)));
+        } else if (!shared.isEmpty()) {
+            frames.add(0, new Report(false, 0, shared, null));
+        }
+        finished.clear();
+        isTickUnsent = false;
+        frameDeadlineMs = Long.MAX_VALUE;
+        return frames;
+    }
+
+    private static long getSealAgeMs(Finished certificate, Tick latest) {
+        Tick sealTick = certificate.sealTick();
+        if (sealTick == null) {
+            return RankingReport.SAME_CUT;
+        }
+        return certificate.isAligned()
+                ? Math.max(0, latest.timeMs() - sealTick.timeMs())
+                : RankingReport.MISALIGNED_CUT;
+    }
+
+    /** The clock offset is rounded to seconds, so that its jitter sends nothing. */
+    private @Nullable SiteStatus takeChangedStatus(Tick tick, long nowMs) {
+        long clockOffsetMs = 1000 * Math.round(tick.clockOffsetMs() / 1000.0);
+        if (sentStatus != null && nowMs < nextStatusMs && (clockOffsetMs == 0) == (sentStatus.clockOffsetMs() == 0)) {
+            return null;
+        }
+        SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
+        for (RankingReporter ranking : rankings) {
+            ranking.getCut()
+                    .filter(cut -> !cut.getEventCounts().equals(EventCounts.createComplete(cut.getCoverage())))
+                    .ifPresent(cut -> eventCounts.put(ranking.ranking.id(), cut.getEventCounts()));
+        }
+        SiteStatus status = new SiteStatus(clockOffsetMs, eventCounts);
+        if (status.equals(sentStatus)) {
+            return null;
+        }
+        nextStatusMs = eventCounts.isEmpty() ? nowMs : nowMs + STATUS_INTERVAL_MS;
+        sentStatus = status;
+        return status;
     }
 }

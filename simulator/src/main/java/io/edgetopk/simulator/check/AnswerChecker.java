@@ -3,6 +3,7 @@ package io.edgetopk.simulator.check;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.cluster.ReplicatedLog;
 import io.edgetopk.simulator.core.Scheduler;
 import java.util.ArrayList;
@@ -76,7 +77,8 @@ public final class AnswerChecker {
             }
             checkStaleFlags(answer, stampedAtUs);
         });
-        certificates.forEach((siteId, check) -> protocol.getCertificate(siteId).ifPresent(check::check));
+        certificates.forEach((siteId, check) ->
+                protocol.getCertificate(RankingDefinition.DEFAULT_NAME, siteId).ifPresent(check::check));
     }
 
     /** Starts again at index 0, after the loss of every coordinator disk. Versions must still increase. */

@@ -34,6 +34,11 @@ abstract class ProtocolDriver<P extends LinkProtocol> {
     /** Does whatever else the node does after a call into the protocol. */
     abstract void handleOutput(Output output);
 
+    /** Performs the disk work of {@code output}, and returns it with whatever follows from that. */
+    Output runTasks(Output output) {
+        return output;
+    }
+
     /** Returns the real time spent inside the protocol class. It never influences the simulation. */
     final long getBusyNanos() {
         return busyNanos;
@@ -42,7 +47,7 @@ abstract class ProtocolDriver<P extends LinkProtocol> {
     /** Calls {@code handler} with the monotonic clock, carries out its output and re-arms the timer. */
     final void callProtocol(LongFunction<Output> handler) {
         long startNanos = System.nanoTime();
-        Output output = handler.apply(process.getClock().getMonotonicMs());
+        Output output = runTasks(handler.apply(process.getClock().getMonotonicMs()));
         long deadlineMs = protocol.getNextDeadlineMs();
         busyNanos += System.nanoTime() - startNanos;
         for (Output.Send send : output.sends()) {

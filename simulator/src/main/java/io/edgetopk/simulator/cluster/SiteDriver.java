@@ -4,9 +4,10 @@ import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
-import io.edgetopk.simulator.core.SimulatedProcess;
-import io.edgetopk.simulator.network.Host;
+import io.edgetopk.protocol.site.StoreTask;
+import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.simulator.network.Network;
 import io.edgetopk.simulator.network.Route;
 import java.util.List;
@@ -22,11 +23,15 @@ final class SiteDriver extends ProtocolDriver<SiteProtocol> {
     private static final long RELAY_TIMEOUT_US = 3 * SECOND_US;
 
     private final Cluster cluster;
+    private final SiteNode node;
+    private final TaskRunner tasks;
     private boolean relayInUse;
     private int nextRelayIndex;
 
-    SiteDriver(Cluster cluster, Host host, SimulatedProcess process, SiteProtocol protocol) {
-        super(protocol, host, process, cluster.getObserver());
+    SiteDriver(Cluster cluster, SiteNode node, SiteProtocol protocol, SiteLog log) {
+        super(protocol, node.getHost(), node.getProcess(), cluster.getObserver());
+        this.node = node;
+        tasks = new TaskRunner(protocol, log, process.getClock()::getMonotonicMs, this::deferRead);
         this.cluster = cluster;
     }
 
@@ -34,6 +39,23 @@ final class SiteDriver extends ProtocolDriver<SiteProtocol> {
         cluster.getCoordinators().forEach(this::scheduleConnect);
         process.repeat(RELAY_CHECK_INTERVAL_US, this::checkRelay);
         callProtocol(protocol::handleTimer);
+    }
+
+    @Override
+    Output runTasks(Output output) {
+        return tasks.runTasks(output);
+    }
+
+    /** Runs a read later, as a reader thread does, so that appends and messages fall between a cut and its report. */
+    private boolean deferRead(StoreTask task) {
+        long delayUs = node.drawReadDelayUs();
+        if (delayUs > 0) {
+            process.schedule(delayUs, () -> {
+                task.run(tasks.log());
+                callProtocol(nowMs -> protocol.handleTaskCompleted(task, nowMs));
+            });
+        }
+        return delayUs > 0;
     }
 
     private void scheduleConnect(CoordinatorNode replica) {

@@ -14,6 +14,7 @@ public final class SiteNode extends Node {
     private final Cluster cluster;
     private final int linkBytesPerSecond;
     private @Nullable SiteDriver driver;
+    private long maxReadDelayUs;
 
     SiteNode(Cluster cluster, Host host, Clock clock) {
         super(cluster.getScheduler(), host, clock);
@@ -24,9 +25,19 @@ public final class SiteNode extends Node {
     /** Runs the protocol in the process that {@link #startProcess()} has started. */
     public void runProtocol(SiteLog log) {
         var settings = new SiteSettings(getId(), linkBytesPerSecond);
-        var protocol = new SiteProtocol(settings, log, getClock().getMonotonicMs());
-        driver = new SiteDriver(cluster, getHost(), getProcess(), protocol);
+        var protocol = new SiteProtocol(
+                settings, log, getClock()::getEpochMs, getClock().getMonotonicMs());
+        driver = new SiteDriver(cluster, this, protocol, log);
         driver.start();
+    }
+
+    /** Sets the upper bound of the random time that a read of a cut takes. */
+    public void setMaxReadDelayUs(long maxReadDelayUs) {
+        this.maxReadDelayUs = maxReadDelayUs;
+    }
+
+    long drawReadDelayUs() {
+        return maxReadDelayUs == 0 ? 0 : cluster.getRandom().nextLong(maxReadDelayUs);
     }
 
     /** Returns why the latest process refuses events, if it does. */

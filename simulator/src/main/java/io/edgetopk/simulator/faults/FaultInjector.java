@@ -114,6 +114,9 @@ final class FaultInjector {
             case SITE_DISK_FULL -> fillDisk(server);
             case SITE_DISK_EMPTIED -> replaceDisk(site, server, new MemoryDisk());
             case SITE_DISK_ROLLED_BACK -> rollBackDisk(site, server);
+            case SITE_SLOW_READS ->
+                enableUntilRepair(slow ->
+                        site.getNode().setMaxReadDelayUs(slow ? drawLogUniform(random, 1, 5_000) * MILLISECOND_US : 0));
             case SITE_IDLE -> enableUntilRepair(idle -> site.setProducing(!idle));
             case PARTITION -> partitionHosts(siteHost, drawPeers(site, siteHost, server, replica), random);
             case CONNECTION_RESET -> runOnce(() -> breakConnections(siteHost, Socket::reset));

@@ -9,6 +9,8 @@ enum FaultKind {
     SITE_CRASH_IN_SYNC,
     SITE_PAUSE,
     SITE_DISK_FULL,
+    /** Reads of a cut take up to seconds, as a scan of cold keys does. */
+    SITE_SLOW_READS,
     SITE_DISK_EMPTIED,
     /** The site returns with a copy of its disk from earlier in the run. */
     SITE_DISK_ROLLED_BACK,

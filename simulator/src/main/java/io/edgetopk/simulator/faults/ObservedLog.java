@@ -1,6 +1,7 @@
 package io.edgetopk.simulator.faults;
 
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -15,6 +16,11 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
     @Override
     public long getIncarnationId() {
         return log.getIncarnationId();
+    }
+
+    @Override
+    public long getWatermark() {
+        return log.getWatermark();
     }
 
     @Override
@@ -33,8 +39,8 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
     }
 
     @Override
-    public Cut sealCut() {
-        Cut cut = log.sealCut();
+    public Cut sealCut(int rankingId, long windowStartMs) {
+        Cut cut = log.sealCut(rankingId, windowStartMs);
         cutHandler.accept(cut);
         return cut;
     }

@@ -6,12 +6,10 @@ import static io.edgetopk.simulator.faults.Draws.drawElement;
 import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
 
 import io.edgetopk.protocol.certificate.Limits;
-import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
-import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.Ledger;
@@ -152,10 +150,7 @@ final class World implements ClusterObserver {
     }
 
     private static String describeFrame(byte[] frame) {
-        Message message = MessageCodec.decode(frame);
-        return message instanceof Message.PlanUpdate update
-                ? "Plan[urgent=" + PlanCodec.isUrgent(update.plan()) + ", bytes=" + update.plan().length + "]"
-                : message.toString().replaceAll("\\[B@\\p{XDigit}+", "...");
+        return MessageCodec.decode(frame).toString().replaceAll("\\[B@\\p{XDigit}+", "...");
     }
 
     @Override

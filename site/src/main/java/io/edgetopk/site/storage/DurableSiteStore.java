@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.Registration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -132,7 +133,7 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public Cut sealCut() {
+    public Cut sealCut(int rankingId, long windowStartMs) {
         if (cut == null || cut.getWatermark() != getWatermark()) {
             if (cut != null) {
                 cut.markReplaced();

@@ -1,6 +1,6 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.protocol.site.SiteLog.Registration;
+import io.edgetopk.protocol.site.Registration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.protocol.site.SiteLog.Registration;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,5 +1,8 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.site.storage.disk.Disk;
 import java.io.Closeable;
@@ -73,8 +76,10 @@ public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
     /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
     void retainFrames(long position);
 
-    /** Returns the number of applied events. */
-    long getWatermark();
+    /** Seals a cut of the built-in ranking. */
+    default Cut sealCut() {
+        return sealCut(RankingCatalog.BUILT_IN_ID, Coverage.NO_WINDOW);
+    }
 
     /** Returns how many queries have read all cold keys. Unlike {@link #getStatistics()}, it costs nothing. */
     long getColdScanCount();

@@ -1,0 +1,120 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.VersionEra;
+import io.edgetopk.protocol.coordinator.Command.PutRanking;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated catalog, and the state of each of its rankings. The non-private fields are what a snapshot stores. */
+final class RankingRegistry {
+    RankingCatalog catalog = RankingCatalog.INITIAL;
+
+    /** The options of the leader that wrote the last batch. */
+    CoordinatorSettings options = new CoordinatorSettings(1, false, 1);
+
+    /** The highest version that a deleted ranking has published. A ranking of the same name continues above it. */
+    long maxDeletedVersion;
+
+    /** By id, in the order of the catalog. */
+    private Map<Integer, RankingState> states = new LinkedHashMap<>();
+
+    RankingRegistry() {
+        setCatalog(catalog, List.of());
+    }
+
+    Collection<RankingState> getAll() {
+        return states.values();
+    }
+
+    @Nullable
+    RankingState find(int id) {
+        return states.get(id);
+    }
+
+    RankingState get(int id) {
+        return Objects.requireNonNull(states.get(id));
+    }
+
+    /** Returns the entry's definition, with the leader's options where they apply. */
+    RankingDefinition getDefinition(RankingCatalog.Entry entry) {
+        return entry.id() == RankingCatalog.BUILT_IN_ID && catalog.builtInFollowsOptions()
+                ? RankingDefinition.createDefault(options.k(), options.exactCounts())
+                : entry.definition();
+    }
+
+    CoordinatorSettings getSettings(RankingCatalog.Entry entry) {
+        RankingDefinition definition = getDefinition(entry);
+        return new CoordinatorSettings(
+                definition.k(), definition.exactCounts(), Math.max(definition.k(), options.maxTrackedEntries()));
+    }
+
+    long getEntryCount() {
+        return getAll().stream().mapToLong(RankingState::getEntryCount).sum();
+    }
+
+    long getNextExpiryMs() {
+        long expiryMs = Long.MAX_VALUE;
+        for (RankingState ranking : getAll()) {
+            expiryMs = Math.min(expiryMs, ranking.getNextExpiryMs());
+        }
+        return expiryMs;
+    }
+
+    /** Records a change that all rankings show. */
+    void invalidateAll() {
+        getAll().forEach(ranking -> ranking.needsVerification = true);
+    }
+
+    /** Creates the rankings that are new in {@code newCatalog}, over {@code sites}, and deletes those that it lacks. */
+    void setCatalog(RankingCatalog newCatalog, Collection<SiteRecord> sites) {
+        Map<Integer, RankingState> updated = new LinkedHashMap<>();
+        for (RankingCatalog.Entry entry : newCatalog.entries()) {
+            RankingState ranking = states.remove(entry.id());
+            if (ranking == null) {
+                ranking = new RankingState(entry.id());
+                sites.forEach(ranking::resetSite);
+            }
+            updated.put(entry.id(), ranking);
+        }
+        getAll().forEach(deleted -> maxDeletedVersion = Math.max(maxDeletedVersion, deleted.getMaxVersion()));
+        catalog = newCatalog;
+        states = updated;
+    }
+
+    /** Returns why the command is refused, or null. */
+    @Nullable
+    String putRanking(PutRanking put, int versionEra, Collection<SiteRecord> sites) {
+        RankingDefinition existing =
+                catalog.findEntry(put.name()).map(this::getDefinition).orElse(null);
+        if (existing != null && !existing.countsSameEvents(put.definition())) {
+            return "ranking " + put.name()
+                    + " exists with another definition, of which only k and exact_counts can change:"
+                    + " delete it first, or choose another name";
+        } else if (existing == null && catalog.entries().size() == RankingCatalog.MAX_RANKINGS) {
+            return "the cluster has reached its limit of " + RankingCatalog.MAX_RANKINGS + " rankings";
+        } else if (!put.definition().equals(existing)) {
+            setCatalog(catalog.withRanking(getNextVersion(versionEra), put.name(), put.definition()), sites);
+        }
+        return null;
+    }
+
+    /** Returns why the command is refused, or null. */
+    @Nullable
+    String deleteRanking(String name, int versionEra) {
+        if (catalog.findEntry(name).isEmpty()) {
+            return "ranking " + name + " does not exist";
+        }
+        setCatalog(catalog.withoutRanking(getNextVersion(versionEra), name), List.of());
+        return null;
+    }
+
+    private int getNextVersion(int versionEra) {
+        return Math.max(catalog.version() + 1, VersionEra.getMinCatalogVersion(versionEra));
+    }
+}

@@ -1,0 +1,38 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ranking as readers see it. An answer is null until its first version.
+ *
+ * @param id tells the ranking from a deleted one of the same name
+ * @param eventCounts summed over the sites, each up to five seconds old
+ * @param adopted true once every reachable site that can report this ranking has done so
+ */
+public record RankingView(
+        int id,
+        RankingDefinition definition,
+        @Nullable Answer answer,
+        @Nullable Answer reachableAnswer,
+        EventCounts eventCounts,
+        boolean adopted) {
+    static RankingView capture(RankingState ranking, RankingDefinition definition) {
+        EventCounts eventCounts = EventCounts.ZERO;
+        boolean adopted = true;
+        for (RankedSite site : ranking.sites.values()) {
+            EventCounts reported = site.site.status.eventCounts().get(ranking.id);
+            eventCounts = eventCounts.add(
+                    reported == null ? EventCounts.createComplete(site.certificate.coverage()) : reported);
+            adopted &= !site.isReachable() || site.sequence > 0;
+        }
+        return new RankingView(
+                ranking.id,
+                definition,
+                ranking.publication.getAnswer(),
+                ranking.reachablePublication.getAnswer(),
+                eventCounts,
+                adopted);
+    }
+}

@@ -1,0 +1,145 @@
+package io.edgetopk.protocol.coordinator;
+
+import io.edgetopk.protocol.VersionEra;
+import io.edgetopk.protocol.coordinator.Answer.SiteState;
+import io.edgetopk.protocol.coordinator.Command.Open;
+import io.edgetopk.protocol.message.Message.SiteStatus;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated records of the sites, and the rules by which a site joins, loses its log, is retired or is reset. */
+final class SiteRegistry {
+    /** With {@link Certificate#MAX_WATERMARK}, this keeps every sum of counts within a long. */
+    static final int MAX_SITES = 8000;
+
+    /** With this unit, the wall clock stays below the generations of later eras until the year 2300. */
+    private static final long MS_PER_GENERATION = 10_000;
+
+    private final SortedMap<String, SiteRecord> sites = new TreeMap<>();
+    private final RankingRegistry rankings;
+
+    SiteRegistry(RankingRegistry rankings) {
+        this.rankings = rankings;
+    }
+
+    /** Returns the sites in order of id. */
+    Collection<SiteRecord> getAll() {
+        return sites.values();
+    }
+
+    int size() {
+        return sites.size();
+    }
+
+    @Nullable
+    SiteRecord find(String siteId) {
+        return sites.get(siteId);
+    }
+
+    /** Returns the sites for which a rebuilt cluster still waits. */
+    List<String> getAwaitedIds() {
+        return getAll().stream()
+                .filter(site -> site.awaited)
+                .map(site -> site.id)
+                .toList();
+    }
+
+    boolean isLogOfOtherSite(String siteId, long logId) {
+        return getAll().stream().anyMatch(site -> site.logId == logId && !site.id.equals(siteId));
+    }
+
+    SiteRecord register(String siteId) {
+        return sites.computeIfAbsent(siteId, id -> {
+            SiteRecord site = new SiteRecord(id);
+            rankings.getAll().forEach(ranking -> ranking.resetSite(site));
+            return site;
+        });
+    }
+
+    /** Returns the site's record if the log that has connected is its registered one, and otherwise null. */
+    @Nullable
+    SiteRecord open(Open open, long monotonicMs) {
+        boolean isNew = !sites.containsKey(open.siteId());
+        if (isNew && sites.size() == MAX_SITES) {
+            return null;
+        }
+        SiteRecord site = register(open.siteId());
+        if (isNew && open.clusterId() == 0) {
+            // A log acknowledges nothing before it is registered.
+            rankings.getAll().stream()
+                    .filter(ranking -> open.wireVersion() > 1 || site.canServe(ranking.id))
+                    .forEach(ranking -> ranking.getSite(site.id).sealedAtMs = monotonicMs);
+        }
+        // A rebuilt cluster expects the intact log that the site had, and continues its generation.
+        if (site.logId == 0 && !(site.awaited && open.generation() == 0)) {
+            if (site.awaited || isNew) {
+                site.generation = Math.max(site.generation, open.generation());
+            }
+            site.logId = open.logId();
+        } else if (site.logId != open.logId()) {
+            markLogLost(site);
+            return null;
+        }
+        return site;
+    }
+
+    void markLogLost(SiteRecord site) {
+        if (site.state == SiteState.ACTIVE) {
+            site.state = SiteState.LOG_LOST;
+        }
+    }
+
+    /** Records a certificate that a ranking has accepted. */
+    void handleCertified(SiteRecord site, long incarnationId, long watermark) {
+        site.certifiedIncarnationId = incarnationId;
+        site.certifiedWatermark = Math.max(site.certifiedWatermark, watermark);
+        if (site.state != SiteState.ACTIVE) {
+            site.state = SiteState.ACTIVE;
+            rankings.invalidateAll();
+        }
+        updateAwaited(site);
+    }
+
+    /** A rebuilt cluster waits for a site's certificate in every ranking, so that no watermark goes back. */
+    void updateAwaited(SiteRecord site) {
+        if (site.awaited
+                && rankings.getAll().stream()
+                        .allMatch(ranking -> !site.canServe(ranking.id) || ranking.getSite(site.id).sequence > 0)) {
+            site.awaited = false;
+            rankings.invalidateAll();
+        }
+    }
+
+    /** Returns why the command is refused, or null. */
+    @Nullable
+    String retire(SiteRecord site) {
+        if (site.reachable) {
+            return "site " + site.id + " is reporting: stop it before you retire it";
+        }
+        site.state = SiteState.RETIRED;
+        site.awaited = false;
+        return null;
+    }
+
+    /** At feature level 1 this makes a retired site active, as the replicas of release 0.1 do. */
+    void reset(SiteRecord site, int featureLevel, int versionEra, long epochMs) {
+        // A rebuilt cluster does not know the generation of a site that has not connected.
+        boolean isUnknown = site.logId == 0 && site.generation == 1;
+        int unknownGeneration =
+                versionEra > 0 ? VersionEra.getMinGeneration(versionEra) : (int) (epochMs / MS_PER_GENERATION);
+        site.generation = Math.max(site.generation + 1, isUnknown ? unknownGeneration : 0);
+        site.logId = 0;
+        site.certifiedIncarnationId = 0;
+        site.certifiedWatermark = 0;
+        site.awaited = false;
+        site.forked = false;
+        site.status = SiteStatus.DEFAULT;
+        if (site.state != SiteState.RETIRED || featureLevel == 1) {
+            site.state = SiteState.ACTIVE;
+        }
+        rankings.getAll().forEach(ranking -> ranking.resetSite(site));
+    }
+}

@@ -1,0 +1,156 @@
+package io.edgetopk.protocol.message;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.RankingPlan;
+import io.edgetopk.protocol.message.Message.RankingReport;
+import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * The frames that carry the rankings' opaque payloads: reports and plans. A tick of one ranking on schedule has a header
+ * of one byte, and each further ranking adds about two.
+ */
+public final class ReportCodec {
+    private static final long MAX_TIME_MS = 1L << 40;
+
+    /** Declaration order is part of the wire format, in both enums. */
+    private enum Kind {
+        TICK,
+        REPLY,
+        TICK_WITH_STATUS
+    }
+
+    private enum Version1Kind {
+        NEW_CUT,
+        REPLY,
+        HELD_CUT
+    }
+
+    private ReportCodec() {}
+
+    static void writeReport(BitWriter writer, Report report, int version) {
+        if (version == 1) {
+            RankingReport ranking = report.rankings().get(0);
+            Version1Kind tickKind = ranking.sealAgeMs() == 0 ? Version1Kind.NEW_CUT : Version1Kind.HELD_CUT;
+            writer.writeEnum(report.isTick() ? tickKind : Version1Kind.REPLY);
+            writer.writeUnsigned(ranking.adoptedPlanCount());
+            writer.writeSigned(report.timeCode(), 0);
+            writer.writeTrailingBytes(ranking.diff());
+            return;
+        }
+        SiteStatus status = report.status();
+        writer.writeEnum(status != null ? Kind.TICK_WITH_STATUS : report.isTick() ? Kind.TICK : Kind.REPLY);
+        if (report.isTick()) {
+            writer.writeSigned(report.timeCode(), 0);
+        }
+        if (status != null) {
+            writeStatus(writer, status);
+        }
+        int nextIndex = 0;
+        for (RankingReport ranking : report.rankings()) {
+            writer.writeBoolean(true);
+            writer.writeSigned(ranking.rankingIndex() - nextIndex, 0);
+            writer.writeSigned(ranking.sealAgeMs(), 0);
+            writer.writeUnsigned(ranking.adoptedPlanCount());
+            nextIndex = ranking.rankingIndex() + 1;
+        }
+        writer.writeBoolean(false);
+        writePayloads(
+                writer, report.rankings().stream().map(RankingReport::diff).toList());
+    }
+
+    static Report readReport(BitReader reader, int version) {
+        if (version == 1) {
+            Version1Kind kind = reader.readEnum(Version1Kind.class);
+            int adoptedPlanCount = reader.readInt("adoptedPlanCount");
+            long timeCode = readTimeCode(reader);
+            long sealAgeMs = kind == Version1Kind.NEW_CUT ? 0 : RankingReport.SAME_CUT;
+            RankingReport ranking = new RankingReport(0, sealAgeMs, adoptedPlanCount, reader.readTrailingBytes());
+            return new Report(kind != Version1Kind.REPLY, timeCode, List.of(ranking), null);
+        }
+        Kind kind = reader.readEnum(Kind.class);
+        long timeCode = kind == Kind.REPLY ? 0 : readTimeCode(reader);
+        SiteStatus status = kind == Kind.TICK_WITH_STATUS ? readStatus(reader) : null;
+        List<Function<byte[], RankingReport>> headers = new ArrayList<>();
+        for (int nextIndex = 0; reader.readBoolean(); ) {
+            int index = checkIndex(nextIndex + reader.readSigned(0));
+            long sealAgeMs = checkRange("sealAgeMs", reader.readSigned(0), RankingReport.MISALIGNED_CUT, MAX_TIME_MS);
+            int adoptedPlanCount = reader.readInt("adoptedPlanCount");
+            headers.add(diff -> new RankingReport(index, sealAgeMs, adoptedPlanCount, diff));
+            nextIndex = index + 1;
+        }
+        return new Report(kind != Kind.REPLY, timeCode, readPayloads(reader, headers), status);
+    }
+
+    static void writePlans(BitWriter writer, PlanUpdate update, int version) {
+        if (version > 1) {
+            writer.writeList(update.plans(), plan -> writer.writeUnsigned(plan.rankingIndex()));
+        }
+        writePayloads(writer, update.plans().stream().map(RankingPlan::plan).toList());
+    }
+
+    static PlanUpdate readPlans(BitReader reader, int version) {
+        List<Integer> indexes = version > 1 ? reader.readList(() -> checkIndex(reader.readUnsigned())) : List.of(0);
+        List<Function<byte[], RankingPlan>> headers = new ArrayList<>();
+        indexes.forEach(index -> headers.add(plan -> new RankingPlan(index, plan)));
+        return new PlanUpdate(readPayloads(reader, headers));
+    }
+
+    public static void writeStatus(BitWriter writer, SiteStatus status) {
+        writer.writeSigned(status.clockOffsetMs(), 0);
+        writer.writeList(status.eventCounts().entrySet(), entry -> {
+            writer.writeBits(entry.getKey(), Integer.SIZE - 1);
+            entry.getValue().write(writer);
+        });
+    }
+
+    public static SiteStatus readStatus(BitReader reader) {
+        long clockOffsetMs = reader.readSigned(0);
+        SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
+        for (int remaining = reader.readInt("ranking count", 0, RankingCatalog.MAX_RANKINGS);
+                remaining > 0;
+                remaining--) {
+            eventCounts.put((int) reader.readBits(Integer.SIZE - 1), EventCounts.read(reader));
+        }
+        return new SiteStatus(clockOffsetMs, eventCounts);
+    }
+
+    /** The last payload needs no length. */
+    private static void writePayloads(BitWriter writer, List<byte[]> payloads) {
+        for (int index = 0; index < payloads.size(); index++) {
+            if (index < payloads.size() - 1) {
+                writer.writeBytes(payloads.get(index));
+            } else {
+                writer.writeTrailingBytes(payloads.get(index));
+            }
+        }
+    }
+
+    private static <T> List<T> readPayloads(BitReader reader, List<Function<byte[], T>> headers) {
+        List<T> parts = new ArrayList<>();
+        for (Function<byte[], T> header : headers) {
+            parts.add(
+                    header.apply(parts.size() < headers.size() - 1 ? reader.readBytes() : reader.readTrailingBytes()));
+        }
+        return parts;
+    }
+
+    private static long readTimeCode(BitReader reader) {
+        return checkRange("timeCode", reader.readSigned(0), -MAX_TIME_MS, MAX_TIME_MS);
+    }
+
+    private static int checkIndex(long index) {
+        return (int) checkRange("rankingIndex", index, 0, RankingCatalog.MAX_RANKINGS - 1);
+    }
+}
