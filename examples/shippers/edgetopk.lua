@@ -1,4 +1,4 @@
--- Gives each record a source and an offset before the shipper buffers it, so that a site counts a retried batch once.
+-- Gives each record a source and an offset before Fluent Bit buffers it, so that a site counts a retried batch once.
 --
 -- The source is this run of the shipper, and the offset is the record's number in that run. A file's path and byte
 -- offset would not be safe: after a rotation the same pair names a new line, which the site would skip.
@@ -14,23 +14,6 @@ end
 local source_id = create_source_id()
 local record_count = 0
 
----@param record table
----@return table record
-local function stamp_record(record)
-  record.source = source_id
-  record.offset = record_count
-  record_count = record_count + 1
-  return record
-end
-
---- The `process` hook of Vector's lua transform.
----@param event { log: table }
----@param emit fun(event: table)
-function stamp_vector_event(event, emit)
-  stamp_record(event.log)
-  emit(event)
-end
-
 --- The callback of Fluent Bit's lua filter.
 ---@param tag string
 ---@param timestamp number
@@ -39,5 +22,8 @@ end
 ---@return number timestamp
 ---@return table record
 function stamp_fluent_bit_record(tag, timestamp, record)
-  return 2, timestamp, stamp_record(record)
+  record.source = source_id
+  record.offset = record_count
+  record_count = record_count + 1
+  return 2, timestamp, record
 end

@@ -1,30 +1,29 @@
-# Sends an nginx access log to the local site. Keep edgetopk.lua in this file's directory.
+# Sends an nginx access log to the local site. Needs Vector 0.56 or later.
+#
+# No line is lost, but a batch counts twice if its reply is lost or Vector crashes before its checkpoint.
+# Do not add a lua transform: it acknowledges lines to the file source before the site has them.
 sources:
   access_log:
     type: file
     include: [/var/log/nginx/access.log]
-
-transforms:
-  stamped:
-    type: lua
-    version: "2"
-    inputs: [access_log]
-    source: require("edgetopk")
-    hooks:
-      process: stamp_vector_event
+    max_line_bytes: 1048576 # By default a line over 100 KiB is discarded.
 
 sinks:
   edgetopk:
     type: http
-    inputs: [stamped]
-    uri: http://127.0.0.1:7100/v1/events?format=combined&key_field=message&source_field=source&offset_field=offset
+    inputs: [access_log]
+    uri: http://127.0.0.1:7100/v1/events?format=combined&key_part=path&origin=file
     encoding:
-      codec: json
-      only_fields: [message, source, offset]
+      codec: text
     batch:
       timeout_secs: 0.25 # The default of 1 s adds to the age of the ranking.
+      max_bytes: 1000000
+    # Any other status drops the batch. By default 401 and 403 do too.
+    retry_strategy:
+      type: custom
+      status_codes: [401, 403, 408, 429, 500, 502, 503, 504]
     buffer:
-      type: disk # Buffered records keep their offsets across a restart of Vector.
+      type: disk
       max_size: 1073741824
     acknowledgements:
       enabled: true
