@@ -34,7 +34,7 @@ paths:
           in: header
           description: The `log_id` of `/v1/status`. A site with another log saves nothing.
           schema: {type: string}
-        - {name: Content-Encoding, in: header, schema: {enum: [gzip]}}
+        - {name: Content-Encoding, in: header, schema: {enum: [gzip, zstd]}}
         - name: format
           in: query
           description: Without it, Content-Type decides, and plain text that is JSON or an access log is refused.
@@ -91,6 +91,31 @@ paths:
         "415":
           description: Another Content-Type, charset or Content-Encoding.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/logs:
+    post:
+      operationId: saveOtlpLogs
+      tags: [site]
+      summary: Save OpenTelemetry log records (OTLP/HTTP)
+      description: Takes the query parameters and headers of /v1/events. Attributes and `body` are the fields.
+      security: [{ingestToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/x-protobuf:
+            schema: {type: string, description: An ExportLogsServiceRequest.}
+          application/json:
+            schema: {type: object}
+            example: {resourceLogs: [{scopeLogs: [{logRecords: [{attributes: [{key: key, value: {stringValue: /a}}]}]}]}]}
+      responses:
+        "200":
+          description: The valid records are on disk. An ExportLogsServiceResponse in the encoding of the request.
+          content: {application/json: {schema: {type: object}}, application/x-protobuf: {}}
+        "400": {description: The body is invalid or has no valid record.}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
 

@@ -1,7 +1,7 @@
 package io.edgetopk.site;
 
 import io.edgetopk.protocol.site.SiteProtocol;
-import io.edgetopk.site.ingest.IngestHandler;
+import io.edgetopk.site.ingest.IngestApi;
 import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.site.mirror.Replica;
 import io.edgetopk.site.storage.SiteStore;
@@ -105,17 +105,12 @@ public final class SiteServer {
                 "1 if the site accepts events.",
                 () -> queue.getNotReadyReason().isEmpty() ? 1 : 0);
         Router router = new Router()
-                .addAsyncRoute(
-                        "POST",
-                        "/v1/events",
-                        Scope.INGEST,
-                        new IngestHandler(siteId, () -> getMonitor().getLogIdText(), queue, metrics))
-                .acceptParameters(IngestHandler.PARAMETER_NAMES)
                 .addRoute(
                         "GET", "/v1/status", Scope.ANY, request -> getMonitor().getStatus())
                 .addMonitoringRoutes(metrics, queue::getNotReadyReason);
+        new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, metrics).register(router);
         mirrorApi.register(router, metrics);
-        HttpLimits limits = settings.http().limits().withBodyLimits(IngestHandler.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
+        HttpLimits limits = settings.http().limits().withBodyLimits(IngestApi.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)
                 .getAddress();
         LOG.info("Site {} listens on {}", siteId, Addresses.format(address));

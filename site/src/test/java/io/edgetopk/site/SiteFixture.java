@@ -121,6 +121,10 @@ abstract class SiteFixture {
                 .untilAsserted(() -> assertThat(leader.getRanking()).containsExactly(expected));
     }
 
+    String getBaseUrl() {
+        return baseUrl;
+    }
+
     String getText(String path) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl + path)).build();
         return CLIENT.send(request, HttpResponse.BodyHandlers.ofString()).body();

@@ -130,9 +130,16 @@ class OpenApiIT {
         String scope =
                 security.isEmpty() ? "" : security.get(0).fieldNames().next().replace("Token", "");
         List<Integer> expected = scope.equals("admin") ? List.of(400, 409) : List.of(200);
-        String body = scope.equals("ingest") ? "/a" : "";
+        String body = scope.equals("ingest")
+                ? operation
+                        .definition()
+                        .at("/requestBody/content/application~1json/example")
+                        .toString()
+                : "";
+        String[] headers = scope.equals("ingest") ? new String[] {"Content-Type", "application/json"} : new String[0];
         // A coordinator can answer 503 on a busy machine.
-        int status = awaitCondition().until(() -> call(operation, nodeId, scope, "", body), code -> code != 503);
+        int status =
+                awaitCondition().until(() -> call(operation, nodeId, scope, "", body, headers), code -> code != 503);
         assertThat(status).as("%s on %s", operation.path(), nodeId).isIn(expected);
         if (security.size() == 1) {
             assertThat(call(operation, nodeId, "", "", body)).isEqualTo(401);

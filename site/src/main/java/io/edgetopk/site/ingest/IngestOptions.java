@@ -2,6 +2,7 @@ package io.edgetopk.site.ingest;
 
 import io.edgetopk.records.ByteArrays;
 import io.edgetopk.records.LogFormat;
+import io.edgetopk.site.ingest.otlp.OtlpLogs;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import java.nio.ByteBuffer;
@@ -46,19 +47,32 @@ record IngestOptions(
 
     /** Throws 400 or 415 for anything that could otherwise make the site count the wrong keys silently. */
     static IngestOptions fromRequest(Request request) {
-        Map<String, String> parameters = new HashMap<>();
-        for (String name : request.getQueryParameterNames()) {
-            parameters.put(name, request.getQueryParameter(name).orElseThrow());
-        }
-        String contentType = request.getHeader("Content-Type").orElse("").toLowerCase(Locale.ROOT);
-        checkCharset(contentType, request.getBody());
+        Map<String, String> parameters = readParameters(request);
         if (parameters.isEmpty()
                 && CLIENT_PRODUCER_ID
                         .matcher(request.getHeader("Producer-Id").orElse(""))
                         .matches()) {
             parameters.put("format", "keys");
         }
-        return fromParameters(contentType.split(";", 2)[0].strip(), parameters);
+        return fromParameters(readMediaType(request), parameters);
+    }
+
+    /** Returns the options for the NDJSON form of OTLP logs. A line of another format is the log record's body. */
+    static IngestOptions fromOtlpRequest(Request request) {
+        Map<String, String> parameters = readParameters(request);
+        if (parameters.containsKey("format") || parameters.containsKey("log_format")) {
+            parameters.putIfAbsent("line_field", "body");
+        } else {
+            parameters.putIfAbsent("time_field", OtlpLogs.TIME_FIELD);
+        }
+        return fromParameters("application/x-ndjson", parameters);
+    }
+
+    /** Returns the type without its parameters, in lowercase. Throws 415 if the body has another charset than UTF-8. */
+    static String readMediaType(Request request) {
+        String contentType = request.getHeader("Content-Type").orElse("").toLowerCase(Locale.ROOT);
+        checkCharset(contentType, request.getBody());
+        return contentType.split(";", 2)[0].strip();
     }
 
     static IngestOptions fromParameters(String mediaType, Map<String, String> queryParameters) {
@@ -71,8 +85,7 @@ record IngestOptions(
             case "application/json", "application/x-ndjson", "application/ndjson", "application/jsonl" ->
                 applyJsonDefaults(parameters);
             default ->
-                throw createMediaTypeError("Content-Type='" + mediaType
-                        + "' must be text/plain, text/csv, application/x-ndjson or application/json");
+                throw createMediaTypeError(mediaType, "text/plain, text/csv, application/x-ndjson or application/json");
         }
         LogFormat format;
         try {
@@ -87,6 +100,14 @@ record IngestOptions(
             throw createError("wrapper needs line_field, or a body with one record a line");
         }
         return new IngestOptions(format, isDocument, sourceFields);
+    }
+
+    private static Map<String, String> readParameters(Request request) {
+        Map<String, String> parameters = new HashMap<>();
+        for (String name : request.getQueryParameterNames()) {
+            parameters.put(name, request.getQueryParameter(name).orElseThrow());
+        }
+        return parameters;
     }
 
     /** In a JSON body, a line of another format is in {@code line_field}, or else in {@code key_field}. */
@@ -115,7 +136,7 @@ record IngestOptions(
         int end = start + body.remaining();
         if (!ASCII_SUPERSET.matcher(matcher.group(1)).matches()
                 || ByteArrays.findNonAscii(body.array(), start, end) < end) {
-            throw createMediaTypeError("charset='" + matcher.group(1) + "' must be utf-8; convert the body");
+            throw createMediaTypeError(contentType, "sent with charset=utf-8; convert the body");
         }
     }
 
@@ -139,7 +160,8 @@ record IngestOptions(
         return new HttpException(400, "invalid_parameter", message);
     }
 
-    private static HttpException createMediaTypeError(String message) {
-        return new HttpException(415, "unsupported_media_type", message);
+    static HttpException createMediaTypeError(String contentType, String expected) {
+        return new HttpException(
+                415, "unsupported_media_type", "Content-Type='" + contentType + "' must be " + expected);
     }
 }

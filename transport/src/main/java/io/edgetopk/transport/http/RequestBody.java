@@ -2,15 +2,14 @@ package io.edgetopk.transport.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 
 /**
  * Accumulates and decodes one request's body. Its memory is charged, as it grows, to a budget that all connections
@@ -25,14 +24,13 @@ final class RequestBody {
     private static final int MAX_SMALL_BYTES = 2 << 20;
 
     private static final long MAX_REQUEST_BYTES = Runtime.getRuntime().maxMemory() / 2;
-    private static final int GZIP_BUFFER_BYTES = 16 << 10;
-    private static final int EXPECTED_GZIP_RATIO = 4;
+    private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
     private final HttpLimits limits;
     private final MemoryBudget budget;
     private final MemoryBudget.Account account;
     private final long declaredLength;
-    private boolean isCompressed;
+    private ContentEncoding encoding;
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private long reservedBytes;
 
@@ -42,14 +40,7 @@ final class RequestBody {
         this.budget = budget;
         declaredLength = HttpUtil.getContentLength(request, -1L);
         checkLength(declaredLength);
-        String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "");
-        isCompressed = switch (encoding.toLowerCase(Locale.ROOT)) {
-            case "", "identity" -> false;
-            case "gzip", "x-gzip" -> true;
-            default ->
-                throw new HttpException(
-                        415, "unsupported_encoding", "Content-Encoding='" + encoding + "' must be gzip or identity");
-        };
+        encoding = ContentEncoding.fromHeader(request.headers().get(HttpHeaderNames.CONTENT_ENCODING, ""));
         account = budget.openAccount(stallHandler);
     }
 
@@ -69,7 +60,7 @@ final class RequestBody {
         int length = bytes.readableBytes();
         // A gzip member ends with the length of its content. That saves an attempt, but the sender may have falsified
         // it.
-        boolean isDeclaredLarge = isCompressed
+        boolean isDeclaredLarge = encoding == ContentEncoding.GZIP
                 && length > Integer.BYTES
                 && bytes.getUnsignedIntLE(length - Integer.BYTES) > MAX_SMALL_BYTES;
         return length <= MAX_SMALL_BYTES && !isDeclaredLarge && decodeUpTo(MAX_SMALL_BYTES);
@@ -85,14 +76,13 @@ final class RequestBody {
 
     /** Replaces a compressed body with its content. Returns false if it gives up after {@code maxBytes}. */
     private boolean decodeUpTo(int maxBytes) {
-        if (!isCompressed || !bytes.isReadable()) {
+        if (encoding == ContentEncoding.IDENTITY || !bytes.isReadable()) {
             return true;
         }
         ByteBuf compressed = bytes;
         int length = compressed.readableBytes();
         bytes = Unpooled.EMPTY_BUFFER;
-        try (var input = new GZIPInputStream(
-                new ByteBufInputStream(compressed.duplicate()), Math.min(length, GZIP_BUFFER_BYTES))) {
+        try (InputStream input = encoding.openDecoder(compressed.duplicate())) {
             for (int next = input.read(); next >= 0; next = input.read()) {
                 if (bytes.writerIndex() >= maxBytes) {
                     bytes.release();
@@ -101,16 +91,17 @@ final class RequestBody {
                 }
                 if (!bytes.isWritable()) {
                     checkLength(bytes.writerIndex() + 1L);
-                    resize(Math.max(2L * bytes.capacity(), (long) EXPECTED_GZIP_RATIO * length));
+                    resize(Math.max(2L * bytes.capacity(), (long) EXPECTED_COMPRESSION_RATIO * length));
                 }
                 bytes.writeByte(next);
                 bytes.writeBytes(input, bytes.writableBytes());
             }
-            isCompressed = false;
+            encoding = ContentEncoding.IDENTITY;
             return true;
         } catch (IOException e) {
             String cause = e.getMessage() != null ? e.getMessage() : "unexpected end of input";
-            throw new HttpException(400, "invalid_gzip", "the body is not valid gzip: " + cause);
+            String name = encoding.name().toLowerCase(Locale.ROOT);
+            throw new HttpException(400, "invalid_" + name, "the body is not valid " + name + ": " + cause);
         } finally {
             compressed.release();
         }

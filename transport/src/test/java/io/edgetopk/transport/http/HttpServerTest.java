@@ -103,7 +103,7 @@ class HttpServerTest {
         assertThat(sendPost(Arrays.copyOf(compress(largest), 20), "Content-Encoding", "gzip")
                         .body())
                 .contains("invalid_gzip");
-        assertThat(sendPost(largest, "Content-Encoding", "zstd").statusCode()).isEqualTo(415);
+        assertThat(sendPost(largest, "Content-Encoding", "br").statusCode()).isEqualTo(415);
         String chunk = "258\r\n" + "x".repeat(600) + "\r\n";
         String chunked = "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk + chunk + "0\r\n\r\n";
         assertThat(exchangeRaw(chunked + CLOSING_GET)).containsSubsequence(" 413 ", " 200 ");
