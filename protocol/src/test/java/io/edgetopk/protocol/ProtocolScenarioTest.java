@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.MessageCodec;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -192,7 +193,7 @@ class ProtocolScenarioTest {
         cluster.runFor(3000);
         last.logId = 999;
         last.registration = null;
-        last.counts.clear();
+        last.rollBack(0);
         cluster.restart(last);
         assertLogLostUntilReset();
     }
@@ -201,7 +202,7 @@ class ProtocolScenarioTest {
     void detectsRolledBackLogThatPassedItsOldWatermark() {
         addEverywhere(Map.of("a", 30L, "b", 20L));
         cluster.runFor(3000);
-        last.counts.remove(Key.of("b"));
+        last.rollBack(last.getWatermark() - 20);
         cluster.restart(last);
         last.add("z", 35);
         assertLogLostUntilReset();
@@ -247,7 +248,7 @@ class ProtocolScenarioTest {
         addEverywhere(Map.of("a", 30L, "b", 20L));
         cluster.commit(Commands.reset("s0"));
         cluster.runFor(3000);
-        last.counts.clear();
+        last.rollBack(0);
         cluster.restart(last);
         cluster.runFor(1000);
         cluster.startEmptyCoordinator();
@@ -304,6 +305,7 @@ class ProtocolScenarioTest {
             limited.runFor(150);
             assertThat(limited.getAnswer().sites()).allMatch(Answer.Site::reachable);
         }
+        assertThat(limited.getAnswer().sites().get(0).stale()).isTrue();
         limited.sites.forEach(limited::disconnect);
         limited.runFor(3000);
         assertThat(limited.getAnswer().sites()).noneMatch(Answer.Site::reachable);
@@ -446,5 +448,35 @@ class ProtocolScenarioTest {
 
     private static List<String> getKeys(Answer answer) {
         return answer.ranking().stream().map(ranked -> ranked.key().toString()).toList();
+    }
+
+    /** One changed bit in a report stands for a site whose estimator differs. The harness recounts every version. */
+    @Test
+    void divergedStreamEndsBeforeAnythingIsPublishedFromIt() {
+        Random random = new Random(1);
+        cluster.expectsInvalidFrames = true;
+        cluster.frameMutation = (site, frame) -> {
+            if (site != first
+                    || !(MessageCodec.decode(frame) instanceof Report)
+                    || frame.length < 6
+                    || random.nextInt(3) > 0) {
+                return frame;
+            }
+            byte[] mutated = frame.clone();
+            mutated[frame.length - 1 - random.nextInt(frame.length / 2)] ^= (byte) (1 << random.nextInt(8));
+            return mutated;
+        };
+        for (int second = 0; second < 60; second++) {
+            addEverywhere(Map.of("a", 1000L + random.nextInt(300), "b", 1000L + random.nextInt(300), "c", 500L));
+            cluster.runFor(1000);
+        }
+        cluster.frameMutation = (site, frame) -> frame;
+        addEverywhere(Map.of("a", 9000L));
+        cluster.runFor(3000);
+
+        assertThat(cluster.closeReasons)
+                .filteredOn(reason -> reason.contains("invalid report"))
+                .hasSizeGreaterThan(5);
+        assertCurrentRanking(cluster, "a", "b");
     }
 }

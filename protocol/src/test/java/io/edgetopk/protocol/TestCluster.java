@@ -16,11 +16,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
 
@@ -31,10 +33,13 @@ import java.util.function.ToLongBiFunction;
 final class TestCluster {
     static final long CLUSTER_ID = 77;
 
+    /** The wall clock at the start: 2027-01-01, 00:00 UTC. */
+    static final long START_EPOCH_MS = 1_798_761_600_000L;
+
     private static final long COMMIT_MS = 10;
 
     /** A message that crossed a link. */
-    record Sent(TestSite site, Message message, int byteCount, long timeMs) {}
+    record Sent(TestSite site, boolean isFromSite, Message message, int byteCount, long timeMs) {}
 
     final List<TestSite> sites = new ArrayList<>();
     final List<Sent> sent = new ArrayList<>();
@@ -46,6 +51,14 @@ final class TestCluster {
     /** Delays a message to the site, without delaying those after it. */
     ToLongBiFunction<TestSite, Message> extraDelayMs = (site, message) -> 0;
 
+    /** Why either end has closed a link. */
+    final List<String> closeReasons = new ArrayList<>();
+
+    /** Changes a frame on its way from a site. */
+    BiFunction<TestSite, byte[], byte[]> frameMutation = (site, frame) -> frame;
+
+    boolean expectsInvalidFrames;
+    long leaderEpochOffsetMs;
     int logBytesPerMs = Integer.MAX_VALUE;
     boolean checksRestoredReplica = true;
 
@@ -55,15 +68,20 @@ final class TestCluster {
     private long nowMs;
     private long term = 1;
     private long nextId = 1;
-    private Answer lastAnswer;
-    private Answer lastReachableAnswer;
+
+    /** By the ranking's name, with a suffix for its other resources. */
+    private final Map<String, Answer> lastAnswers = new HashMap<>();
 
     TestCluster(int siteCount, CoordinatorSettings settings) {
+        this(siteCount, settings, FormatVersion.LATEST);
+    }
+
+    TestCluster(int siteCount, CoordinatorSettings settings, int featureLevel) {
         this.settings = settings;
         startEmptyCoordinator();
-        commit(Commands.initialize(CLUSTER_ID, List.of()));
+        commit(Commands.initialize(CLUSTER_ID, List.of(), featureLevel));
         for (int index = 0; index < siteCount; index++) {
-            sites.add(new TestSite("s" + index, nextId++, () -> 1_000_000 + nowMs));
+            sites.add(new TestSite("s" + index, nextId++, () -> START_EPOCH_MS + nowMs));
             restart(sites.get(index));
         }
         runFor(1000);
@@ -72,6 +90,10 @@ final class TestCluster {
     Answer getAnswer() {
         commit(Commands.barrier());
         return coordinator.getAnswer().orElseThrow();
+    }
+
+    long getNowMs() {
+        return nowMs;
     }
 
     void startEmptyCoordinator() {
@@ -103,8 +125,22 @@ final class TestCluster {
 
     void restart(TestSite site) {
         disconnect(site);
-        site.start(nextId++, nowMs);
+        start(site);
         connect(site);
+    }
+
+    /** Starts the process without a link. */
+    void start(TestSite site) {
+        site.start(nextId++, nowMs);
+    }
+
+    /** Ends the site's links without telling the coordinator, as a power loss or a partition does. */
+    void dropLinks(TestSite site) {
+        for (long linkId : List.copyOf(links.keySet())) {
+            if (links.remove(linkId, site)) {
+                site.protocol.handleDisconnected(linkId, site.readClockMs(nowMs));
+            }
+        }
     }
 
     void connect(TestSite site) {
@@ -125,15 +161,16 @@ final class TestCluster {
 
     /** Commits at once, and returns the error of an operator's command. */
     Optional<String> commit(byte[] command) {
-        Stamp stamp = new Stamp(term, nowMs, 1_000_000 + nowMs);
+        Stamp stamp = new Stamp(term, nowMs, START_EPOCH_MS + nowMs + leaderEpochOffsetMs);
         byte[] snapshot = checksRestoredReplica ? coordinator.createSnapshot() : null;
         handleCoordinatorOutput(coordinator.handleCommitted(stamp, command, nowMs));
         if (snapshot != null) {
             checkRestoredReplica(snapshot, stamp, command);
         }
-        lastAnswer = checkAnswer(coordinator.getAnswer().orElse(lastAnswer), lastAnswer);
-        lastReachableAnswer =
-                checkAnswer(coordinator.getReachableAnswer().orElse(lastReachableAnswer), lastReachableAnswer);
+        coordinator.getRankings().forEach((name, ranking) -> {
+            checkAnswer(name, ranking.answer());
+            checkAnswer(name + "/reachable", ranking.reachableAnswer());
+        });
         return coordinator.getLastCommandError();
     }
 
@@ -168,25 +205,27 @@ final class TestCluster {
                 .runTasks(output);
         assertThat(output.closes()).isEmpty();
         for (Output.Send send : output.sends()) {
-            sent.add(new Sent(site, MessageCodec.decode(send.frame()), send.frame().length, nowMs));
+            sent.add(new Sent(site, true, MessageCodec.decode(send.frame()), send.frame().length, nowMs));
             deliver(
                     send.linkId(),
                     0,
-                    () -> handleCoordinatorOutput(coordinator.handleMessage(send.linkId(), send.frame(), nowMs)));
+                    () -> handleCoordinatorOutput(
+                            coordinator.handleMessage(send.linkId(), frameMutation.apply(site, send.frame()), nowMs)));
         }
     }
 
     private boolean deferRead(TestSite site, StoreTask task) {
         SiteProtocol protocol = site.protocol;
-        if (site.readDelayMs > 0) {
-            schedule(site.readDelayMs, () -> {
+        long delayMs = site.takeReadDelayMs();
+        if (delayMs > 0) {
+            schedule(delayMs, () -> {
                 if (site.protocol == protocol) {
                     task.run(site);
                     handleSiteOutput(site, protocol.handleTaskCompleted(task, site.readClockMs(nowMs)));
                 }
             });
         }
-        return site.readDelayMs > 0;
+        return delayMs > 0;
     }
 
     private void handleCoordinatorOutput(Output output) {
@@ -197,7 +236,7 @@ final class TestCluster {
                 links.remove(send.linkId());
                 site.protocol.handleDisconnected(send.linkId(), site.readClockMs(nowMs));
             } else if (site != null) {
-                sent.add(new Sent(site, message, send.frame().length, nowMs));
+                sent.add(new Sent(site, false, message, send.frame().length, nowMs));
                 deliver(
                         send.linkId(),
                         extraDelayMs.applyAsLong(site, message),
@@ -207,7 +246,10 @@ final class TestCluster {
             }
         }
         for (Output.Close close : output.closes()) {
-            assertThat(close.reason()).doesNotContain("malformed", "invalid");
+            closeReasons.add(close.reason());
+            if (!expectsInvalidFrames) {
+                assertThat(close.reason()).doesNotContain("malformed", "invalid");
+            }
             deliver(close.linkId(), 0, () -> {
                 TestSite site = links.get(close.linkId());
                 disconnect(site);
@@ -238,14 +280,19 @@ final class TestCluster {
         events.computeIfAbsent(nowMs + delayMs, unused -> new ArrayDeque<>()).add(event);
     }
 
-    private Answer checkAnswer(Answer answer, Answer previous) {
+    private void checkAnswer(String resource, Answer answer) {
+        Answer previous = lastAnswers.get(resource);
         if (answer == null || answer.equals(previous)) {
-            return answer;
+            return;
         }
+        lastAnswers.put(resource, answer);
         assertThat(answer.version()).isGreaterThan(previous == null ? 0 : previous.version());
         List<MapCut> cuts = answer.sites().stream()
-                .map(site ->
-                        sites.get(Integer.parseInt(site.id().substring(1))).cuts.get(site.watermark()))
+                .map(site -> sites.stream()
+                        .filter(process -> process.id.equals(site.id()))
+                        .flatMap(process -> process.recount(site).stream())
+                        .findFirst()
+                        .orElseThrow())
                 .toList();
         List<KeyCount> expected = MapCut.rankTotals(cuts, answer.k());
         assertThat(answer.ranking().stream().map(Answer.RankedKey::key).toList())
@@ -254,6 +301,5 @@ final class TestCluster {
             Answer.RankedKey ranked = answer.ranking().get(index);
             assertThat(expected.get(index).count()).isBetween(ranked.countMin(), ranked.countMax());
         }
-        return answer;
     }
 }

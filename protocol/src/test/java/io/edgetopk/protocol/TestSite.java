@@ -1,60 +1,112 @@
 package io.edgetopk.protocol;
 
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.SiteSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
-/** A site of a {@link TestCluster}, with its log in memory. */
+/** One process of a site of a {@link TestCluster}, with its log in memory. Every ranking counts every event. */
 final class TestSite implements SiteLog {
+    /** {@code count} events of one key, the last of which has the position {@code watermark}. */
+    private record Events(Key key, long count, long timeMs, long watermark) {}
+
+    /** What the log holds of one ranking. */
+    private record Adoption(long first, long windowStartMs) {}
+
     final String id;
-    private final LongSupplier epochMs;
-    final Map<Key, Long> counts = new HashMap<>();
-
-    /** Every cut that this log has sealed, by watermark. */
-    final Map<Long, MapCut> cuts = new HashMap<>(Map.of(0L, new MapCut(Map.of())));
-
-    /** The last watermark of each earlier incarnation. */
-    final Map<Long, Long> endedIncarnations = new HashMap<>();
-
     long logId;
     long incarnationId;
     long delayMs = 40;
     long clockOffsetMs;
     long epochOffsetMs;
     long readDelayMs;
+
+    /** The ranking whose reads take {@code readDelayMs}, or null for all. */
+    String slowRanking;
+
     Registration registration;
     SiteProtocol protocol;
 
-    TestSite(String id, long logId, LongSupplier epochMs) {
-        this.epochMs = epochMs;
+    private final LongSupplier clusterEpochMs;
+    private final List<Events> events = new ArrayList<>();
+    private final Map<Integer, Adoption> adoptions =
+            new HashMap<>(Map.of(RankingCatalog.BUILT_IN_ID, new Adoption(1, Coverage.NO_WINDOW)));
+
+    /** The events up to each watermark that was sealed. */
+    private final Map<Long, List<Events>> sealedEvents = new HashMap<>(Map.of(0L, List.of()));
+
+    /** The last watermark of each earlier incarnation. */
+    private final Map<Long, Long> endedIncarnations = new HashMap<>();
+
+    /** The rankings whose new cuts are not read yet. */
+    private final Deque<String> sealedRankings = new ArrayDeque<>();
+
+    TestSite(String id, long logId, LongSupplier clusterEpochMs) {
         this.id = id;
         this.logId = logId;
+        this.clusterEpochMs = clusterEpochMs;
+    }
+
+    /** Returns a process that is not started, on a copy of this one's data directory. */
+    TestSite copyDirectory(String siteId) {
+        TestSite copy = new TestSite(siteId, logId, clusterEpochMs);
+        copy.incarnationId = incarnationId;
+        copy.registration = registration;
+        copy.events.addAll(events);
+        copy.adoptions.putAll(adoptions);
+        copy.endedIncarnations.putAll(endedIncarnations);
+        return copy;
     }
 
     void start(long newIncarnationId, long nowMs) {
         endedIncarnations.put(incarnationId, getWatermark());
         incarnationId = newIncarnationId;
-        protocol = new SiteProtocol(
-                new SiteSettings(id, 32_000), this, () -> epochMs.getAsLong() + epochOffsetMs, readClockMs(nowMs));
+        protocol = new SiteProtocol(new SiteSettings(id, 32_000), this, this::readEpochMs, readClockMs(nowMs));
     }
 
     long readClockMs(long clusterTimeMs) {
         return clusterTimeMs + clockOffsetMs;
     }
 
+    /** Returns how long the next read takes. */
+    long takeReadDelayMs() {
+        String ranking = sealedRankings.poll();
+        return slowRanking == null || slowRanking.equals(ranking) ? readDelayMs : 0;
+    }
+
     void add(String key, long count) {
-        counts.merge(Key.of(key), count, Long::sum);
+        if (count > 0) {
+            events.add(new Events(Key.of(key), count, readEpochMs(), getWatermark() + count));
+        }
+    }
+
+    /** Loses the events after {@code watermark}, as a disk does that is restored from a backup. */
+    void rollBack(long watermark) {
+        events.removeIf(added -> added.watermark() > watermark);
+    }
+
+    /** Returns the counts that {@code shown} describes, if this process has sealed a cut at its watermark. */
+    Optional<MapCut> recount(Answer.Site shown) {
+        return Optional.ofNullable(sealedEvents.get(shown.watermark()))
+                .map(covered -> new MapCut(countEvents(covered, new Adoption(shown.first(), shown.windowStartMs()))));
     }
 
     @Override
     public long getWatermark() {
-        return new MapCut(counts).getWatermark();
+        return events.isEmpty() ? 0 : events.get(events.size() - 1).watermark();
     }
 
     @Override
@@ -80,12 +132,57 @@ final class TestSite implements SiteLog {
     @Override
     public void saveRegistrationAndSync(Registration newRegistration) {
         registration = newRegistration;
+        adoptions.keySet().removeIf(rankingId -> !registration.catalog().containsId(rankingId));
+        registration
+                .catalog()
+                .entries()
+                .forEach(entry ->
+                        adoptions.putIfAbsent(entry.id(), new Adoption(getWatermark() + 1, Coverage.NO_WINDOW)));
     }
 
     @Override
     public Cut sealCut(int rankingId, long windowStartMs) {
-        MapCut cut = new MapCut(counts);
-        cuts.put(cut.getWatermark(), cut);
-        return cut;
+        RankingCatalog.Entry ranking = registration.catalog().entries().stream()
+                .filter(entry -> entry.id() == rankingId)
+                .findFirst()
+                .orElseThrow();
+        Adoption adoption = adoptions.compute(
+                rankingId, (id, old) -> new Adoption(old.first(), Math.max(old.windowStartMs(), windowStartMs)));
+        sealedRankings.add(ranking.name());
+        sealedEvents.put(getWatermark(), List.copyOf(events));
+        Map<Key, Long> counts = countEvents(events, adoption);
+        Window window = ranking.definition().window();
+        long windowEndMs = events.stream()
+                .filter(added -> !window.isAllTime() && added.watermark() >= adoption.first())
+                .mapToLong(added -> window.getPaneEndMs(added.timeMs()))
+                .reduce(adoption.windowStartMs(), Math::max);
+        long progress = getWatermark() - adoption.first() + 1;
+        return new MapCut(
+                counts,
+                new Coverage(
+                        adoption.first(),
+                        getWatermark(),
+                        progress,
+                        MapCut.sumCounts(counts),
+                        false,
+                        false,
+                        adoption.windowStartMs(),
+                        windowEndMs,
+                        List.of()),
+                null);
+    }
+
+    private long readEpochMs() {
+        return clusterEpochMs.getAsLong() + epochOffsetMs;
+    }
+
+    private static Map<Key, Long> countEvents(List<Events> events, Adoption adoption) {
+        Map<Key, Long> counts = new HashMap<>();
+        for (Events added : events) {
+            if (added.watermark() >= adoption.first() && added.timeMs() >= adoption.windowStartMs()) {
+                counts.merge(added.key(), added.count(), Long::sum);
+            }
+        }
+        return counts;
     }
 }

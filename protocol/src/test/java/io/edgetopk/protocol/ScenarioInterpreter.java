@@ -1,0 +1,171 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.RankingPlan;
+import io.edgetopk.protocol.message.Message.RankingReport;
+import io.edgetopk.protocol.message.Message.Refusal;
+import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The commands of the text scenarios. Times are milliseconds, and a process is named after its site unless it is a copy. */
+final class ScenarioInterpreter {
+    private final Map<String, TestSite> processes = new LinkedHashMap<>();
+    private TestCluster cluster;
+
+    /** Returns the command's output. */
+    List<String> runCommand(String command) {
+        List<String> words = List.of(command.split(" ", -1));
+        String subject = words.size() > 1 ? words.get(1) : RankingDefinition.DEFAULT_NAME;
+        List<String> arguments = words.subList(Math.min(2, words.size()), words.size());
+        TestSite site = processes.get(subject);
+        List<String> output = new ArrayList<>();
+        switch (words.get(0)) {
+            case "sites" -> startCluster(Integer.parseInt(subject), parseOptions(arguments));
+            case "run" -> cluster.runFor(Long.parseLong(subject));
+            case "trace" -> output.addAll(traceMessages(Long.parseLong(subject)));
+            case "answer" -> output.addAll(describeAnswer(subject));
+            case "ingest" -> output.add(site.protocol.getIngestRefusal().orElse("accepted"));
+            case "add" -> parseOptions(arguments).forEach((key, count) -> addEvents(site, key, (Integer) count));
+            case "copy" -> copyDirectory(site, arguments.get(0));
+            case "start" -> cluster.start(site);
+            case "restart" -> cluster.restart(site);
+            case "connect" -> cluster.connect(site);
+            case "disconnect" -> cluster.disconnect(site);
+            case "partition" -> cluster.dropLinks(site);
+            case "slow-reads" -> {
+                site.slowRanking = arguments.get(0);
+                site.readDelayMs = Long.parseLong(arguments.get(1));
+            }
+            case "clock" -> setClock(site, Long.parseLong(arguments.get(0)));
+            case "failover" -> cluster.failOver();
+            case "rebuild" -> rebuildCluster();
+            case "replicas-support" ->
+                cluster.coordinator.handleGroupFeatureLevel(Integer.parseInt(subject), cluster.getNowMs());
+            case "retire" -> cluster.commit(Commands.retire(subject)).ifPresent(output::add);
+            case "reset" -> cluster.commit(Commands.reset(subject)).ifPresent(output::add);
+            case "create" ->
+                cluster.commit(Commands.putRanking(subject, RankingDefinition.fromFields(parseOptions(arguments))))
+                        .ifPresent(output::add);
+            case "delete" -> cluster.commit(Commands.deleteRanking(subject)).ifPresent(output::add);
+            default -> throw new IllegalArgumentException("unknown command: " + command);
+        }
+        return output;
+    }
+
+    private static Map<String, Object> parseOptions(List<String> arguments) {
+        Map<String, Object> options = new LinkedHashMap<>();
+        for (String argument : arguments) {
+            String[] parts = argument.split("=", 2);
+            options.put(parts[0], parts[1].matches("[0-9]+") ? Integer.valueOf(parts[1]) : parts[1]);
+        }
+        return options;
+    }
+
+    private void startCluster(int siteCount, Map<String, Object> options) {
+        int featureLevel = (Integer) options.getOrDefault("level", FormatVersion.LATEST);
+        cluster = new TestCluster(siteCount, new CoordinatorSettings(2, false, 100_000), featureLevel);
+        cluster.sites.forEach(site -> processes.put(site.id, site));
+    }
+
+    private static void addEvents(TestSite site, String key, int count) {
+        assertThat(site.protocol.getIngestRefusal()).isEmpty();
+        site.add(key, count);
+    }
+
+    /** The copy's name is its site's id, and any suffix after a hyphen. */
+    private void copyDirectory(TestSite original, String name) {
+        TestSite copy = original.copyDirectory(name.split("-", -1)[0]);
+        processes.put(name, copy);
+        cluster.sites.add(copy);
+        cluster.start(copy);
+    }
+
+    /** Sets the error of a site's wall clock, or of the leader's if {@code site} is null. */
+    private void setClock(TestSite site, long offsetMs) {
+        if (site == null) {
+            cluster.leaderEpochOffsetMs = offsetMs;
+        } else {
+            site.epochOffsetMs = offsetMs;
+        }
+    }
+
+    /** Loses every coordinator disk. The sites are disconnected afterwards. */
+    private void rebuildCluster() {
+        cluster.startEmptyCoordinator();
+        cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, List.copyOf(processes.keySet())));
+    }
+
+    private List<String> traceMessages(long durationMs) {
+        cluster.sent.clear();
+        cluster.runFor(durationMs);
+        List<String> lines = new ArrayList<>();
+        for (TestCluster.Sent sent : cluster.sent) {
+            processes.forEach((name, site) -> {
+                if (site == sent.site()) {
+                    lines.add(name
+                            + (sent.isFromSite() ? " -> leader " : " <- leader ")
+                            + describeMessage(sent.message()));
+                }
+            });
+        }
+        return lines;
+    }
+
+    private static String describeMessage(Message message) {
+        if (message instanceof Report report) {
+            return (report.isTick() ? "Report tick" : "Report reply") + " rankings="
+                    + report.rankings().stream()
+                            .map(RankingReport::rankingIndex)
+                            .toList();
+        } else if (message instanceof PlanUpdate update) {
+            return "PlanUpdate rankings="
+                    + update.plans().stream().map(RankingPlan::rankingIndex).toList();
+        } else if (message instanceof Resume resume) {
+            return "Resume continues="
+                    + resume.streams().stream()
+                            .map(stream -> stream.baseSequence() > 0)
+                            .toList();
+        }
+        return message.getClass().getSimpleName() + (message instanceof Refusal refusal ? " " + refusal.reason() : "");
+    }
+
+    private List<String> describeAnswer(String name) {
+        cluster.commit(Commands.barrier());
+        RankingView ranking = cluster.coordinator.getRankings().get(name);
+        if (ranking == null || ranking.answer() == null) {
+            return List.of(ranking == null ? "no such ranking" : cluster.coordinator.getUnavailableReason());
+        }
+        Answer answer = ranking.answer();
+        List<String> lines = new ArrayList<>();
+        lines.add(answer.status() + " "
+                + answer.ranking().stream().map(Answer.RankedKey::key).toList());
+        answer.sites().forEach(site -> lines.add(describeSite(site)));
+        return lines;
+    }
+
+    private static String describeSite(Answer.Site site) {
+        return site.id() + " " + site.first() + ".." + site.watermark()
+                + (site.windowStartMs() == Coverage.NO_WINDOW
+                        ? ""
+                        : " from " + (site.windowStartMs() - TestCluster.START_EPOCH_MS) / 1000 + " s")
+                + (site.generation() > 1 ? " generation=" + site.generation() : "")
+                + (site.state() == Answer.SiteState.ACTIVE ? "" : " " + site.state())
+                + (site.stale() ? " stale" : "")
+                + (site.reachable() ? "" : " unreachable")
+                + (site.forked() ? " forked" : "")
+                + (site.clockOffsetMs() == 0 ? "" : " clock_offset_ms=" + site.clockOffsetMs());
+    }
+}

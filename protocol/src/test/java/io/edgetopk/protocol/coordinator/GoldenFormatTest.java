@@ -1,0 +1,153 @@
+package io.edgetopk.protocol.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.GoldenFile;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.Command.Batch;
+import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.coordinator.Command.DeleteRanking;
+import io.edgetopk.protocol.coordinator.Command.Initialize;
+import io.edgetopk.protocol.coordinator.Command.MarkForked;
+import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
+import io.edgetopk.protocol.coordinator.Command.Open;
+import io.edgetopk.protocol.coordinator.Command.PutRanking;
+import io.edgetopk.protocol.coordinator.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.Command.SetStatus;
+import io.edgetopk.protocol.coordinator.Command.Update;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.FollowerNotice;
+import io.edgetopk.protocol.message.Message.ForkCheck;
+import io.edgetopk.protocol.message.Message.ForkFound;
+import io.edgetopk.protocol.message.Message.Hello;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.Probe;
+import io.edgetopk.protocol.message.Message.RankingPlan;
+import io.edgetopk.protocol.message.Message.RankingReport;
+import io.edgetopk.protocol.message.Message.RateLimit;
+import io.edgetopk.protocol.message.Message.Refusal;
+import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.message.Message.Resumed;
+import io.edgetopk.protocol.message.Message.Schedule;
+import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.message.Message.StreamStart;
+import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.site.Registration;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bytes of every message and command. Those of version 1 were written by release 0.1.0. */
+class GoldenFormatTest {
+    private static final StreamId STREAM = new StreamId(0x1122334455667788L, 3);
+    private static final byte[] PAYLOAD = {1, 2, 3};
+    private static final RankingDefinition DEFINITION = RankingDefinition.fromFields(
+            Map.of("key", List.of("host", "path"), "where", List.of("status>=500"), "weight", "bytes", "window", "5m"));
+    private static final RankingCatalog CATALOG = RankingCatalog.INITIAL.withRanking(1, "errors", DEFINITION);
+    private static final SiteStatus STATUS =
+            new SiteStatus(-3000, new TreeMap<>(Map.of(5, new EventCounts(900, 2, 1))));
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void messagesKeepTheirBytes(int version) throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (Message message : listMessages(version)) {
+            byte[] frame = MessageCodec.encode(message, version);
+            assertThat(MessageCodec.decode(frame, version))
+                    .usingRecursiveComparison()
+                    .isEqualTo(message);
+            text.append(formatLine(message, frame));
+        }
+        GoldenFile.assertContent(GoldenFile.getPath("golden/messages-" + version + ".txt"), text.toString());
+    }
+
+    /** {@link LogReplayTest} has the commands of version 1, and the snapshots. */
+    @Test
+    void commandsAndRegistrationKeepTheirBytes() throws IOException {
+        List<Update> updates = List.of(
+                new Open("s1", 77, 2, 99, 2, 1, CATALOG),
+                new Certify("s1", 2, 5, 2, STREAM, 18, 5000, List.of(PAYLOAD), PAYLOAD),
+                new MarkLogLost("s1", 2),
+                new SetReachable("s1", true),
+                new MarkForked("s1", 2),
+                new SetStatus("s1", STATUS));
+        StringBuilder text = new StringBuilder();
+        for (Command command : List.of(
+                new Batch(4, 9, new CoordinatorSettings(100, true, 4000), true, updates),
+                new Initialize(77, List.of("s1")),
+                new PutRanking("errors", DEFINITION),
+                new DeleteRanking("errors"))) {
+            byte[] bytes = CommandCodec.encode(command, 2);
+            assertThat(CommandCodec.decode(bytes).command())
+                    .usingRecursiveComparison()
+                    .isEqualTo(command);
+            text.append(formatLine(command, bytes));
+        }
+        Registration registration = new Registration(77, 2, true, 1, CATALOG);
+        assertThat(Registration.fromBytes(registration.toBytes())).isEqualTo(registration);
+        text.append(formatLine(registration, registration.toBytes()));
+        GoldenFile.assertContent(GoldenFile.getPath("golden/commands-2.txt"), text.toString());
+    }
+
+    private static String formatLine(Object value, byte[] bytes) {
+        return value.getClass().getSimpleName() + " " + HexFormat.of().formatHex(bytes) + "\n";
+    }
+
+    private static List<Message> listMessages(int version) {
+        RankingCatalog catalog = version == 1 ? RankingCatalog.INITIAL : CATALOG;
+        Schedule schedule = new Schedule(5000, 5700, 1000, 40, version == 1 ? 0 : 1_800_000_000_000L);
+        List<StreamStart> streams = Collections.nCopies(
+                catalog.entries().size(), new StreamStart(STREAM, 17, 0xCAFEF00D, Coverage.NO_WINDOW));
+        SortedMap<Integer, Integer> streamNumbers = new TreeMap<>();
+        catalog.entries().forEach(entry -> streamNumbers.put(entry.id(), STREAM.number()));
+        List<Message> messages = new ArrayList<>(List.of(
+                new Hello(
+                        version,
+                        version,
+                        77,
+                        2,
+                        99,
+                        STREAM.incarnationId(),
+                        streamNumbers,
+                        32_000,
+                        version - 1,
+                        catalog),
+                new Resume(4, 9, 77, 2, STREAM.incarnationId(), 1234, version - 1, catalog, streams, schedule),
+                new Resumed(4, 9, true),
+                new Refusal(Refusal.Reason.OTHER_CLUSTER, version == 1 ? 0 : 4),
+                schedule,
+                new RateLimit(8192),
+                new PlanUpdate(List.of(new RankingPlan(0, PAYLOAD))),
+                new Report(true, -7, List.of(new RankingReport(0, 0, 1, PAYLOAD)), null),
+                new Report(false, 0, List.of(new RankingReport(0, RankingReport.SAME_CUT, 1, PAYLOAD)), null),
+                new Report(true, 0, List.of(new RankingReport(0, RankingReport.SAME_CUT, 0, PAYLOAD)), null),
+                new FollowerNotice(4, "c2"),
+                new Probe()));
+        if (version > 1) {
+            List<RankingReport> reports = List.of(
+                    new RankingReport(3, 1500, 0, PAYLOAD),
+                    new RankingReport(1, RankingReport.MISALIGNED_CUT, 2, PAYLOAD));
+            messages.addAll(List.of(
+                    new Report(true, 0, List.of(new RankingReport(0, 0, 0, PAYLOAD)), null),
+                    new Report(true, 0, reports, STATUS),
+                    new PlanUpdate(List.of(new RankingPlan(2, PAYLOAD), new RankingPlan(0, PAYLOAD))),
+                    new Refusal(Refusal.Reason.OLD_REPLICAS, 4),
+                    new ForkCheck(STREAM.incarnationId(), 1234),
+                    new ForkFound()));
+        }
+        return messages;
+    }
+}
