@@ -480,6 +480,7 @@ components:
         not_ready_reason: {type: string}
         leader: {type: string}
         relayed: {type: boolean}
+        path: {enum: [udp, tls], description: What carries the reports to the leader.}
         coordinator_refusal: {type: string}
         wan: {$ref: "#/components/schemas/WanCounters"}
 

@@ -221,7 +221,13 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
         for (Output.Send send : output.sends()) {
             Link link = links.get(send.linkId());
             if (link != null) {
-                link.sendPaced(send.frame(), send.linkBytesPerSecond());
+                link.send(send.frame(), send.delivery(), send.linkBytesPerSecond());
+            }
+        }
+        for (Output.Expectation expectation : output.expectations()) {
+            Link link = links.get(expectation.linkId());
+            if (link != null) {
+                link.expectFrame(expectation.delayMs());
             }
         }
         for (Output.Close close : output.closes()) {

@@ -111,7 +111,7 @@ final class ProtocolDriver implements LinkListener {
         for (Output.Send send : output.sends()) {
             Link link = links.get(send.linkId());
             if (link != null) {
-                link.sendPaced(send.frame(), send.linkBytesPerSecond());
+                link.send(send.frame(), send.delivery(), send.linkBytesPerSecond());
             }
         }
         for (Output.Close close : output.closes()) {

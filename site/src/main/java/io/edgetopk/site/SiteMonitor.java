@@ -33,6 +33,7 @@ record SiteMonitor(
             if (coordinator.leaderId() != null) {
                 json.writeStringField("leader", coordinator.leaderId());
                 json.writeBooleanField("relayed", coordinator.isRelayed());
+                json.writeStringField("path", wan.getDatagramLinkCount() > 0 ? "udp" : "tls");
             }
             if (coordinator.refusal() != null) {
                 json.writeStringField("coordinator_refusal", coordinator.refusal());

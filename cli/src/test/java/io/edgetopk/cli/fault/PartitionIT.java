@@ -1,11 +1,15 @@
 package io.edgetopk.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.cli.process.ProgramRun;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -16,6 +20,22 @@ import org.junit.jupiter.api.condition.OS;
 class PartitionIT extends FaultTestBase {
     PartitionIT() {
         super(WorkloadKind.DRIFTING, 100, /* usesProxies= */ true);
+    }
+
+    /** Only s1 and s2: an earlier test may have left s3 on a relay, or s4 waiting for its next offer of datagrams. */
+    @BeforeEach
+    void selectPath() {
+        waitForPath("udp", List.of("s1", "s2"));
+    }
+
+    void waitForPath(String path, List<String> siteIds) {
+        for (String siteId : siteIds) {
+            await("path=" + path + " at " + siteId)
+                    .atMost(ProgramRun.TIMEOUT)
+                    .pollDelay(Duration.ZERO)
+                    .until(() -> path.equals(cluster.fetchResource(siteId, "/v1/status", Map.class)
+                            .get("path")));
+        }
     }
 
     /** The old leader keeps its site links, so the sites have two coordinators that believe that they lead. */

@@ -85,6 +85,11 @@ final class ProxyNetwork implements Closeable {
         sources.forEach(source -> targets.forEach(target -> getDirection(source, target).blocked = true));
     }
 
+    /** Drops the datagrams that {@code sources} send to {@code targets}. {@link #healAll} does not end that. */
+    void setDatagramsBlocked(Collection<String> sources, Collection<String> targets, boolean isBlocked) {
+        sources.forEach(source -> targets.forEach(target -> getDirection(source, target).blocksDatagrams = isBlocked));
+    }
+
     void partitionNodes(Collection<String> side, Collection<String> otherSide) {
         blockOneWay(side, otherSide);
         blockOneWay(otherSide, side);

@@ -23,11 +23,13 @@ final class ProxyRoute implements Closeable {
     /** The condition of the traffic from one node to another. */
     static final class Direction {
         volatile boolean blocked;
+        volatile boolean blocksDatagrams;
         volatile Duration delay = Duration.ZERO;
     }
 
     private final ServerSocket listener = new ServerSocket();
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+    private final DatagramProxy datagrams;
     private final InetSocketAddress target;
     private final Direction forward;
     private final Direction backward;
@@ -49,18 +51,21 @@ final class ProxyRoute implements Closeable {
         this.executor = executor;
         listener.setReuseAddress(true);
         listener.bind(address);
+        datagrams = new DatagramProxy(address, target, forward, backward, executor);
         executor.execute(this::acceptConnections);
     }
 
     /** Blocks the open connections forever and tells neither end, as a NAT does. Returns their number. */
     int dropConnections() {
         connections.forEach(connection -> connection.dropped = true);
+        datagrams.dropMappings();
         return connections.size();
     }
 
     @Override
     public void close() throws IOException {
         listener.close();
+        datagrams.close();
         connections.forEach(Connection::closeBothEnds);
     }
 

@@ -23,6 +23,7 @@ public final class SiteEnd extends LinkEnd {
     private final boolean acceptsOffers;
     private long nextPathTestMs = NEVER;
     private long lastHeardMs;
+    private long lastReportMs = Long.MIN_VALUE;
     private long silenceDeadlineMs = NEVER;
     private Optional<Failure> failure = Optional.empty();
 
@@ -38,7 +39,9 @@ public final class SiteEnd extends LinkEnd {
     @Override
     public void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond, long nowMs) {
         super.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
-        if (delivery == Delivery.PROBE && usesDatagrams() && getUnansweredRequestCount() == 0) {
+        if (delivery == Delivery.ROUTINE) {
+            lastReportMs = nowMs;
+        } else if (delivery == Delivery.PROBE && usesDatagrams() && getUnansweredRequestCount() == 0) {
             requestByDatagram(nowMs);
         }
     }
@@ -53,8 +56,12 @@ public final class SiteEnd extends LinkEnd {
     @Override
     public void handleTimer(long nowMs) {
         if (nowMs >= silenceDeadlineMs) {
+            // A link that carries no reports is in no hurry. It is left to TCP, which spares a peer that is only
+            // paused.
+            if (lastReportMs >= silenceDeadlineMs - SILENCE_TIMEOUT_MS) {
+                failure = Optional.of(Failure.TIMED_OUT);
+            }
             silenceDeadlineMs = NEVER;
-            failure = Optional.of(Failure.TIMED_OUT);
         } else if (nowMs >= nextPathTestMs) {
             testPath(nowMs);
         } else {

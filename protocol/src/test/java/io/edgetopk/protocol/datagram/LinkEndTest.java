@@ -87,14 +87,23 @@ final class LinkEndTest {
     void probeEndsASilentLinkButNotOneWithoutUdp() {
         link.site.blockDatagrams(true);
         link.site.send(new byte[1], Delivery.PROBE);
-        link.runFor(2 * SiteEnd.SILENCE_TIMEOUT_MS);
+        link.runTicks(3);
         assertThat(link.siteEnd.getFailure()).isEmpty();
         link.site.blockDatagrams(false);
         link.runTicks(30);
         link.coordinator.cutOff();
         link.site.send(new byte[1], Delivery.PROBE);
+        link.site.send(new byte[1], Delivery.ROUTINE);
         link.runFor(SiteEnd.SILENCE_TIMEOUT_MS);
         assertThat(link.siteEnd.getFailure()).contains(SiteEnd.Failure.TIMED_OUT);
+    }
+
+    @Test
+    void siteKeepsASilentLinkOnWhichItNoLongerReports() {
+        link.coordinator.cutOff();
+        link.runFor(60_000);
+        assertThat(link.siteEnd.getFailure()).isEmpty();
+        assertThat(link.siteEnd.usesDatagrams()).isFalse();
     }
 
     @Test

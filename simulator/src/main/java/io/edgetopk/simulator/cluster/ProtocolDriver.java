@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Output;
 import io.edgetopk.simulator.core.DeadlineTimer;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.SimulatedLink;
 import io.edgetopk.simulator.network.Socket;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,7 +20,7 @@ abstract class ProtocolDriver<P extends LinkProtocol> {
     final SimulatedProcess process;
     final ClusterObserver observer;
     private final DeadlineTimer timer;
-    private final Map<Long, Socket> sockets = new HashMap<>();
+    private final Map<Long, SimulatedLink> links = new HashMap<>();
     private long lastLinkId;
     private long busyNanos;
 
@@ -55,10 +56,16 @@ abstract class ProtocolDriver<P extends LinkProtocol> {
                 throw new IllegalStateException(
                         host.getName() + ": frame length=" + send.frame().length + " exceeds " + MAX_FRAME_BYTES);
             }
-            Socket socket = sockets.get(send.linkId());
-            if (socket != null) {
+            SimulatedLink link = links.get(send.linkId());
+            if (link != null) {
                 observer.handleFrameSent(host, send.linkId(), send.frame());
-                socket.send(send.frame());
+                link.send(send.frame(), send.delivery(), send.linkBytesPerSecond());
+            }
+        }
+        for (Output.Expectation expectation : output.expectations()) {
+            SimulatedLink link = links.get(expectation.linkId());
+            if (link != null) {
+                link.expectFrame(expectation.delayMs());
             }
         }
         for (Output.Close close : output.closes()) {
@@ -74,35 +81,29 @@ abstract class ProtocolDriver<P extends LinkProtocol> {
     }
 
     final void closeLink(long linkId) {
-        Socket socket = sockets.remove(linkId);
-        if (socket != null) {
-            socket.close();
+        SimulatedLink link = links.remove(linkId);
+        if (link != null) {
+            link.close();
         }
     }
 
     /** Routes the events of {@code socket} to the protocol. {@code closeHandler} runs after its disconnection. */
     final Socket.Listener attachSocket(long linkId, Socket socket, Runnable closeHandler) {
-        sockets.put(linkId, socket);
-        return new Socket.Listener() {
+        var link = new SimulatedLink(socket, process, new SimulatedLink.Listener() {
             @Override
             public void handleFrame(byte[] frame) {
-                process.execute(() -> {
-                    if (sockets.containsKey(linkId)) {
-                        callProtocol(nowMs -> protocol.handleMessage(linkId, frame, nowMs));
-                    }
-                });
+                callProtocol(nowMs -> protocol.handleMessage(linkId, frame, nowMs));
             }
 
             @Override
-            public void handleClosed() {
-                process.execute(() -> {
-                    sockets.remove(linkId);
-                    callProtocol(nowMs -> socket.hasTimedOut()
-                            ? protocol.handleTimedOut(linkId, nowMs)
-                            : protocol.handleDisconnected(linkId, nowMs));
-                    closeHandler.run();
-                });
+            public void handleClosed(boolean timedOut) {
+                links.remove(linkId);
+                callProtocol(nowMs ->
+                        timedOut ? protocol.handleTimedOut(linkId, nowMs) : protocol.handleDisconnected(linkId, nowMs));
+                closeHandler.run();
             }
-        };
+        });
+        links.put(linkId, link);
+        return link.createSocketListener();
     }
 }

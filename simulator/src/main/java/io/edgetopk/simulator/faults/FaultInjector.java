@@ -10,6 +10,7 @@ import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.simulator.network.DatagramFaults;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
 import io.edgetopk.simulator.network.Socket;
@@ -40,6 +41,7 @@ final class FaultInjector {
     private final Set<Runnable> repairs = new LinkedHashSet<>();
     private final Map<StorageServer, List<MemoryDisk>> backups = new HashMap<>();
     private final Map<Host, LinkProfile> healthyLinks = new HashMap<>();
+    private final Map<Host, DatagramFaults> healthyDatagrams = new HashMap<>();
     private boolean stopped;
     private int faultCount;
 
@@ -122,6 +124,22 @@ final class FaultInjector {
             case CONNECTION_RESET -> runOnce(() -> breakConnections(siteHost, Socket::reset));
             case CONNECTION_BLACK_HOLE -> runOnce(() -> breakConnections(siteHost, Socket::dropSilently));
             case SLOW_LINK -> slowDown(siteHost);
+            case DATAGRAMS_BLOCKED -> {
+                int directions = random.nextInt(1, 4);
+                yield impairDatagrams(
+                        siteHost, new DatagramFaults((directions & 1) != 0, (directions & 2) != 0, 0, 0, 0));
+            }
+            case DATAGRAMS_DUPLICATED_AND_REORDERED ->
+                impairDatagrams(
+                        siteHost,
+                        new DatagramFaults(
+                                false,
+                                false,
+                                random.nextDouble(),
+                                random.nextDouble(),
+                                drawLogUniform(random, 1, MAX_FAULT_DURATION_MS) * MILLISECOND_US));
+            case LOSS_BURSTS -> loseBursts(siteHost);
+            case ADDRESS_CHANGE -> runOnce(siteHost::changeAddress);
             case COORDINATOR_CRASH -> crashCoordinator(replica, random.nextBoolean());
             case COORDINATOR_PAUSE -> pauseNode(replica);
             case COORDINATOR_ISOLATION -> enableUntilRepair(replica::setIsolated);
@@ -213,6 +231,23 @@ final class FaultInjector {
                 drawLogUniform(random, 4_000, 32_000),
                 random.nextDouble(0.3)));
         return () -> host.setProfile(healthy);
+    }
+
+    private Runnable impairDatagrams(Host host, DatagramFaults faults) {
+        DatagramFaults healthy = healthyDatagrams.computeIfAbsent(host, Host::getDatagramFaults);
+        host.setDatagramFaults(faults);
+        return () -> host.setDatagramFaults(healthy);
+    }
+
+    private Runnable loseBursts(Host host) {
+        LinkProfile healthy = healthyLinks.computeIfAbsent(host, Host::getProfile);
+        host.setProfile(new LinkProfile(
+                healthy.latencyUs(), healthy.jitterUs(), healthy.bytesPerSecond(), random.nextDouble(0.3)));
+        host.setLossBurstUs(drawLogUniform(random, 10, 2_000) * MILLISECOND_US);
+        return () -> {
+            host.setProfile(healthy);
+            host.setLossBurstUs(0);
+        };
     }
 
     private Runnable crashCoordinator(CoordinatorNode replica, boolean powerLoss) {

@@ -22,6 +22,13 @@ enum FaultKind {
     CONNECTION_BLACK_HOLE,
     /** Packet loss, long and variable delays and little bandwidth. */
     SLOW_LINK,
+    /** A firewall drops UDP in one or both directions. */
+    DATAGRAMS_BLOCKED,
+    DATAGRAMS_DUPLICATED_AND_REORDERED,
+    /** The link loses all packets of some intervals. */
+    LOSS_BURSTS,
+    /** A NAT gives the site's datagrams another source address. */
+    ADDRESS_CHANGE,
     COORDINATOR_CRASH,
     COORDINATOR_PAUSE,
     /** A replica is cut off from the other replicas, but not from the sites. */

@@ -19,6 +19,7 @@ import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.ReplicatedLog;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
+import io.edgetopk.simulator.network.DatagramFaults;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster, the workload and the settings that one seed selects, with the checks that follow every log entry. */
 final class World implements ClusterObserver {
+    private static final double BLOCKED_UDP_PROBABILITY = 0.25;
     private static final int MAX_SITE_COUNT = 12;
     private static final long MAX_COMMIT_LATENCY_US = 25 * MILLISECOND_US;
     private static final int MAX_STALLED_COMMIT_LATENCY_US = 4_000_000;
@@ -70,6 +72,9 @@ final class World implements ClusterObserver {
             long latencyUs = random.nextLong(1, maxRoundTripMs) * MILLISECOND_US / 2;
             var link = new LinkProfile(latencyUs, latencyUs / 20, drawLogUniform(random, 32_000, 1_000_000), 0);
             SiteNode node = cluster.addSite("s" + (i + 1), link);
+            if (drawChance(random, BLOCKED_UDP_PROBABILITY)) {
+                node.getHost().setDatagramFaults(DatagramFaults.BLOCKED);
+            }
             SimulatedSite site = drawChance(random, mirroredShare)
                     ? new MirroredSite(node, this, random.nextInt(1, 3))
                     : new UnmirroredSite(node, this, storeFactory);

@@ -74,10 +74,6 @@ public final class Link {
         send(frame, Delivery.STREAM, Integer.MAX_VALUE);
     }
 
-    public void sendPaced(byte[] frame, int linkBytesPerSecond) {
-        send(frame, Delivery.STREAM, linkBytesPerSecond);
-    }
-
     /** Sends {@code frame} no faster than a link of {@code linkBytesPerSecond} carries it. */
     public void send(byte[] frame, Delivery delivery, int linkBytesPerSecond) {
         if (frame.length > MAX_FRAME_BYTES) {
