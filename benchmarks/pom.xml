@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>io.edgetopk</groupId>
+      <artifactId>edgetopk-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-site</artifactId>
     </dependency>
     <dependency>

@@ -119,45 +119,126 @@ paths:
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
 
+  /v1/rankings:
+    get:
+      operationId: listRankings
+      tags: [coordinator]
+      summary: List the rankings
+      security: [{readToken: []}]
+      responses:
+        "200":
+          description: In name order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RankingList"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
   /v1/topk:
     get:
       operationId: getTopK
       tags: [coordinator]
-      summary: Get the ranking
+      summary: Get the ranking default. Each resource under /v1/rankings/default also exists under /v1/topk
       security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/Limit"
       responses:
         "200": {$ref: "#/components/responses/Ranking"}
+        "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/RetryLater"}
 
-  /v1/topk/reachable:
+  /v1/rankings/{name}:
     get:
-      operationId: getReachableTopK
+      operationId: getRanking
       tags: [coordinator]
-      summary: Get the ranking over the reachable sites only
+      summary: Get a ranking
       security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/RankingName"
+        - $ref: "#/components/parameters/Limit"
       responses:
         "200": {$ref: "#/components/responses/Ranking"}
+        "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/RetryLater"}
 
-  /v1/topk/stream:
+  /v1/rankings/{name}/reachable:
     get:
-      operationId: streamTopK
+      operationId: getReachableRanking
+      tags: [coordinator]
+      summary: Get a ranking over the reachable sites only
+      security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/RankingName"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200": {$ref: "#/components/responses/Ranking"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/rankings/{name}/stream:
+    get:
+      operationId: streamRanking
       tags: [coordinator]
       summary: Stream new versions as server-sent events
       security: [{readToken: []}]
       parameters:
-        - name: Last-Event-ID
-          in: header
-          description: Only versions above this one are sent.
-          schema: {type: integer, format: int64}
+        - $ref: "#/components/parameters/RankingName"
+        - $ref: "#/components/parameters/Limit"
+        - {name: changes, in: query, description: Send a RankingChange whenever keys enter or leave., schema: {type: boolean, default: false}}
+        - {name: Last-Event-ID, in: header, description: Only answers above this version are sent., schema: {type: integer, format: int64}}
       responses:
         "200":
-          description: Each event has the version as its id, and a TopK as its data. A comment comes every second.
+          description: Each event has the version as its id, and a TopK or a RankingChange as its data. A comment comes every second.
           content: {text/event-stream: {schema: {type: string}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/rankings/{name}/history:
+    get:
+      operationId: getHistory
+      tags: [coordinator]
+      summary: Get a stored answer with at, or a key's series with key
+      security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/RankingName"
+        - $ref: "#/components/parameters/Limit"
+        - {name: at, in: query, schema: {type: string, format: date-time}}
+        - {name: key, in: query, schema: {type: string}, example: /a}
+        - {name: from, in: query, description: By default 24 hours before to., schema: {type: string, format: date-time}}
+        - {name: to, in: query, description: By default now., schema: {type: string, format: date-time}}
+      responses:
+        "200":
+          description: The last answer stored at or before at, or the key in each stored answer.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/TopK"}, {$ref: "#/components/schemas/KeyHistory"}]}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /metrics/rankings:
+    get:
+      operationId: getKeyMetrics
+      tags: [coordinator]
+      summary: Get the ranked keys' ranks and counts in the Prometheus text format
+      security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -348,6 +429,8 @@ components:
     adminToken: {type: http, scheme: bearer}
 
   parameters:
+    RankingName: {name: name, in: path, required: true, schema: {type: string}, example: default}
+    Limit: {name: limit, in: query, description: Only the first keys., schema: {type: integer, minimum: 1}}
     SiteId: {name: id, in: path, required: true, schema: {type: string}, example: s1}
 
   responses:
@@ -368,6 +451,9 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     BadRequest:
       description: A parameter, a header or the body is invalid. Nothing changed.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    NotFound:
+      description: There is no such ranking, or no answer was stored by that time.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Unauthorized:
       description: The token is missing or unknown.
@@ -435,14 +521,7 @@ components:
         ranking:
           type: array
           description: By count descending, then by key in unsigned UTF-8 byte order.
-          items:
-            type: object
-            required: [rank, key, count_min, count_max]
-            properties:
-              rank: {type: integer, minimum: 1}
-              key: {type: string, minLength: 1}
-              count_min: {$ref: "#/components/schemas/Count"}
-              count_max: {$ref: "#/components/schemas/Count"}
+          items: {$ref: "#/components/schemas/RankedKey"}
         sites:
           type: array
           items:
@@ -456,7 +535,80 @@ components:
               reachable: {type: boolean}
               state: {enum: [active, log_lost, retired]}
               lag_ms: {type: integer, format: int64, minimum: -1, description: -1 if it is unknown.}
+              first: {type: integer, format: int64, minimum: 1, description: The position of the first event that is covered.}
+              window_start: {type: string, format: date-time, description: Absent for a ranking over all time.}
+              merged_into: {type: string, description: The site that has taken over this retired site's counts.}
+              forked: {type: boolean, description: A second process of the site has acknowledged events that are not counted.}
+              clock_offset_ms: {type: integer, format: int64, description: The site's clock minus the leader's. Absent within 2 s.}
         excluded_sites: {type: array, items: {type: string}, description: Empty except in the reachable ranking.}
+
+    RankedKey:
+      type: object
+      required: [rank, key, count_min, count_max]
+      properties:
+        rank: {type: integer, minimum: 1}
+        key: {type: string, minLength: 1}
+        count_min: {$ref: "#/components/schemas/Count"}
+        count_max: {$ref: "#/components/schemas/Count"}
+
+    RankingChange:
+      type: object
+      description: Relative to the previous event of the same connection.
+      required: [version, initial, entered, exited]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        initial: {type: boolean, description: "The connection's first event, in which every key enters."}
+        entered: {type: array, items: {$ref: "#/components/schemas/RankedKey"}}
+        exited: {type: array, items: {type: string}}
+
+    RankingSpec:
+      type: object
+      properties:
+        key: {type: array, items: {type: string}, default: [key]}
+        separator: {type: string, default: ""}
+        where: {type: array, items: {type: string}}
+        weight: {type: string}
+        window: {type: string, default: all}
+        step: {type: string}
+        time_zone: {type: string}
+        k: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        exact_counts: {type: boolean, default: false}
+
+    RankingList:
+      type: object
+      required: [rankings]
+      properties:
+        rankings:
+          type: array
+          items:
+            type: object
+            required: [name, definition, counted, skipped, too_old]
+            properties:
+              name: {type: string}
+              definition: {$ref: "#/components/schemas/RankingSpec"}
+              status: {$ref: "#/components/schemas/TopK/properties/status"}
+              blocked_reason: {$ref: "#/components/schemas/TopK/properties/blocked_reason"}
+              version: {$ref: "#/components/schemas/Count"}
+              counted: {$ref: "#/components/schemas/Count"}
+              skipped: {$ref: "#/components/schemas/Count", description: Events with a missing or invalid field.}
+              too_old: {$ref: "#/components/schemas/Count"}
+
+    KeyHistory:
+      type: object
+      required: [key, points]
+      properties:
+        key: {type: string}
+        points:
+          type: array
+          items:
+            type: object
+            description: It has only the time if the key was not ranked then.
+            required: [time]
+            properties:
+              time: {type: string, format: date-time}
+              rank: {type: integer, minimum: 1}
+              count_min: {$ref: "#/components/schemas/Count"}
+              count_max: {$ref: "#/components/schemas/Count"}
 
     WanCounters:
       type: object

@@ -66,6 +66,13 @@ final class CoordinatorCommand implements Callable<Integer> {
                     + " Default: ${DEFAULT-VALUE}.")
     private Duration electionTimeout;
 
+    @Option(
+            names = "--history-retention",
+            defaultValue = "30d",
+            paramLabel = "DURATION",
+            description = "How long each ranking's answers, one a minute, are kept. Default: ${DEFAULT-VALUE}.")
+    private Duration historyRetention;
+
     @Mixin
     private HttpServerOptions httpOptions = new HttpServerOptions(7000);
 
@@ -83,6 +90,7 @@ final class CoordinatorCommand implements Callable<Integer> {
                 PeerList.parse(peers),
                 raftListenAddress == null ? null : Addresses.parse(raftListenAddress),
                 (int) Math.min(electionTimeout.toMillis(), Integer.MAX_VALUE),
+                historyRetention,
                 new CoordinatorSettings(k, exactCounts, maxTrackedEntries));
         CoordinatorServer.start(settings).awaitFailure();
         return 0;

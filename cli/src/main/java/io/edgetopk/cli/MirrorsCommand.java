@@ -36,14 +36,14 @@ final class MirrorsCommand {
     }
 
     @Command(name = "list", description = "List the mirrors, as their site sees them.")
-    void listMirrors(@Mixin SiteOptions site) throws IOException {
+    void listMirrors(@Mixin SiteOptions site, @Mixin ListingOptions listing) throws IOException {
+        MirrorList mirrors = site.createClient().get("/v1/mirrors", MirrorList.class);
         var table = new TextTable("MIRROR", "ADDRESS", "STATE", "LAG_BYTES", "PROBLEM");
-        for (MirrorList.Mirror mirror :
-                site.createClient().get("/v1/mirrors", MirrorList.class).mirrors()) {
+        for (MirrorList.Mirror mirror : mirrors.mirrors()) {
             String problem = mirror.problem() == null ? null : TerminalText.escape(mirror.problem());
             table.addRow(mirror.id(), mirror.address(), mirror.state(), mirror.lagBytes(), problem);
         }
-        table.printTo(spec.commandLine().getOut());
+        listing.printListing(mirrors, table::printTo);
     }
 
     @Command(

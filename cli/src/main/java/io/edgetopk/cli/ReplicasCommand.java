@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "replicas", description = "List, replace or recover coordinator replicas.")
 final class ReplicasCommand {
     @Command(name = "list", description = "List the replicas, as the first coordinator that answers sees them.")
-    void listReplicas(@Mixin CoordinatorOptions coordinators) throws IOException {
+    void listReplicas(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
         CoordinatorStatus status = coordinators.createClient().get("/v1/status", CoordinatorStatus.class);
         var table = new TextTable("REPLICA", "ADDRESS", "ROLE", "TERM", "LOG_INDEX", "SITE_LINKS");
         for (CoordinatorStatus.Member member : status.replicas()) {
@@ -25,10 +25,12 @@ final class ReplicasCommand {
                     member.lastLogIndex(),
                     member.siteLinks());
         }
-        table.printTo(coordinators.getOutput());
-        if (status.notReadyReason() != null) {
-            coordinators.getOutput().println("Not ready: " + status.notReadyReason());
-        }
+        listing.printListing(status, output -> {
+            table.printTo(output);
+            if (status.notReadyReason() != null) {
+                output.println("Not ready: " + status.notReadyReason());
+            }
+        });
     }
 
     @Command(name = "set", description = "Change the membership while the cluster runs. Start new replicas first.")

@@ -4,6 +4,8 @@ import io.edgetopk.client.api.TopK;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -11,10 +13,11 @@ import picocli.CommandLine.Parameters;
 @Command(name = "sites", description = "List, retire or reset sites.")
 final class SitesCommand {
     @Command(name = "list", description = "List every registered site, as of the latest answer.")
-    void listSites(@Mixin CoordinatorOptions coordinators) throws IOException {
+    void listSites(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
+        List<TopK.Site> sites =
+                coordinators.createClient().get("/v1/topk", TopK.class).sites();
         var table = new TextTable("SITE", "STATE", "GENERATION", "WATERMARK", "REACHABLE", "STALE", "LAG_MS");
-        for (TopK.Site site :
-                coordinators.createClient().get("/v1/topk", TopK.class).sites()) {
+        for (TopK.Site site : sites) {
             Long lagMs = site.lagMs() < 0 ? null : site.lagMs();
             table.addRow(
                     site.id(),
@@ -25,7 +28,7 @@ final class SitesCommand {
                     site.stale(),
                     lagMs);
         }
-        table.printTo(coordinators.getOutput());
+        listing.printListing(Map.of("sites", sites), table::printTo);
     }
 
     @Command(name = "retire", description = "Stop alerting on a site that is gone. Its reported events stay counted.")

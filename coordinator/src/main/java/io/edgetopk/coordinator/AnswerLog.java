@@ -16,10 +16,15 @@ final class AnswerLog {
 
     private static final Logger LOG = LoggerFactory.getLogger(AnswerLog.class);
 
+    private final String rankingName;
     private Answer.@Nullable Status status;
     private List<String> unreachableSites = List.of();
     private List<String> lostLogSites = List.of();
     private long nextSiteLogMs;
+
+    AnswerLog(String rankingName) {
+        this.rankingName = rankingName;
+    }
 
     void logChanges(Answer answer, long nowMs) {
         if (answer.status() != status) {
@@ -39,21 +44,30 @@ final class AnswerLog {
 
     private List<String> logIfChanged(String label, List<String> previous, List<String> current, long nowMs) {
         if (!current.equals(previous)) {
-            LOG.info("{}: {}", label, abbreviateIds(current));
+            LOG.info("{} in ranking {}: {}", label, rankingName, abbreviateIds(current));
             nextSiteLogMs = nowMs + MIN_SITE_LOG_INTERVAL_MS;
         }
         return current;
     }
 
-    private static void logStatus(Answer answer) {
+    private void logStatus(Answer answer) {
         switch (answer.status()) {
             case LIVE ->
-                LOG.info("The ranking is live: {} sites", answer.sites().size());
+                LOG.info(
+                        "Ranking {} is live: {} sites",
+                        rankingName,
+                        answer.sites().size());
             case DEGRADED ->
-                LOG.warn("The ranking is degraded; stale: {}", abbreviateIds(findIds(answer, Answer.Site::stale)));
+                LOG.warn(
+                        "Ranking {} is degraded; stale: {}",
+                        rankingName,
+                        abbreviateIds(findIds(answer, Answer.Site::stale)));
             case BLOCKED ->
                 LOG.warn(
-                        "The ranking is blocked ({}) by {}", answer.blockedReason(), abbreviateIds(answer.blockedBy()));
+                        "Ranking {} is blocked ({}) by {}",
+                        rankingName,
+                        answer.blockedReason(),
+                        abbreviateIds(answer.blockedBy()));
         }
     }
 

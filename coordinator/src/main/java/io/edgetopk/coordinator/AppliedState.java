@@ -2,65 +2,100 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.CoordinatorStatus.Statistics;
 import io.edgetopk.coordinator.replication.LeaderTime;
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What other threads may know of the protocol's state, as of the last applied entry. Immutable.
+ * What other threads may know of the protocol's state, as of the entry at {@code logIndex}. Immutable.
  *
- * @param unavailableReason why an answer is null
+ * @param epochMs the leader's wall clock in that entry, or {@link #UNKNOWN_TIME} after a snapshot
+ * @param rankings by name, and empty before initialization
+ * @param unavailableReason why a ranking has no answer
  * @param clusterId in hexadecimal, or null before initialization
  * @param expiry when the next stale flag is due
  */
 record AppliedState(
-        @Nullable PublishedAnswer answer,
-        @Nullable PublishedAnswer reachableAnswer,
+        long logIndex,
+        long epochMs,
+        SortedMap<String, PublishedRanking> rankings,
         String unavailableReason,
         @Nullable String clusterId,
+        int featureLevel,
         Statistics statistics,
         LeaderTime expiry) {
 
+    static final long UNKNOWN_TIME = Long.MIN_VALUE;
     static final AppliedState INITIAL = new AppliedState(
-            null, null, "no log entry is applied yet", null, new Statistics(0, 0, 0, 0, 0), new LeaderTime(0, 0));
+            -1,
+            UNKNOWN_TIME,
+            Collections.emptySortedMap(),
+            "no log entry is applied yet",
+            null,
+            FormatVersion.FIRST,
+            new Statistics(0, 0, 0, 0, 0),
+            new LeaderTime(0, 0));
+
+    boolean isFromSnapshot() {
+        return epochMs == UNKNOWN_TIME;
+    }
 
     /** Returns whether the stale flags are still true at {@code time}. Clocks of different terms do not compare. */
     boolean isValidAt(LeaderTime time) {
         return time.term() == expiry.term() && time.monotonicMs() < expiry.monotonicMs();
     }
 
+    /** Returns why no ranking can be read, or empty. */
+    Optional<String> findNotReadyReason() {
+        boolean isReady = rankings.isEmpty()
+                ? clusterId != null
+                : rankings.values().stream().anyMatch(ranking -> ranking.answer() != null);
+        return isReady ? Optional.empty() : Optional.of(unavailableReason);
+    }
+
+    /** Returns the version of each ranking's main answer. */
+    List<Long> collectVersions() {
+        return rankings.values().stream()
+                .flatMap(ranking -> ranking.findAnswer().stream())
+                .map(Answer::version)
+                .toList();
+    }
+
+    Optional<Answer> findAnswer(String rankingName) {
+        return Optional.ofNullable(rankings.get(rankingName)).flatMap(PublishedRanking::findAnswer);
+    }
+
     /**
-     * Returns the current state of {@code protocol}. An unchanged answer keeps its encodings.
+     * Returns the current state of {@code protocol}.
      *
      * @param term of the last applied entry, or 0 if it is unknown
      */
-    AppliedState captureNext(CoordinatorProtocol protocol, long term) {
-        PublishedAnswer nextAnswer = reuseOrPublish(answer, protocol.getAnswer());
-        PublishedAnswer nextReachableAnswer = reuseOrPublish(reachableAnswer, protocol.getReachableAnswer());
+    AppliedState captureNext(CoordinatorProtocol protocol, long nextLogIndex, long term, long nextEpochMs) {
         OptionalLong id = protocol.getClusterId();
-        ProtocolStatistics statistics = protocol.getStatistics();
+        var nextRankings = new TreeMap<String, PublishedRanking>();
+        if (id.isPresent()) {
+            protocol.getRankings()
+                    .forEach((name, view) ->
+                            nextRankings.put(name, PublishedRanking.capture(name, view, rankings.get(name))));
+        }
+        ProtocolStatistics next = protocol.getStatistics();
         return new AppliedState(
-                nextAnswer,
-                nextReachableAnswer,
-                nextAnswer == null || nextReachableAnswer == null ? protocol.getUnavailableReason() : "",
+                nextLogIndex,
+                nextEpochMs,
+                nextRankings,
+                protocol.getUnavailableReason(),
                 id.isPresent() ? HexFormat.of().toHexDigits(id.getAsLong()) : null,
-                new Statistics(
-                        statistics.tickMs(),
-                        statistics.trackedEntries(),
-                        statistics.watchedKeys(),
-                        statistics.rounds(),
-                        statistics.plans()),
+                protocol.getFeatureLevel(),
+                new Statistics(next.tickMs(), next.trackedEntries(), next.watchedKeys(), next.rounds(), next.plans()),
                 new LeaderTime(term, protocol.getAnswerExpiryMs()));
-    }
-
-    private static @Nullable PublishedAnswer reuseOrPublish(@Nullable PublishedAnswer previous, Optional<Answer> next) {
-        return next.map(value -> previous != null && previous.getVersion() == value.version()
-                        ? previous
-                        : new PublishedAnswer(value))
-                .orElse(null);
     }
 }

@@ -1,17 +1,24 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.CoordinatorStatus.Statistics;
+import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.replication.Replica;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Metrics;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Defines the Prometheus metrics of the answer, the protocol and the replica. They show local state. */
 final class CoordinatorMetrics {
@@ -26,11 +33,61 @@ final class CoordinatorMetrics {
     static void registerMetrics(Metrics metrics, Supplier<AppliedState> appliedState, Replica replica) {
         var instance = new CoordinatorMetrics(metrics, appliedState);
         instance.addAnswerMetrics();
+        instance.addRankingMetrics();
         instance.addSiteMetrics();
         instance.addProtocolMetrics();
         instance.addReplicaMetrics(replica);
     }
 
+    /** Returns the metrics of the first {@code limit} keys of each ranking. */
+    static Metrics createKeyMetrics(AppliedState state, int limit) {
+        var entries = new HashMap<List<String>, TopK.Entry>();
+        for (PublishedRanking ranking : state.rankings().values()) {
+            if (ranking.answer() != null) {
+                ranking.answer().getTopK().ranking().stream()
+                        .limit(limit)
+                        .forEach(entry -> entries.put(List.of(ranking.name(), entry.key()), entry));
+            }
+        }
+        var metrics = new Metrics();
+        List<String> labels = List.of("ranking", "key");
+        metrics.addGauge(
+                "edgetopk_key_rank", "The key's rank, from 1.", labels, () -> mapValues(entries, TopK.Entry::rank));
+        metrics.addGauge(
+                "edgetopk_key_count_min",
+                "Lower bound on the key's count.",
+                labels,
+                () -> mapValues(entries, TopK.Entry::countMin));
+        metrics.addGauge(
+                "edgetopk_key_count_max",
+                "Upper bound on the key's count.",
+                labels,
+                () -> mapValues(entries, TopK.Entry::countMax));
+        return metrics;
+    }
+
+    private void addRankingMetrics() {
+        metrics.addGauge(
+                "edgetopk_ranking_status",
+                "1 for the status of the ranking's latest answer, 0 for the others.",
+                List.of("ranking", "status"),
+                () -> collectByRanking(ranking -> countByName(
+                        Answer.Status.values(),
+                        ranking.findAnswer().map(Answer::status).stream().toList())));
+        metrics.addCounter(
+                "edgetopk_ranking_events",
+                "Events that the ranking counted, skipped for a missing or invalid field, or found too old.",
+                List.of("ranking", "outcome"),
+                () -> collectByRanking(ranking -> Map.of(
+                        "counted",
+                        ranking.view().eventCounts().counted(),
+                        "skipped",
+                        ranking.view().eventCounts().skipped(),
+                        "too_old",
+                        ranking.view().eventCounts().tooOld())));
+    }
+
+    /** These describe the ranking {@code default}. */
     private void addAnswerMetrics() {
         metrics.addGauge(
                 "edgetopk_answer_status",
@@ -50,7 +107,9 @@ final class CoordinatorMetrics {
         metrics.addGauge(
                 "edgetopk_answer_events",
                 "Events in the latest answer: the sum of its watermarks.",
-                () -> getSites().stream().mapToDouble(Answer.Site::watermark).sum());
+                () -> getAnswer().map(Answer::sites).orElse(List.of()).stream()
+                        .mapToDouble(Answer.Site::watermark)
+                        .sum());
     }
 
     private void addSiteMetrics() {
@@ -78,12 +137,22 @@ final class CoordinatorMetrics {
                 site -> site.reachable() ? 0 : 1);
         addSiteGauge(
                 "edgetopk_site_late",
-                "1 if the site reports, but is stale although the answer is not blocked.",
+                "1 if the site reports, but is stale in a ranking that is not blocked.",
                 site -> site.reachable()
                                 && site.stale()
-                                && getAnswer().orElseThrow().status() != Answer.Status.BLOCKED
+                                && findSiteAnswer()
+                                        .filter(answer -> answer.status() != Answer.Status.BLOCKED)
+                                        .isPresent()
                         ? 1
                         : 0);
+        addSiteGauge(
+                "edgetopk_site_forked",
+                "1 if a second process of the site has acknowledged events that are not counted.",
+                site -> site.forked() ? 1 : 0);
+        addSiteGauge(
+                "edgetopk_site_clock_offset_seconds",
+                "The site's clock minus the leader's, or 0 if they are within 2 s.",
+                site -> site.clockOffsetMs() / 1e3);
         addSiteGauge(
                 "edgetopk_answer_site_lag_seconds",
                 "Age of the site's watermark when the latest version was made; NaN if it is unknown.",
@@ -151,17 +220,41 @@ final class CoordinatorMetrics {
     }
 
     private Optional<Answer> getAnswer() {
-        return Optional.ofNullable(appliedState.get().answer()).map(PublishedAnswer::getAnswer);
+        return appliedState.get().findAnswer(RankingDefinition.DEFAULT_NAME);
+    }
+
+    /** Returns the answer that describes the sites best: one that is not blocked, and of those {@code default}. */
+    private Optional<Answer> findSiteAnswer() {
+        return Stream.concat(
+                        getAnswer().stream(),
+                        appliedState.get().rankings().values().stream()
+                                .flatMap(ranking -> ranking.findAnswer().stream()))
+                .min(Comparator.comparing(answer -> answer.status() == Answer.Status.BLOCKED));
     }
 
     private List<Answer.Site> getSites() {
-        return getAnswer().map(Answer::sites).orElse(List.of());
+        return findSiteAnswer().map(Answer::sites).orElse(List.of());
     }
 
     private List<Answer.Site> getMonitoredSites() {
         return getSites().stream()
                 .filter(site -> site.state() != Answer.SiteState.RETIRED)
                 .toList();
+    }
+
+    private Map<List<String>, Long> collectByRanking(Function<PublishedRanking, Map<String, Long>> getValues) {
+        var series = new HashMap<List<String>, Long>();
+        appliedState
+                .get()
+                .rankings()
+                .forEach((name, ranking) ->
+                        getValues.apply(ranking).forEach((label, value) -> series.put(List.of(name, label), value)));
+        return series;
+    }
+
+    private static <K, V> Map<K, Long> mapValues(Map<K, V> map, ToLongFunction<V> getValue) {
+        return map.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> getValue.applyAsLong(entry.getValue())));
     }
 
     private static <E extends Enum<E>> Map<String, Long> countByName(E[] constants, List<E> values) {

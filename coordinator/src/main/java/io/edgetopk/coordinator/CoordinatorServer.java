@@ -3,11 +3,11 @@ package io.edgetopk.coordinator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.WanCounters;
+import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.Replica;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
-import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
@@ -25,6 +25,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -52,6 +54,7 @@ public final class CoordinatorServer implements Closeable {
     private final Replica replica;
     private final ConsistentReader reader;
     private final StreamHub streams;
+    private final AnswerHistory answerHistory;
 
     /** Separate groups, so that many readers cannot delay the sites' reports. */
     private final EventLoops linkLoops;
@@ -67,6 +70,8 @@ public final class CoordinatorServer implements Closeable {
         replica = new Replica(createReplicaSettings(settings, credentials), driver, this::createDetails);
         reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, history);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
+        answerHistory =
+                new AnswerHistory(settings.dataDirectory().resolve("history"), settings.historyRetention(), replica);
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
     }
@@ -97,6 +102,7 @@ public final class CoordinatorServer implements Closeable {
         httpLoops.close();
         linkLoops.close();
         streams.close();
+        answerHistory.close();
         try (driver) {
             replica.close();
         }
@@ -110,7 +116,9 @@ public final class CoordinatorServer implements Closeable {
         var status = new StatusReader(replica, history::getLatest);
         registerMetrics();
         var router = new Router();
-        new ReadApi(reader, streams).addRoutes(router);
+        var rankingRouter = new RankingRouter(router, reader);
+        new ReadApi(rankingRouter, streams).addRoutes();
+        new HistoryApi(answerHistory).addRoutes(rankingRouter);
         router.addRoute(
                         "GET",
                         "/v1/status",
@@ -180,7 +188,7 @@ public final class CoordinatorServer implements Closeable {
     }
 
     private final class DriverEnvironment implements ProtocolDriver.Environment {
-        private final AnswerLog answerLog = new AnswerLog();
+        private final Map<String, AnswerLog> answerLogs = new HashMap<>();
 
         @Override
         public CompletableFuture<?> proposeCommand(byte[] command) {
@@ -190,10 +198,18 @@ public final class CoordinatorServer implements Closeable {
         }
 
         @Override
-        public void handleNewAnswer(Answer answer) {
-            streams.announceVersion(answer.version());
+        public void handleNewState(AppliedState previous, AppliedState current) {
+            HistorySampler.sampleAnswers(previous, current, answerHistory);
+            if (!current.collectVersions().equals(previous.collectVersions())) {
+                streams.announceVersions(current.logIndex());
+            }
+            answerLogs.keySet().retainAll(current.rankings().keySet());
             if (replica.getLeadership().isSelf()) {
-                answerLog.logChanges(answer, MonotonicClock.getNowMs());
+                current.rankings()
+                        .forEach((name, ranking) -> ranking.findAnswer()
+                                .ifPresent(answer -> answerLogs
+                                        .computeIfAbsent(name, AnswerLog::new)
+                                        .logChanges(answer, MonotonicClock.getNowMs())));
             }
         }
 

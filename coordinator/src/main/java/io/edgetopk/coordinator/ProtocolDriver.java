@@ -6,7 +6,6 @@ import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Output;
-import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.Stamp;
@@ -43,7 +42,8 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     interface Environment {
         CompletableFuture<?> proposeCommand(byte[] command);
 
-        void handleNewAnswer(Answer answer);
+        /** {@code current} follows an entry, or is that of a snapshot. */
+        void handleNewState(AppliedState previous, AppliedState current);
 
         void handleLeadershipChanged(Leadership leadership);
 
@@ -59,7 +59,6 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     private final AtomicLong queuedBytes = new AtomicLong();
 
     private volatile boolean hasFailed;
-    private volatile int featureLevel = FormatVersion.FIRST;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = Long.MAX_VALUE;
     private long proposalCount;
@@ -81,8 +80,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
         return callAndWait(() -> {
             runStep(nowMs -> protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, nowMs));
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
-            featureLevel = protocol.getFeatureLevel();
-            publishState(logIndex, term);
+            publishState(logIndex, term, epochMs);
             return protocol.getLastCommandError();
         });
     }
@@ -96,8 +94,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     public void restoreSnapshot(long logIndex, byte[] snapshot) {
         callAndWait(() -> {
             protocol.restoreSnapshot(snapshot);
-            featureLevel = protocol.getFeatureLevel();
-            history.resetTo(logIndex, AppliedState.INITIAL.captureNext(protocol, 0));
+            publishState(logIndex, 0, AppliedState.UNKNOWN_TIME);
             return Optional.empty();
         });
     }
@@ -114,7 +111,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
 
     @Override
     public int getFeatureLevel() {
-        return featureLevel;
+        return history.getLatest().featureLevel();
     }
 
     @Override
@@ -258,13 +255,10 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
         runStep(protocol::handleTimer);
     }
 
-    @SuppressWarnings("ReferenceEquality") // An unchanged answer is the same instance.
-    private void publishState(long logIndex, long term) {
+    private void publishState(long logIndex, long term, long epochMs) {
         AppliedState previous = history.getLatest();
-        AppliedState current = previous.captureNext(protocol, term);
-        history.addState(logIndex, current);
-        if (current.answer() != null && current.answer() != previous.answer()) {
-            environment.handleNewAnswer(current.answer().getAnswer());
-        }
+        AppliedState current = previous.captureNext(protocol, logIndex, term, epochMs);
+        history.addState(current);
+        environment.handleNewState(previous, current);
     }
 }

@@ -1,22 +1,19 @@
 package io.edgetopk.coordinator;
 
-import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
-import io.edgetopk.transport.http.Event;
-import io.edgetopk.transport.http.Response;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.zip.GZIPOutputStream;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an answer. Each encoding is computed for its first reader and shared by all. Thread-safe. */
 final class PublishedAnswer {
+    /** Readers choose their limits, so only this many are kept encoded. */
+    private static final int MAX_CACHED_LIMIT_COUNT = 8;
+
     private final Answer answer;
-    private byte @Nullable [] json;
-    private @Nullable Event event;
-    private @Nullable Response plainResponse;
-    private @Nullable Response gzipResponse;
+    private final Map<Integer, EncodedJson> encodings = new HashMap<>();
+    private @Nullable TopK topK;
 
     PublishedAnswer(Answer answer) {
         this.answer = answer;
@@ -30,41 +27,20 @@ final class PublishedAnswer {
         return answer.version();
     }
 
-    synchronized Event getEvent() {
-        if (event == null) {
-            event = Event.of(getVersion(), getJson());
+    synchronized TopK getTopK() {
+        if (topK == null) {
+            topK = AnswerConverter.convertAnswer(answer);
         }
-        return event;
+        return topK;
     }
 
-    synchronized Response getPlainResponse() {
-        if (plainResponse == null) {
-            plainResponse = Response.json(200, getJson());
+    /** Returns the encodings of this answer with its first {@code limit} keys. */
+    synchronized EncodedJson getEncoding(int limit) {
+        if (encodings.size() > MAX_CACHED_LIMIT_COUNT) {
+            encodings.keySet().removeIf(keyCount -> keyCount < answer.ranking().size());
         }
-        return plainResponse;
-    }
-
-    synchronized Response getGzipResponse() {
-        if (gzipResponse == null) {
-            gzipResponse = Response.json(200, compressBytes(getJson())).withGzipEncoding();
-        }
-        return gzipResponse;
-    }
-
-    private synchronized byte[] getJson() {
-        if (json == null) {
-            json = Json.toBytes(AnswerConverter.convertAnswer(answer));
-        }
-        return json;
-    }
-
-    private static byte[] compressBytes(byte[] bytes) {
-        var compressed = new ByteArrayOutputStream();
-        try (var output = new GZIPOutputStream(compressed)) {
-            output.write(bytes);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return compressed.toByteArray();
+        return encodings.computeIfAbsent(
+                Math.min(limit, answer.ranking().size()),
+                keyCount -> new EncodedJson(getTopK().limitRanking(keyCount)));
     }
 }

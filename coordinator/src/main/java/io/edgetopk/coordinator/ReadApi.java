@@ -1,77 +1,97 @@
 package io.edgetopk.coordinator;
 
+import io.edgetopk.client.api.RankingList;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The rankings over HTTP. Each response is a linearizable read. */
+/** The current answers over HTTP. */
 final class ReadApi {
-    private final ConsistentReader reader;
+    private static final List<String> LIMIT = List.of("limit");
+
+    private final RankingRouter router;
     private final StreamHub streams;
 
-    ReadApi(ConsistentReader reader, StreamHub streams) {
-        this.reader = reader;
+    ReadApi(RankingRouter router, StreamHub streams) {
+        this.router = router;
         this.streams = streams;
     }
 
-    void addRoutes(Router router) {
-        router.addAsyncRoute("GET", "/v1/topk", Scope.READ, request -> serveAnswer(request, AppliedState::answer))
-                .addAsyncRoute(
-                        "GET",
-                        "/v1/topk/reachable",
-                        Scope.READ,
-                        request -> serveAnswer(request, AppliedState::reachableAnswer))
-                .addAsyncRoute("GET", "/v1/topk/stream", Scope.READ, this::openStream);
+    void addRoutes() {
+        router.addRoute("/v1/rankings", List.of(), this::listRankings);
+        router.addRoute("/metrics/rankings", LIMIT, this::scrapeKeys);
+        router.addRankingRoute("", LIMIT, request -> serveAnswer(request, PublishedRanking::answer));
+        router.addRankingRoute("/reachable", LIMIT, request -> serveAnswer(request, PublishedRanking::reachableAnswer));
+
+        router.addRankingRoute("/stream", List.of("limit", "changes"), this::openStream);
     }
 
-    /** The read may complete on the thread that applies log entries, which must not spend time on encoding. */
-    private CompletableFuture<Response> serveAnswer(
-            Request request, Function<AppliedState, @Nullable PublishedAnswer> selector) {
-        Function<PublishedAnswer, Response> encoder =
-                request.acceptsGzip() ? PublishedAnswer::getGzipResponse : PublishedAnswer::getPlainResponse;
-        return readAnswer(selector).thenApplyAsync(encoder, request.getExecutor());
+    private CompletableFuture<Response> listRankings(Request request) {
+        return router.readState(request)
+                .thenApply(state -> new RankingList(state.rankings().values().stream()
+                        .map(PublishedRanking::createSummary)
+                        .toList()))
+                .thenApply(list -> new EncodedJson(list).getResponse(request));
     }
 
-    private CompletableFuture<Response> openStream(Request request) {
+    private CompletableFuture<Response> scrapeKeys(Request request) {
+        int limit = QueryParameters.getLimit(request);
+        return router.readState(request)
+                .thenApply(state -> Router.createScrapeResponse(CoordinatorMetrics.createKeyMetrics(state, limit)));
+    }
+
+    private static RankingRouter.Responder serveAnswer(
+            Request request, Function<PublishedRanking, @Nullable PublishedAnswer> selector) {
+        int limit = QueryParameters.getLimit(request);
+        return (state, ranking) -> CompletableFuture.completedFuture(
+                requireAnswer(state, selector.apply(ranking)).getEncoding(limit).getResponse(request));
+    }
+
+    private RankingRouter.Responder openStream(Request request) {
+        int limit = QueryParameters.getLimit(request);
+        boolean sendsChanges = QueryParameters.getFlag(request, "changes");
         long lastSeenVersion = request.getHeader("Last-Event-ID")
                 .filter(text -> !text.isEmpty())
                 .map(ReadApi::parseVersion)
                 .orElse(Long.MIN_VALUE);
-        Response plainResponse = Response.eventStream(stream -> streams.addStream(stream, lastSeenVersion));
-        Response response = request.acceptsGzip() ? plainResponse.withGzipEncoding() : plainResponse;
-        return readAnswer(AppliedState::answer).thenApply(answer -> {
-            if (lastSeenVersion > answer.getVersion()) {
+        return (state, ranking) -> {
+            long version = requireAnswer(state, ranking.answer()).getVersion();
+            if (lastSeenVersion > version) {
                 throw new HttpException(
                         409,
                         "version_ahead",
-                        "Last-Event-ID=" + lastSeenVersion + " is above the current version=" + answer.getVersion()
+                        "Last-Event-ID=" + lastSeenVersion + " is above the current version=" + version
                                 + ", so it is from another ranking or cluster: reconnect without it");
             }
-            return response;
-        });
+            var subscription = sendsChanges
+                    ? new StreamHub.Subscription(ranking.name(), new ChangeTracker(limit)::createEvent, Long.MIN_VALUE)
+                    : new StreamHub.Subscription(
+                            ranking.name(),
+                            answer -> Optional.of(answer.getEncoding(limit).getEvent(answer.getVersion())),
+                            lastSeenVersion);
+            Response response = Response.eventStream(stream -> streams.addStream(stream, subscription));
+            return CompletableFuture.completedFuture(request.acceptsGzip() ? response.withGzipEncoding() : response);
+        };
     }
 
-    private CompletableFuture<PublishedAnswer> readAnswer(Function<AppliedState, @Nullable PublishedAnswer> selector) {
-        return HttpFailures.mapNotCurrent(reader.readState()).thenApply(state -> {
-            PublishedAnswer answer = selector.apply(state);
-            if (answer == null) {
-                String code = state.clusterId() == null ? "not_initialized" : "no_answer";
-                throw new HttpException(503, code, state.unavailableReason());
-            }
-            return answer;
-        });
+    private static PublishedAnswer requireAnswer(AppliedState state, @Nullable PublishedAnswer answer) {
+        if (answer == null) {
+            throw new HttpException(503, "no_answer", state.unavailableReason());
+        }
+        return answer;
     }
 
     private static long parseVersion(String text) {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException e) {
-            throw new HttpException(400, "bad_request", "Last-Event-ID='" + text + "' must be a version number");
+            throw QueryParameters.createBadRequest("Last-Event-ID='" + text + "' must be a version number");
         }
     }
 }

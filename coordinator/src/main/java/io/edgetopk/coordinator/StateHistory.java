@@ -20,17 +20,14 @@ final class StateHistory {
         return Optional.ofNullable(states.floorEntry(logIndex)).map(Map.Entry::getValue);
     }
 
-    /** Adds the state after the next command. */
-    synchronized void addState(long logIndex, AppliedState state) {
-        states.put(logIndex, state);
+    /** Adds the state after the next command. That of a snapshot replaces all others, since commands were skipped. */
+    synchronized void addState(AppliedState state) {
+        if (state.isFromSnapshot()) {
+            states.clear();
+        }
+        states.put(state.logIndex(), state);
         if (states.size() > MAX_STATE_COUNT) {
             states.pollFirstEntry();
         }
-    }
-
-    /** Replaces all states with that of a snapshot, since the commands before it were skipped. */
-    synchronized void resetTo(long logIndex, AppliedState state) {
-        states.clear();
-        states.put(logIndex, state);
     }
 }

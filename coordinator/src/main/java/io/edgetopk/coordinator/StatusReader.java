@@ -6,6 +6,8 @@ import io.edgetopk.client.api.CoordinatorStatus.Role;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.Replica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,9 +27,7 @@ final class StatusReader {
 
     /** Returns why a read would fail now, or empty. */
     Optional<String> getNotReadyReason() {
-        AppliedState state = appliedState.get();
-        return replica.getUnavailableReason()
-                .or(() -> state.answer() == null ? Optional.of(state.unavailableReason()) : Optional.empty());
+        return replica.getUnavailableReason().or(appliedState.get()::findNotReadyReason);
     }
 
     CoordinatorStatus getStatus() {
@@ -46,7 +46,9 @@ final class StatusReader {
                 leadership.term(),
                 leadership.leaderId(),
                 state.clusterId(),
-                state.answer() == null ? null : state.answer().getVersion(),
+                state.findAnswer(RankingDefinition.DEFAULT_NAME)
+                        .map(Answer::version)
+                        .orElse(null),
                 replica.getAppliedIndex(),
                 getNotReadyReason().orElse(null),
                 ReplicaDetails.fromReport(self).wan(),

@@ -2,19 +2,22 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.MonotonicClock;
+import io.edgetopk.transport.http.Event;
 import io.edgetopk.transport.http.EventStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Sends new versions to the readers of {@code /v1/topk/stream}. Thread-safe; its state belongs to one thread.
+ * Sends new versions to the readers of {@code /v1/rankings/NAME/stream}. Thread-safe; its state belongs to one thread.
  *
  * <p>Each event is a linearizable read of its own. A replica that was paused or cut off may still apply old entries,
  * but cannot complete that read, and closes its streams instead. Versions that are published during one read are
@@ -24,15 +27,22 @@ final class StreamHub implements AutoCloseable {
     /** A replica that receives no entries finds out at this interval. */
     private static final long CHECK_INTERVAL_MS = 1_000;
 
-    /** The delay before another read, when the leader has not yet applied the announced version. */
+    /** The delay before another read, when the leader has not yet applied the announced entry. */
     private static final long RETRY_DELAY_MS = 5;
+
+    /**
+     * What one stream receives.
+     *
+     * @param encoder runs on the stream's I/O thread, only for the answers that the stream does not skip
+     */
+    record Subscription(String rankingName, Function<PublishedAnswer, Optional<Event>> encoder, long sentVersion) {}
 
     private final Supplier<CompletableFuture<AppliedState>> readState;
     private final long maxReadAgeMs;
     private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
             1, task -> new Thread(task, "streams"), new ThreadPoolExecutor.DiscardPolicy());
-    private final Map<EventStream, Long> sentVersions = new HashMap<>();
-    private long announcedVersion = Long.MIN_VALUE;
+    private final Map<EventStream, Subscription> subscriptions = new HashMap<>();
+    private long announcedIndex = Long.MIN_VALUE;
     private boolean isBroadcasting;
     private boolean isBroadcastRequested;
     private volatile int streamCount;
@@ -49,23 +59,23 @@ final class StreamHub implements AutoCloseable {
         return streamCount;
     }
 
-    /** Sends {@code stream} the current version and later ones, as far as they are above {@code lastSeenVersion}. */
-    void addStream(EventStream stream, long lastSeenVersion) {
+    /** Sends {@code stream} the current version and later ones, as far as they are above the sent one. */
+    void addStream(EventStream stream, Subscription subscription) {
         thread.execute(() -> {
-            sentVersions.put(stream, lastSeenVersion);
-            streamCount = sentVersions.size();
+            subscriptions.put(stream, subscription);
+            streamCount = subscriptions.size();
             startBroadcast();
         });
         stream.addCloseListener(() -> thread.execute(() -> {
-            sentVersions.remove(stream);
-            streamCount = sentVersions.size();
+            subscriptions.remove(stream);
+            streamCount = subscriptions.size();
         }));
     }
 
-    /** Reports that this replica has applied {@code version}. Reads return it once the leader has too. */
-    void announceVersion(long version) {
+    /** Reports that this replica has applied new versions at {@code logIndex}. Reads return them once the leader has too. */
+    void announceVersions(long logIndex) {
         thread.execute(() -> {
-            announcedVersion = version;
+            announcedIndex = logIndex;
             startBroadcast();
         });
     }
@@ -82,7 +92,7 @@ final class StreamHub implements AutoCloseable {
     private void startBroadcast() {
         if (isBroadcasting) {
             isBroadcastRequested = true;
-        } else if (!sentVersions.isEmpty()) {
+        } else if (!subscriptions.isEmpty()) {
             isBroadcasting = true;
             confirmAndSend(true);
         }
@@ -91,7 +101,7 @@ final class StreamHub implements AutoCloseable {
     /** A stream that is added during the read waits for the next one. */
     private void confirmAndSend(boolean mayRepeat) {
         isBroadcastRequested = false;
-        List<EventStream> recipients = List.copyOf(sentVersions.keySet());
+        List<EventStream> recipients = List.copyOf(subscriptions.keySet());
         long startMs = MonotonicClock.getNowMs();
         Futures.onCompletion(
                 readState.get(),
@@ -99,11 +109,8 @@ final class StreamHub implements AutoCloseable {
                     if (mayRepeat && MonotonicClock.getNowMs() - startMs > maxReadAgeMs) {
                         confirmAndSend(false);
                     } else {
-                        PublishedAnswer answer = state.answer();
-                        if (answer != null) {
-                            sendAnswer(answer, recipients);
-                        }
-                        finishBroadcast(answer == null || answer.getVersion() < announcedVersion);
+                        recipients.forEach(stream -> sendAnswer(state, stream));
+                        finishBroadcast(state.logIndex() < announcedIndex);
                     }
                 }),
                 error -> thread.execute(() -> {
@@ -112,12 +119,19 @@ final class StreamHub implements AutoCloseable {
                 }));
     }
 
-    private void sendAnswer(PublishedAnswer answer, List<EventStream> recipients) {
-        for (EventStream stream : recipients) {
-            if (sentVersions.getOrDefault(stream, Long.MAX_VALUE) < answer.getVersion()) {
-                sentVersions.put(stream, answer.getVersion());
-                stream.sendEvent(answer.getEvent());
-            }
+    private void sendAnswer(AppliedState state, EventStream stream) {
+        Subscription subscription = subscriptions.get(stream);
+        if (subscription == null) {
+            return;
+        }
+        PublishedRanking ranking = state.rankings().get(subscription.rankingName());
+        PublishedAnswer answer = ranking == null ? null : ranking.answer();
+        if (ranking == null) {
+            stream.close();
+        } else if (answer != null && answer.getVersion() > subscription.sentVersion()) {
+            subscriptions.put(
+                    stream, new Subscription(subscription.rankingName(), subscription.encoder(), answer.getVersion()));
+            stream.sendEventLazily(() -> subscription.encoder().apply(answer));
         }
     }
 
@@ -131,7 +145,7 @@ final class StreamHub implements AutoCloseable {
     }
 
     private void removeStreams() {
-        sentVersions.keySet().forEach(EventStream::close);
-        sentVersions.clear();
+        subscriptions.keySet().forEach(EventStream::close);
+        subscriptions.clear();
     }
 }

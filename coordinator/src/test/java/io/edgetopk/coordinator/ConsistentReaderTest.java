@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.coordinator.replication.LeaderTime;
 import io.edgetopk.coordinator.replication.ReadPoint;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,10 +25,10 @@ class ConsistentReaderTest {
     void servesTheStateAtTheReadPointOrElseAtABarrier(
             String name, Long logIndex, long term, long nowMs, long expectedIndex) {
         var history = new StateHistory();
-        history.addState(2, createState());
-        history.resetTo(10, createState());
+        history.addState(createState(2, 0));
+        history.addState(createState(10, AppliedState.UNKNOWN_TIME));
         for (long index : new long[] {20, BARRIER_INDEX, 40}) {
-            history.addState(index, createState());
+            history.addState(createState(index, 0));
         }
         Optional<ReadPoint> point =
                 Optional.ofNullable(logIndex).map(index -> new ReadPoint(index, new LeaderTime(term, nowMs)));
@@ -40,7 +41,15 @@ class ConsistentReaderTest {
                 .isSameAs(history.findState(expectedIndex).orElseThrow());
     }
 
-    private static AppliedState createState() {
-        return new AppliedState(null, null, "", null, AppliedState.INITIAL.statistics(), new LeaderTime(3, 1_000));
+    private static AppliedState createState(long logIndex, long epochMs) {
+        return new AppliedState(
+                logIndex,
+                epochMs,
+                new TreeMap<>(),
+                "",
+                null,
+                1,
+                AppliedState.INITIAL.statistics(),
+                new LeaderTime(3, 1_000));
     }
 }

@@ -10,14 +10,19 @@ import static org.awaitility.Awaitility.await;
 import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.history.HistoryFiles;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -48,8 +53,12 @@ class CoordinatorServerTest {
             assertThat(answer.ranking()).containsExactly(new TopK.Entry(1, "/b", 7, 7), new TopK.Entry(2, "/a", 5, 5));
 
             String leader = cluster.awaitLeader("c1");
+            String historyPath = TOPK + "/history?at=" + answer.asOf();
+            String storedAnswer = await().until(
+                            () -> cluster.sendGet(leader, historyPath), stored -> stored.statusCode() == 200)
+                    .body();
             String follower = leader.equals("c1") ? "c2" : "c1";
-            Iterator<String> events = openStream(cluster, follower, answer.version());
+            Iterator<String> events = openStream(cluster, follower, "", answer.version());
             assertThat(parseEvent(events.next()).version()).isGreaterThan(answer.version());
             cluster.stopServer(leader);
             // The stream ends, or this call would block.
@@ -73,6 +82,61 @@ class CoordinatorServerTest {
             cluster.startServer(leader);
             assertThat(cluster.awaitAnswer(leader, TOPK, candidate -> true).version())
                     .isGreaterThanOrEqualTo(next.version());
+            assertThat(cluster.sendGet(leader, historyPath).body()).isEqualTo(storedAnswer);
+
+            // A replica whose log no longer yields a sample gets it from a peer.
+            cluster.stopServer(leader);
+            TopK old = Json.MAPPER.readValue(storedAnswer, TopK.class);
+            Instant oldTime = old.asOf().minus(Duration.ofHours(2));
+            var files = new HistoryFiles(directory.resolve(follower).resolve("history"), () -> {});
+            files.addAnswers("default.0", new TreeMap<>(Map.of(oldTime.toEpochMilli(), old)));
+            cluster.startServer(leader);
+            assertThat(cluster.sendGet(leader, TOPK + "/history?at=" + oldTime).body())
+                    .isEqualTo(storedAnswer);
+        }
+    }
+
+    @Test
+    void servesListsLimitsChangesAndKeyMetrics() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            cluster.sendPost("c1", INIT, "");
+            TestSite site = cluster.connectSite("s1");
+            site.addEvents("/\"a\\", 5);
+            site.addEvents("/b", 4);
+            cluster.awaitAnswer("c1", "/v1/rankings/default", answer -> sumWatermarks(answer) == 9);
+            assertThat(cluster.awaitAnswer("c1", TOPK + "?limit=1", answer -> true)
+                            .ranking())
+                    .containsExactly(new TopK.Entry(1, "/\"a\\", 5, 5));
+            assertThat(cluster.sendGet("c1", "/v1/rankings").body())
+                    .contains("\"name\":\"default\"", "\"window\":\"all\"", "\"k\":2", "\"counted\":9");
+            assertThat(cluster.sendGet("c1", "/metrics/rankings?limit=1").body())
+                    .contains("edgetopk_key_count_min{key=\"/\\\"a\\\\\",ranking=\"default\"} 5.0")
+                    .doesNotContain("/b");
+
+            Iterator<String> changes = openStream(cluster, "c1", "?changes=true", 0);
+            assertThat(changes.next()).contains("\"initial\":true", "\"/b\"", "\"exited\":[]");
+            site.addEvents("/b", 2); // A swap of ranks is no change.
+            cluster.awaitAnswer("c1", TOPK, answer -> sumWatermarks(answer) == 11);
+            site.addEvents("/b", 1);
+            site.addEvents("/c", 6);
+            assertThat(changes.next())
+                    .endsWith(
+                            "\"initial\":false,\"entered\":[{\"rank\":2,\"key\":\"/c\",\"count_min\":6,\"count_max\":6}],\"exited\":[\"/\\\"a\\\\\"]}");
+
+            assertError(cluster.sendGet("c1", "/v1/rankings/other"), 404, "unknown_ranking");
+            assertError(cluster.sendGet("c1", TOPK + "/history?at=2020-01-01T00:00:00+01:00"), 404, "no_history");
+            for (String query : List.of(
+                    "?limit=0",
+                    "?limit=x",
+                    "?window=5m",
+                    "/stream?changes=1",
+                    "/history",
+                    "/history?at=yesterday",
+                    "/history?key=",
+                    "/history?key=a&at=2020-01-01T00:00:00Z",
+                    "/history?key=a&from=2020-01-02T00:00:00Z&to=2020-01-01T00:00:00Z")) {
+                assertError(cluster.sendGet("c1", TOPK + query), 400, "invalid_parameter");
+            }
         }
     }
 
@@ -208,8 +272,8 @@ class CoordinatorServerTest {
     }
 
     /** Returns the data lines of a stream that has delivered at least one. */
-    private static Iterator<String> openStream(TestCoordinators cluster, String id, long lastEventId) {
-        HttpRequest request = cluster.createRequest(id, TOPK + "/stream", READ_TOKEN)
+    private static Iterator<String> openStream(TestCoordinators cluster, String id, String query, long lastEventId) {
+        HttpRequest request = cluster.createRequest(id, TOPK + "/stream" + query, READ_TOKEN)
                 .header("Last-Event-ID", Long.toString(lastEventId))
                 .build();
         return await().atMost(TIMEOUT)

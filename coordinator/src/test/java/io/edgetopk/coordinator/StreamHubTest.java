@@ -5,6 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.coordinator.replication.UnavailableException;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
@@ -17,6 +20,9 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -85,7 +91,7 @@ class StreamHubTest {
 
     private void completeRead(long version) throws InterruptedException {
         reads.take().complete(createState(version));
-        hub.announceVersion(version + 1);
+        hub.announceVersions(version + 1);
     }
 
     private void failRead() throws InterruptedException {
@@ -98,7 +104,13 @@ class StreamHubTest {
                         "GET",
                         "/",
                         Scope.PUBLIC,
-                        request -> Response.eventStream(stream -> hub.addStream(stream, lastSeenVersion)));
+                        request -> Response.eventStream(stream -> hub.addStream(
+                                stream,
+                                new StreamHub.Subscription(
+                                        "r",
+                                        answer -> Optional.of(
+                                                answer.getEncoding(1).getEvent(answer.getVersion())),
+                                        lastSeenVersion))));
         var listener = HttpServer.start(
                 loops, HttpSettings.createPlain(Addresses.parse("127.0.0.1:0")), router, new Metrics());
         var request = HttpRequest.newBuilder(URI.create("http://" + Addresses.format(listener.getAddress()) + "/"));
@@ -111,6 +123,11 @@ class StreamHubTest {
     private static AppliedState createState(long version) {
         var answer = new Answer(version, 1, Answer.Status.LIVE, 0, List.of(), null, List.of(), List.of(), List.of());
         AppliedState initial = AppliedState.INITIAL;
-        return new AppliedState(new PublishedAnswer(answer), null, "", null, initial.statistics(), initial.expiry());
+        var ranking = PublishedRanking.capture(
+                "r",
+                new RankingView(1, RankingDefinition.createDefault(1, false), answer, null, EventCounts.ZERO, true),
+                null);
+        return new AppliedState(
+                version, 0, new TreeMap<>(Map.of("r", ranking)), "", null, 1, initial.statistics(), initial.expiry());
     }
 }

@@ -64,6 +64,7 @@ final class TestCoordinators implements AutoCloseable {
                             peers,
                             null,
                             ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS,
+                            Duration.ofDays(1),
                             new CoordinatorSettings(2, true, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES)));
             startServer(id);
         }

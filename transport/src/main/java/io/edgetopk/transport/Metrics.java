@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -38,7 +39,7 @@ public final class Metrics {
 
     /** Adds a counter with one label; {@code values} maps each label value to its count. */
     public void addCounter(String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
-        addCounterFamily(name, help, () -> toLabeledValues(label, values.get()));
+        addCounterFamily(name, help, () -> toLabeledValues(values.get(), key -> Labels.of(label, key)));
     }
 
     public void addGauge(String name, String help, DoubleSupplier value) {
@@ -47,7 +48,19 @@ public final class Metrics {
 
     /** Adds a gauge with one label; {@code values} maps each label value to its value. */
     public void addGauge(String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
-        addGaugeFamily(name, help, () -> toLabeledValues(label, values.get()));
+        addGaugeFamily(name, help, () -> toLabeledValues(values.get(), key -> Labels.of(label, key)));
+    }
+
+    /** Adds a counter with several labels; {@code values} maps the labels' values, in order, to each count. */
+    public void addCounter(
+            String name, String help, List<String> labels, Supplier<Map<List<String>, ? extends Number>> values) {
+        addCounterFamily(name, help, () -> toLabeledValues(values.get(), key -> Labels.of(labels, key)));
+    }
+
+    /** Adds a gauge with several labels; {@code values} maps the labels' values, in order, to each value. */
+    public void addGauge(
+            String name, String help, List<String> labels, Supplier<Map<List<String>, ? extends Number>> values) {
+        addGaugeFamily(name, help, () -> toLabeledValues(values.get(), key -> Labels.of(labels, key)));
     }
 
     /** Adds one series with a fixed value to a gauge, which other callers may extend with other label values. */
@@ -114,9 +127,10 @@ public final class Metrics {
         });
     }
 
-    private static Map<Labels, Double> toLabeledValues(String label, Map<String, ? extends Number> values) {
+    private static <K> Map<Labels, Double> toLabeledValues(
+            Map<K, ? extends Number> values, Function<K, Labels> toLabels) {
         Map<Labels, Double> labeled = new HashMap<>();
-        values.forEach((labelValue, value) -> labeled.put(Labels.of(label, labelValue), value.doubleValue()));
+        values.forEach((key, value) -> labeled.put(toLabels.apply(key), value.doubleValue()));
         return labeled;
     }
 }

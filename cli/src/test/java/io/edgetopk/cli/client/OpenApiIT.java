@@ -130,6 +130,7 @@ class OpenApiIT {
         String scope =
                 security.isEmpty() ? "" : security.get(0).fieldNames().next().replace("Token", "");
         List<Integer> expected = scope.equals("admin") ? List.of(400, 409) : List.of(200);
+        String query = operation.path().matches(".*/(history|count)") ? "?key=/a" : "";
         String body = scope.equals("ingest")
                 ? operation
                         .definition()
@@ -139,7 +140,7 @@ class OpenApiIT {
         String[] headers = scope.equals("ingest") ? new String[] {"Content-Type", "application/json"} : new String[0];
         // A coordinator can answer 503 on a busy machine.
         int status =
-                awaitCondition().until(() -> call(operation, nodeId, scope, "", body, headers), code -> code != 503);
+                awaitCondition().until(() -> call(operation, nodeId, scope, query, body, headers), code -> code != 503);
         assertThat(status).as("%s on %s", operation.path(), nodeId).isIn(expected);
         if (security.size() == 1) {
             assertThat(call(operation, nodeId, "", "", body)).isEqualTo(401);
@@ -152,8 +153,9 @@ class OpenApiIT {
     private static int call(
             Operation operation, String nodeId, String scope, String query, String body, String... headers)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(
-                        URI.create(cluster.getUrl(nodeId) + operation.path().replace("{id}", "unknown") + query))
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(cluster.getUrl(nodeId)
+                        + operation.path().replace("{id}", "unknown").replace("{name}", "default")
+                        + query))
                 .method(operation.method().toUpperCase(Locale.ROOT), HttpRequest.BodyPublishers.ofString(body));
         for (int i = 0; i < headers.length; i += 2) {
             request.header(headers[i], headers[i + 1]);

@@ -83,6 +83,7 @@ final class PeerClient implements AutoCloseable {
         return NettyChannelBuilder.forTarget(address)
                 .proxyDetector(target -> null)
                 .sslContext(sslContext)
+                .maxInboundMessageSize(Integer.MAX_VALUE) // Peers are authenticated, and a history file grows with k.
                 .disableRetry()
                 .directExecutor()
                 .build();

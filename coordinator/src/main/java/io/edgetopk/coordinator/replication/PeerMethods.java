@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -35,6 +36,10 @@ final class PeerMethods {
     /** Takes the id of the replica that the caller expects. */
     static final MethodDescriptor<String, ReadState> READ = describeMethod("Read", String.class, ReadState.class);
 
+    /** Carries the {@link PeerCalls}. Release 0.1 lacks it. */
+    static final MethodDescriptor<PeerCalls.Envelope, JsonNode> CALL =
+            describeMethod("Call", PeerCalls.Envelope.class, JsonNode.class);
+
     record MembershipRequest(Map<String, String> addresses) {}
 
     /**
@@ -51,8 +56,10 @@ final class PeerMethods {
             Function<String, CompletableFuture<ReplicaReport>> probe,
             Function<String, CompletableFuture<ReadState>> read,
             Function<byte[], CompletableFuture<CommitResult>> submit,
-            Function<MembershipRequest, CompletableFuture<CommitResult>> setMembers) {
+            Function<MembershipRequest, CompletableFuture<CommitResult>> setMembers,
+            PeerCalls calls) {
         return ServerServiceDefinition.builder(SERVICE_NAME)
+                .addMethod(CALL, createHandler(calls::handleCall))
                 .addMethod(PROBE, createHandler(probe))
                 .addMethod(READ, createHandler(read))
                 .addMethod(SUBMIT, createHandler(submit))

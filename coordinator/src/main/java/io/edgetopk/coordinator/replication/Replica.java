@@ -51,6 +51,7 @@ public final class Replica implements Closeable {
     private final Supplier<JsonNode> details;
     private final DataDirectory directory;
     private final PeerClient client;
+    private final PeerCalls peerCalls;
     private final RestartGate gate = new RestartGate(this::fetchCandidateFence);
     private final SharedBarrier<Long> barrier = new SharedBarrier<>(this::commitBarrier, Runnable::run);
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
@@ -97,6 +98,7 @@ public final class Replica implements Closeable {
         this.stateMachine = stateMachine;
         this.details = details;
         client = new PeerClient(settings);
+        peerCalls = new PeerCalls(settings.id(), client, this::collectAddresses);
         directory = DataDirectory.open(settings.dataDirectory(), settings.id());
         diskSpace = new DiskSpaceMonitor(settings.dataDirectory(), measureFreeBytes);
         recovery = new Recovery(gate, settings);
@@ -142,6 +144,10 @@ public final class Replica implements Closeable {
                 .or(() -> recovery.isRecovered()
                         ? Optional.empty()
                         : Optional.of("replica " + settings.id() + " is catching up"));
+    }
+
+    public PeerCalls getPeerCalls() {
+        return peerCalls;
     }
 
     public long getFreeDiskBytes() {
@@ -247,7 +253,8 @@ public final class Replica implements Closeable {
                         callerId -> replay.thenApply(ignored -> createReport()),
                         expectedId -> readIndex.describeSelf(expectedId),
                         this::proposeCommand,
-                        this::changeMembership))
+                        this::changeMembership,
+                        peerCalls))
                 .intercept(new RequestFilter(this::findRefusal));
         interceptors.forEach(builder::intercept);
         return builder;

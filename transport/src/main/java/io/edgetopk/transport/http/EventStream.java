@@ -7,7 +7,9 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.util.concurrent.Future;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ public final class EventStream {
     private final Channel channel;
     private final long writeTimeoutNanos;
     private final @Nullable GzipEventEncoder gzipEncoder;
-    private @Nullable Event waitingEvent;
+    private @Nullable Supplier<Optional<Event>> waitingEvent;
     private boolean isWriting;
     private long writeStartNanos;
     private boolean isEnded;
@@ -39,6 +41,11 @@ public final class EventStream {
     }
 
     public void sendEvent(Event event) {
+        sendEventLazily(() -> Optional.of(event));
+    }
+
+    /** Calls {@code event} on the I/O thread when its turn comes, unless a later event has superseded it. */
+    public void sendEventLazily(Supplier<Optional<Event>> event) {
         channel.eventLoop().execute(() -> {
             if (!isEnded) {
                 waitingEvent = event;
@@ -72,7 +79,7 @@ public final class EventStream {
         if (isWriting) {
             return;
         }
-        Event event = waitingEvent;
+        Event event = waitingEvent == null ? null : waitingEvent.get().orElse(null);
         waitingEvent = null;
         if (event != null) {
             writeEvent(event);

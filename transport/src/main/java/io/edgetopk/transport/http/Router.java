@@ -84,11 +84,11 @@ public final class Router {
                         .or(request::getMemoryRefusal)
                         .map(reason -> Response.error(503, "not_ready", reason))
                         .orElse(ok));
-        return addRoute(
-                "GET",
-                "/metrics",
-                Scope.READ,
-                request -> Response.of(200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape()));
+        return addRoute("GET", "/metrics", Scope.READ, request -> createScrapeResponse(metrics));
+    }
+
+    public static Response createScrapeResponse(Metrics metrics) {
+        return Response.of(200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape());
     }
 
     /** Lets the pages of the origins that pass {@code isOriginAllowed} read the GET routes, with a token if needed. */

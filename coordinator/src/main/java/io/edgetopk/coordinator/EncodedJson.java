@@ -1,0 +1,49 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.client.api.Json;
+import io.edgetopk.transport.http.Event;
+import io.edgetopk.transport.http.Request;
+import io.edgetopk.transport.http.Response;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A value as a response or an event. Each form is computed at its first use. Thread-safe. */
+final class EncodedJson {
+    private final byte[] json;
+    private final Response plainResponse;
+    private @Nullable Response gzipResponse;
+    private @Nullable Event event;
+
+    EncodedJson(Object value) {
+        json = Json.toBytes(value);
+        plainResponse = Response.json(200, json);
+    }
+
+    Response getResponse(Request request) {
+        return request.acceptsGzip() ? getGzipResponse() : plainResponse;
+    }
+
+    /** {@code version} is the event's id, and must be the same in each call. */
+    synchronized Event getEvent(long version) {
+        if (event == null) {
+            event = Event.of(version, json);
+        }
+        return event;
+    }
+
+    private synchronized Response getGzipResponse() {
+        if (gzipResponse == null) {
+            var compressed = new ByteArrayOutputStream();
+            try (var output = new GZIPOutputStream(compressed)) {
+                output.write(json);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            gzipResponse = Response.json(200, compressed.toByteArray()).withGzipEncoding();
+        }
+        return gzipResponse;
+    }
+}

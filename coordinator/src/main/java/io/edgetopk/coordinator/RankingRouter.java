@@ -1,0 +1,74 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.transport.http.HttpException;
+import io.edgetopk.transport.http.Request;
+import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.Router;
+import io.edgetopk.transport.http.Scope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Adds the resources of a ranking under {@code /v1/rankings/NAME}, and for {@code default} also under {@code /v1/topk}. */
+final class RankingRouter {
+    /** Validates a request, and returns what serves it. */
+    interface Resource {
+        Responder parseRequest(Request request);
+    }
+
+    /** Runs on the request's I/O thread, with the result of a linearizable read. */
+    interface Responder {
+        CompletableFuture<Response> createResponse(AppliedState state, PublishedRanking ranking);
+    }
+
+    private final Router router;
+    private final ConsistentReader reader;
+
+    RankingRouter(Router router, ConsistentReader reader) {
+        this.router = router;
+        this.reader = reader;
+    }
+
+    void addRankingRoute(String suffix, List<String> parameters, Resource resource) {
+        addRoute(
+                "/v1/topk" + suffix,
+                parameters,
+                request -> serveRanking(request, RankingDefinition.DEFAULT_NAME, resource));
+        addRoute(
+                "/v1/rankings/{name}" + suffix,
+                parameters,
+                request -> serveRanking(request, request.getPathParameter("name"), resource));
+    }
+
+    void addRoute(String path, List<String> parameters, Router.Handler handler) {
+        router.addAsyncRoute("GET", path, Scope.READ, handler).acceptParameters(parameters);
+    }
+
+    /** The read may complete on the thread that applies log entries, so the result continues on the request's thread. */
+    CompletableFuture<AppliedState> readState(Request request) {
+        return HttpFailures.mapNotCurrent(reader.readState())
+                .thenApplyAsync(
+                        state -> {
+                            if (state.clusterId() == null) {
+                                throw new HttpException(503, "not_initialized", state.unavailableReason());
+                            }
+                            return state;
+                        },
+                        request.getExecutor());
+    }
+
+    private CompletableFuture<Response> serveRanking(Request request, String name, Resource resource) {
+        Responder responder = resource.parseRequest(request);
+        return readState(request).thenCompose(state -> {
+            PublishedRanking ranking = state.rankings().get(name);
+            if (ranking == null) {
+                throw new HttpException(
+                        404,
+                        "unknown_ranking",
+                        "there is no ranking '" + name + "'; the rankings are "
+                                + state.rankings().keySet());
+            }
+            return HttpFailures.mapNotCurrent(responder.createResponse(state, ranking));
+        });
+    }
+}

@@ -1,0 +1,189 @@
+package io.edgetopk.coordinator.history;
+
+import io.edgetopk.client.api.KeyHistory;
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.history.Sections.CorruptFileException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The stored answers on disk: a directory for each ranking, with a file for each UTC hour. A file is replaced by an
+ * atomic rename, so readers need no lock and a copy made at any time is a valid backup. Thread-safe, and blocking.
+ */
+public final class HistoryFiles {
+    static final long HOUR_MS = Duration.ofHours(1).toMillis();
+
+    private static final String SUFFIX = ".answers";
+    private static final Pattern FILE_NAME = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d" + Pattern.quote(SUFFIX));
+    private static final DateTimeFormatter HOUR_FORMAT =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
+
+    private interface Decoder<T> {
+        T decode(InputStream file) throws IOException;
+    }
+
+    private final Path root;
+    private final Runnable onFileLost;
+
+    /** @param onFileLost runs when a corrupt file has been set aside */
+    public HistoryFiles(Path root, Runnable onFileLost) {
+        this.root = root;
+        this.onFileLost = onFileLost;
+    }
+
+    /** Adds the answers whose times are new. All times must be in one hour. */
+    public synchronized void addAnswers(String ranking, NavigableMap<Long, TopK> added) throws IOException {
+        long hourMs = Math.floorDiv(added.firstKey(), HOUR_MS) * HOUR_MS;
+        var answers = new TreeMap<>(added);
+        Optional<NavigableMap<Long, TopK>> stored = readFile(ranking, hourMs, HourCodec::readAnswers);
+        stored.ifPresent(answers::putAll);
+        if (answers.size() > stored.map(Map::size).orElse(0)) {
+            replaceFile(ranking, hourMs, HourCodec.encodeAnswers(answers));
+        }
+    }
+
+    /** A power loss can undo the rename. The log's replay or a peer then restores the answers. */
+    private void replaceFile(String ranking, long hourMs, byte[] bytes) throws IOException {
+        Files.createDirectories(root.resolve(ranking));
+        Path temporary = root.resolve(ranking).resolve("hour.tmp");
+        Files.write(
+                temporary,
+                bytes,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.SYNC);
+        Files.move(temporary, resolveFile(ranking, hourMs), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Returns the last answer that was stored at or before {@code timeMs}. */
+    public Optional<TopK> findAnswer(String ranking, long timeMs) throws IOException {
+        for (long hourMs : listHours(ranking).headSet(timeMs, true).descendingSet()) {
+            Optional<TopK> answer = readFile(ranking, hourMs, HourCodec::readAnswers)
+                    .map(answers -> answers.floorEntry(timeMs))
+                    .map(Map.Entry::getValue);
+            if (answer.isPresent()) {
+                return answer;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the key's point in each answer that was stored from {@code from} to {@code to}, both inclusive. */
+    public KeyHistory readKeyHistory(String ranking, String key, Instant from, Instant to) throws IOException {
+        var points = new ArrayList<KeyHistory.Point>();
+        for (long hourMs : listHours(ranking).subSet(from.toEpochMilli() - HOUR_MS, false, to.toEpochMilli(), true)) {
+            readFile(ranking, hourMs, file -> HourCodec.readPoints(file, key)).ifPresent(points::addAll);
+        }
+        points.removeIf(point -> point.time().isBefore(from) || point.time().isAfter(to));
+        return new KeyHistory(key, points);
+    }
+
+    /** Returns a hash of the times in each hour, by which two replicas compare their files. */
+    NavigableMap<Long, Integer> computeDigests(String ranking) throws IOException {
+        var digests = new TreeMap<Long, Integer>();
+        for (long hourMs : listHours(ranking)) {
+            readFile(ranking, hourMs, HourCodec::readTimes)
+                    .ifPresent(times -> digests.put(hourMs, Arrays.hashCode(times)));
+        }
+        return digests;
+    }
+
+    /** Returns the verified bytes of an hour's file, or none if there is no such file. */
+    byte[] exportHour(String ranking, long hourMs) throws IOException {
+        return readFile(ranking, hourMs, file -> {
+                    byte[] bytes = file.readAllBytes();
+                    HourCodec.readAnswers(new ByteArrayInputStream(bytes));
+                    return bytes;
+                })
+                .orElse(new byte[0]);
+    }
+
+    /** Merges the result of a peer's {@link #exportHour}. */
+    synchronized void importHour(String ranking, long hourMs, byte[] bytes) throws IOException {
+        if (bytes.length > 0 && Files.exists(resolveFile(ranking, hourMs))) {
+            addAnswers(ranking, HourCodec.readAnswers(new ByteArrayInputStream(bytes)));
+        } else if (bytes.length > 0) {
+            replaceFile(ranking, hourMs, bytes);
+        }
+    }
+
+    List<String> listRankings() throws IOException {
+        return listNames(root).stream()
+                .filter(name -> Files.isDirectory(root.resolve(name)))
+                .toList();
+    }
+
+    synchronized void deleteRanking(String ranking) throws IOException {
+        FileUtils.deleteFully(root.resolve(ranking));
+    }
+
+    /** Deletes the hours that end at or before {@code timeMs}. */
+    synchronized void deleteHoursBefore(String ranking, long timeMs) throws IOException {
+        for (long hourMs : listHours(ranking).headSet(timeMs - HOUR_MS, true)) {
+            Files.deleteIfExists(resolveFile(ranking, hourMs));
+        }
+    }
+
+    private NavigableSet<Long> listHours(String ranking) throws IOException {
+        return listNames(root.resolve(ranking)).stream()
+                .filter(FILE_NAME.asMatchPredicate())
+                .map(name -> Instant.parse(name.replace(SUFFIX, ":00:00Z")).toEpochMilli())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private <T> Optional<T> readFile(String ranking, long hourMs, Decoder<T> decoder) throws IOException {
+        Path file = resolveFile(ranking, hourMs);
+        try (InputStream input = Files.newInputStream(file)) {
+            return Optional.of(decoder.decode(input));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (CorruptFileException e) {
+            LOG.warn("Renaming {} to *.corrupt, to copy it from a peer: {}", file, e.getMessage());
+            Files.move(file, Path.of(file + ".corrupt"), StandardCopyOption.ATOMIC_MOVE);
+            onFileLost.run();
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    private Path resolveFile(String ranking, long hourMs) {
+        return root.resolve(ranking).resolve(HOUR_FORMAT.format(Instant.ofEpochMilli(hourMs)) + SUFFIX);
+    }
+
+    private static List<String> listNames(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.map(file -> file.getFileName().toString()).toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        }
+    }
+}

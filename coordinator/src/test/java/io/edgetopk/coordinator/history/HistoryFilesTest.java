@@ -1,0 +1,199 @@
+package io.edgetopk.coordinator.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.client.api.KeyHistory;
+import io.edgetopk.client.api.TopK;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryFilesTest {
+    private static final long START_MS = Instant.parse("2027-01-08T10:00:00Z").toEpochMilli();
+    private static final long MINUTE_MS = 60_000;
+    private static final String RANKING = "r.1";
+
+    private final AtomicInteger lostFileCount = new AtomicInteger();
+    private Path root;
+    private HistoryFiles files;
+
+    @BeforeEach
+    void createFiles(@TempDir Path directory) {
+        root = directory;
+        files = new HistoryFiles(root.resolve("first"), lostFileCount::incrementAndGet);
+    }
+
+    @Test
+    void returnsEveryAnswerAndEveryKeysSeriesAsStored() throws IOException {
+        NavigableMap<Long, TopK> answers = storeAnswers(files, 1, 130);
+
+        assertThat(files.findAnswer(RANKING, answers.firstKey() - 1)).isEmpty();
+        for (long timeMs : answers.keySet()) {
+            assertThat(files.findAnswer(RANKING, timeMs)).contains(answers.get(timeMs));
+            assertThat(files.findAnswer(RANKING, timeMs - 1))
+                    .isEqualTo(Optional.ofNullable(answers.lowerEntry(timeMs)).map(Map.Entry::getValue));
+        }
+        List<Long> times = List.copyOf(answers.keySet()).subList(5, 125);
+        for (String key : List.of("/é 0", "/é 7", "absent")) {
+            List<KeyHistory.Point> expected = times.stream()
+                    .map(timeMs -> findPoint(timeMs, answers.get(timeMs), key))
+                    .toList();
+            assertThat(files.readKeyHistory(
+                                    RANKING,
+                                    key,
+                                    expected.get(0).time(),
+                                    expected.get(119).time())
+                            .points())
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void mergeGivesBothReplicasTheUnion() throws IOException {
+        var other = new HistoryFiles(root.resolve("second"), lostFileCount::incrementAndGet);
+        NavigableMap<Long, TopK> answers = storeAnswers(files, 1, 70);
+        answers.putAll(storeAnswers(other, 2, 10));
+        assertThat(other.computeDigests(RANKING)).isNotEqualTo(files.computeDigests(RANKING));
+
+        for (long hourMs : files.computeDigests(RANKING).keySet()) {
+            other.importHour(RANKING, hourMs, files.exportHour(RANKING, hourMs));
+            files.importHour(RANKING, hourMs, other.exportHour(RANKING, hourMs));
+        }
+        assertThat(other.computeDigests(RANKING)).hasSize(2).isEqualTo(files.computeDigests(RANKING));
+        for (long timeMs : answers.keySet()) {
+            assertThat(other.findAnswer(RANKING, timeMs)).contains(answers.get(timeMs));
+        }
+    }
+
+    @Test
+    void deletesOnlyTheHoursThatHaveEnded() throws IOException {
+        storeAnswers(files, 1, 130);
+        files.deleteHoursBefore(RANKING, START_MS + 2 * HistoryFiles.HOUR_MS - 1);
+        assertThat(files.computeDigests(RANKING).keySet())
+                .containsExactly(START_MS + HistoryFiles.HOUR_MS, START_MS + 2 * HistoryFiles.HOUR_MS);
+    }
+
+    @Test
+    void fileWithAnyDamagedOrMissingByteIsSetAside() throws IOException {
+        storeAnswers(files, 1, 2);
+        Path file = root.resolve("first/r.1/2027-01-08T10.answers");
+        byte[] intact = Files.readAllBytes(file);
+        for (int offset = 1; offset < intact.length; offset++) {
+            byte[] damaged = intact.clone();
+            damaged[offset] ^= 0x41;
+            for (byte[] bytes : List.of(damaged, Arrays.copyOf(intact, offset))) {
+                Files.write(file, bytes);
+                assertThat(files.findAnswer(RANKING, Long.MAX_VALUE)).isEmpty();
+                assertThat(lostFileCount.getAndSet(0)).isOne();
+            }
+        }
+        intact[0]++;
+        Files.write(file, intact);
+        assertThatThrownBy(() -> files.findAnswer(RANKING, Long.MAX_VALUE))
+                .hasMessageContaining("version=2, expected 1");
+    }
+
+    /** A change of these bytes needs a new format version. Deflate's output can differ, so only reading is pinned. */
+    @Test
+    void readsFormatVersion1() throws IOException {
+        String hex = """
+                010000000bc813e9630380a4edcbde68c0a9070000000015c305c23c789c6361d23760d23764d23762d24f040009a301bd00
+                0000238ddd43d4040600010104020006010101040200060201010402000c000107020000006400000202000000e2d3c48cf4
+                789ccd91c14ac4400c8667f4b0e063e4dc95e95ec4790e4f8a94b44debd0d9294cd2adb2ec651f629fc9c732b62878f1aa90
+                c0fce127f992b93edb231c287318137857c0007e57000bcac4e02186034101c8d5d8a92cefefdcd6951a0fcef9256e9d738f
+                6aa9e3d80cd456f51bf8a7e70232a621a47e151c84787dd26b13a7568ddfb5d30f86f21f30ecfe86c15e1422b4da5ffbf494
+                28a37cf1cc2894f79887e597942b12f80e23938e206c5eb0feac489e68c55601d8c8ca1db1aff63a64abd7ed426659ee3c87
+                d48e73a5ee2cbf2d75b2575c1abb31c6dc68be5bf301a520a878""";
+        var expected = new TreeMap<Long, TopK>();
+        for (int minute = 0; minute < 3; minute++) {
+            var site = new TopK.Site(
+                    "s1", 2, 100L * minute, false, true, TopK.SiteState.ACTIVE, -1, 5, Instant.EPOCH, null, null, null);
+            var ranking =
+                    List.of(new TopK.Entry(1, "/a", 50L * minute, 51L * minute), new TopK.Entry(2, "/" + minute, 1, 1));
+            expected.put(
+                    START_MS + minute * MINUTE_MS,
+                    new TopK(
+                            minute,
+                            2,
+                            TopK.Status.LIVE,
+                            Instant.EPOCH,
+                            List.of(),
+                            null,
+                            ranking,
+                            List.of(site),
+                            List.of()));
+        }
+        assertThat(HourCodec.readAnswers(new ByteArrayInputStream(HexFormat.of().parseHex(hex.replace("\n", "")))))
+                .isEqualTo(expected);
+    }
+
+    /** Stores an answer a minute, whose keys and sites come and go, with counts up to the limit of a long. */
+    private static NavigableMap<Long, TopK> storeAnswers(HistoryFiles target, long seed, int answerCount)
+            throws IOException {
+        var random = new SplittableRandom(seed);
+        var answers = new TreeMap<Long, TopK>();
+        for (int minute = 0; minute < answerCount; minute++) {
+            long timeMs = START_MS + minute * MINUTE_MS + 1 + random.nextInt(1_500);
+            var ranking = new ArrayList<TopK.Entry>();
+            for (int key :
+                    random.ints(0, 12).distinct().limit(random.nextInt(6)).toArray()) {
+                long countMin = random.nextLong(Long.MAX_VALUE);
+                ranking.add(new TopK.Entry(
+                        ranking.size() + 1, "/é " + key, countMin, random.nextLong(countMin, Long.MAX_VALUE)));
+            }
+            List<TopK.Site> sites = random.ints(3, 0, 5).distinct().sorted().boxed().toList().stream()
+                    .map(site -> new TopK.Site(
+                            "s" + site,
+                            random.nextInt(1, 3),
+                            random.nextLong(1L << 50),
+                            random.nextBoolean(),
+                            random.nextBoolean(),
+                            List.of(TopK.SiteState.values()).get(random.nextInt(3)),
+                            -1,
+                            random.nextInt(1, 99),
+                            random.nextBoolean() ? null : Instant.ofEpochMilli(timeMs),
+                            random.nextBoolean() ? null : "s9",
+                            random.nextBoolean() ? null : true,
+                            random.nextBoolean() ? null : -3_000L))
+                    .toList();
+            var answer = new TopK(
+                    timeMs,
+                    5,
+                    TopK.Status.BLOCKED,
+                    Instant.ofEpochMilli(timeMs),
+                    List.of("s1"),
+                    TopK.BlockedReason.RESOLVING,
+                    ranking,
+                    sites,
+                    List.of());
+            answers.put(timeMs, answer);
+            target.addAnswers(RANKING, new TreeMap<>(Map.of(timeMs, answer)));
+        }
+        return answers;
+    }
+
+    private static KeyHistory.Point findPoint(long timeMs, TopK answer, String key) {
+        Instant time = Instant.ofEpochMilli(timeMs);
+        return answer.ranking().stream()
+                .filter(entry -> entry.key().equals(key))
+                .map(entry -> new KeyHistory.Point(time, entry.rank(), entry.countMin(), entry.countMax()))
+                .findAny()
+                .orElse(new KeyHistory.Point(time, null, null, null));
+    }
+}
