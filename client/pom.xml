@@ -18,6 +18,17 @@
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-api</artifactId>
     </dependency>
+    <!-- Only the shipper needs the decompressors. -->
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <optional>true</optional>
+    </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>

@@ -1,28 +1,21 @@
 package io.edgetopk.cli;
 
-import io.edgetopk.client.format.AccessLogParser;
-import io.edgetopk.client.format.AccessLogParser.KeyPart;
-import io.edgetopk.client.format.JsonLineParser;
-import io.edgetopk.client.format.KeyParser;
-import io.edgetopk.client.format.WholeLineParser;
+import io.edgetopk.records.LogFormat;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import picocli.CommandLine.TypeConversionException;
 
-/** The options that choose the key of a log line. */
+/** The options that say how a log line is read. Each is a parameter of {@link LogFormat}. */
 final class LogFormatOptions {
-    enum Format {
-        KEYS,
-        COMBINED,
-        JSON
-    }
+    /** Where an error message of {@link LogFormat} names a parameter. */
+    private static final Pattern PARAMETER_NAME =
+            Pattern.compile("\\b(?:(format|wrapper|header)=|(log_format|key_[a-z]+|time_field|line_field)\\b=?)");
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
@@ -30,57 +23,77 @@ final class LogFormatOptions {
     @Option(
             names = "--format",
             paramLabel = "FORMAT",
-            description = "keys (each line is a key), combined (common or combined access log) or json (one object a"
-                    + " line). Default: keys.")
-    private Format format = Format.KEYS;
+            description = "combined (common or combined access log), json (one object a line), keys (each line is a"
+                    + " key), w3c, csv, tsv, alb, s3, haproxy or squid. A file needs this or --log-format.")
+    private @Nullable String format;
+
+    @Option(names = "--log-format", paramLabel = "STRING", description = "The log_format string of nginx.")
+    private @Nullable String logFormat;
+
+    @Option(names = "--wrapper", paramLabel = "NAME", description = "What encloses each line: syslog, cri or docker.")
+    private @Nullable String wrapper;
+
+    @Option(
+            names = "--line-field",
+            paramLabel = "NAME",
+            description = "Each line is JSON, with the log line in this field.")
+    private @Nullable String lineField;
+
+    @Option(names = "--header", paramLabel = "LINE", description = "The header of CSV or TSV files that have none.")
+    private @Nullable String header;
 
     @Option(
             names = "--key",
             paramLabel = "PART",
-            converter = KeyPartConverter.class,
-            description = "With --format combined: target (as written), path (without the query) or host-path."
+            description = "The key of an access log: target (as written), path (without the query) or host-path."
                     + " Default: target.")
-    private @Nullable KeyPart keyPart;
+    private @Nullable String keyPart;
 
     @Option(
             names = "--key-field",
             split = ",",
             paramLabel = "NAME",
-            description = "With --format json: the fields that are joined into the key, such as host,request.uri."
-                    + " Default: key.")
+            description = "The fields that are joined into the key, such as host,request.uri. Default: key.")
     private @Nullable List<String> keyFields;
 
     @Option(
             names = "--key-separator",
             paramLabel = "TEXT",
-            description = "With --format json: the text between the fields. Default: none.")
+            description = "The text between those fields. Default: none.")
     private @Nullable String keySeparator;
 
-    /** Creates a parser. An option of another format is refused: counts of the wrong keys cannot be taken back. */
-    KeyParser createParser() {
-        if (keyPart != null && format != Format.COMBINED) {
-            throw new ParameterException(spec.commandLine(), "--key needs --format combined");
-        } else if ((keyFields != null || keySeparator != null) && format != Format.JSON) {
-            throw new ParameterException(spec.commandLine(), "--key-field and --key-separator need --format json");
-        }
-        return switch (format) {
-            case KEYS -> new WholeLineParser();
-            case COMBINED -> new AccessLogParser(Objects.requireNonNullElse(keyPart, KeyPart.TARGET));
-            case JSON ->
-                new JsonLineParser(
-                        Objects.requireNonNullElse(keyFields, List.of("key")),
-                        Objects.requireNonNullElse(keySeparator, ""));
-        };
+    @Option(
+            names = "--time-field",
+            paramLabel = "NAME",
+            description = "The field with the event time, in RFC 3339 or since the epoch. Default: the time stamp of an"
+                    + " access log, and otherwise the time of the acknowledgement.")
+    private @Nullable String timeField;
+
+    boolean namesFormat() {
+        return format != null || logFormat != null;
     }
 
-    static final class KeyPartConverter implements ITypeConverter<KeyPart> {
-        @Override
-        public KeyPart convert(String text) {
-            try {
-                return KeyPart.valueOf(text.toUpperCase(Locale.ROOT).replace('-', '_'));
-            } catch (IllegalArgumentException e) {
-                throw new TypeConversionException("expected target, path or host-path but was '" + text + "'");
-            }
+    /** An option that the format would ignore is refused: counts of the wrong keys cannot be undone. */
+    LogFormat createFormat() {
+        var parameters = new HashMap<String, @Nullable String>();
+        parameters.put("format", format);
+        parameters.put("log_format", logFormat);
+        parameters.put("wrapper", wrapper);
+        parameters.put("line_field", lineField);
+        parameters.put("header", header);
+        parameters.put("key_part", keyPart);
+        parameters.put("key_field", keyFields == null ? null : String.join(",", keyFields));
+        parameters.put("key_separator", keySeparator);
+        parameters.put("time_field", timeField);
+        parameters.values().removeIf(Objects::isNull);
+        try {
+            return LogFormat.fromParameters(parameters);
+        } catch (IllegalArgumentException e) {
+            String message = PARAMETER_NAME
+                    .matcher(String.valueOf(e.getMessage()))
+                    .replaceAll(name ->
+                            "--" + name.group().replace("key_part", "key").replace('_', '-'));
+            throw new ParameterException(spec.commandLine(), message, e);
         }
     }
 }

@@ -76,7 +76,7 @@ public final class Main {
     }
 
     /** Creates a parser that is fit for {@code args}, with option defaults taken from {@code environment}. */
-    static CommandLine createCommandLine(Map<String, String> environment, String... args) {
+    public static CommandLine createCommandLine(Map<String, String> environment, String... args) {
         return createCommandLine(selectCommands(args), environment);
     }
 

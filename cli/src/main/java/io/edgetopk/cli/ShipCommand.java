@@ -3,9 +3,11 @@ package io.edgetopk.cli;
 import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.ship.DryRun;
 import io.edgetopk.client.ship.ShipSettings;
 import io.edgetopk.client.ship.ShipStatistics;
 import io.edgetopk.client.ship.Shipper;
+import io.edgetopk.records.ParsedRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -14,12 +16,14 @@ import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,22 +43,37 @@ final class ShipCommand implements Callable<Integer> {
     private static final Path STANDARD_INPUT = Path.of("-");
     private static final Duration FILE_PROGRESS_INTERVAL = Duration.ofSeconds(5);
     private static final Duration FOLLOW_PROGRESS_INTERVAL = Duration.ofMinutes(1);
+    private static final int DRY_RUN_KEY_COUNT = 10;
     private static final long STOP_TIMEOUT_SECONDS = 3;
 
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "FILE", arity = "1..*", description = "Plain or gzip files, or - for standard input.")
+    @Parameters(
+            paramLabel = "FILE",
+            arity = "1..*",
+            description = "Plain, gzip or zstd files, or - for standard input.")
     private List<Path> files;
 
-    @Option(names = "--url", required = true, paramLabel = "SITE", description = "Base URL of the site.")
-    private URI url;
+    @Option(
+            names = "--url",
+            paramLabel = "SITE",
+            description = "Base URL of the site. Required, except with --dry-run.")
+    private @Nullable URI url;
 
     @Mixin
     private LogFormatOptions logFormat = new LogFormatOptions();
 
     @Option(names = "--follow", description = "Keep sending new lines, across rotations, until stopped.")
     private boolean follow;
+
+    @Option(
+            names = "--from-end",
+            description = "With --follow: the first run skips the lines that the file has already.")
+    private boolean fromEnd;
+
+    @Option(names = "--dry-run", description = "Show the first keys and the rejected lines. Send and save nothing.")
+    private boolean dryRun;
 
     @Option(names = "--again", description = "Count the files again from their start. Not with --follow.")
     private boolean again;
@@ -68,7 +87,7 @@ final class ShipCommand implements Callable<Integer> {
     @Option(
             names = "--rotation-wait",
             paramLabel = "DURATION",
-            description = "Idle time after which a rotated file's unterminated last line counts, and a deleted file is"
+            description = "Idle time after which a rotated file's unterminated last line counts, and the file is"
                     + " closed. Default: 30s.")
     private Duration rotationWait = Duration.ofSeconds(30);
 
@@ -78,6 +97,12 @@ final class ShipCommand implements Callable<Integer> {
             description = "Give up when the site has been unavailable this long. Default: 30s; never with --follow.")
     private @Nullable Duration retryTimeout;
 
+    @Option(
+            names = "--metrics-listen",
+            paramLabel = "HOST:PORT",
+            description = "Serve /metrics at this address, over plain HTTP.")
+    private @Nullable String metricsAddress;
+
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
@@ -85,34 +110,79 @@ final class ShipCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        var settings = new ShipSettings(
+                logFormat.createFormat(), getStateDirectory(), rotationWait, fromEnd, reporter::logNotice);
         checkArguments();
-        ClientOptions.Builder options = connection.createBuilder().retryListener(reporter::logRetry);
-        if (retryTimeout != null || follow) {
-            options.retryTimeout(retryTimeout == null ? ClientOptions.UNLIMITED : retryTimeout);
-        }
-        var shipper = new Shipper(
-                new SiteClient(url, options.build()),
-                new ShipSettings(logFormat::createParser, getStateDirectory(), rotationWait, reporter::logNotice));
-        shipWithReports(shipper, spec.commandLine().getOut());
-        ShipStatistics.Snapshot statistics = shipper.getStatistics();
-        if (!follow && statistics.readCount() > 0 && statistics.countedCount() == 0) {
+        PrintWriter out = spec.commandLine().getOut();
+        ShipStatistics.Snapshot statistics = dryRun ? parseFiles(settings, out) : shipFiles(settings, out);
+        if ((dryRun || !follow) && statistics.getReadCount() > 0 && statistics.countedCount() == 0) {
             throw new IOException("every line was rejected: "
                     + String.join("; ", statistics.rejectedByCause().keySet()) + " (check --format)");
         }
         return 0;
     }
 
+    private ShipStatistics.Snapshot shipFiles(ShipSettings settings, PrintWriter out) throws IOException {
+        if (url == null) {
+            throw new ParameterException(spec.commandLine(), "Missing required option: '--url=SITE'");
+        }
+        ClientOptions.Builder options = connection.createBuilder().retryListener(reporter::logRetry);
+        if (retryTimeout != null || follow) {
+            options.retryTimeout(retryTimeout == null ? ClientOptions.UNLIMITED : retryTimeout);
+        }
+        var shipper = new Shipper(new SiteClient(url, options.build()), settings);
+        if (metricsAddress != null) {
+            ShipMetrics.startServer(metricsAddress, shipper, reporter);
+        }
+        shipWithReports(shipper, out);
+        return shipper.getStatistics();
+    }
+
+    private ShipStatistics.Snapshot parseFiles(ShipSettings settings, PrintWriter out) throws IOException {
+        var recordCount = new AtomicLong();
+        var run = new DryRun(settings, (name, lineNumber, record) -> {
+            if (recordCount.getAndIncrement() < DRY_RUN_KEY_COUNT) {
+                String key =
+                        record.has(ParsedRecord.KEY_INDEX) ? "key " + record.getText(ParsedRecord.KEY_INDEX) : "no key";
+                String time = record.getTimeMs() == ParsedRecord.NO_TIME
+                        ? "no time"
+                        : Instant.ofEpochMilli(record.getTimeMs()).toString();
+                out.println(TerminalText.escape(name + ":" + lineNumber + ": " + time + ", " + key));
+            }
+        });
+        for (Path file : files) {
+            boolean isStandardInput = file.equals(STANDARD_INPUT);
+            try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file)) {
+                run.parseInput(isStandardInput ? "standard input" : file.toString(), input);
+            } catch (IOException e) {
+                throw new IOException("cannot read " + file, e);
+            }
+        }
+        out.print("Dry run, nothing was sent. ");
+        reporter.printSummary(out, run.getStatistics());
+        return run.getStatistics();
+    }
+
     /** Fails before anything is counted. */
     private void checkArguments() throws IOException {
-        logFormat.createParser();
         if (follow && (again || files.contains(STANDARD_INPUT))) {
             throw new ParameterException(spec.commandLine(), "--follow cannot be used with --again or with -");
+        } else if (fromEnd && !follow) {
+            throw new ParameterException(spec.commandLine(), "--from-end needs --follow");
+        } else if (!logFormat.namesFormat() && !files.stream().allMatch(STANDARD_INPUT::equals)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "a file needs --format: combined for an access log, json, csv or"
+                            + " w3c, or keys if each line is a key; --dry-run shows the result");
         }
         for (Path file : files) {
             if (Files.isDirectory(file)) {
                 throw new IOException(file + " is a directory");
             } else if (!follow && !file.equals(STANDARD_INPUT)) {
                 file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+                if (Files.isRegularFile(file)) {
+                    Shipper.checkIsText(file);
+                }
             }
         }
     }
@@ -138,7 +208,7 @@ final class ShipCommand implements Callable<Integer> {
             reporter.printSummary(out, shipper.getStatistics());
         } finally {
             timer.shutdownNow();
-            if (shipper.getStatistics().readCount() > 0) {
+            if (shipper.getStatistics().getReadCount() > 0) {
                 reporter.printSummary(out, shipper.getStatistics());
             }
             finished.countDown();

@@ -20,6 +20,7 @@ final class ShipReporter {
     private static final long RETRY_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
     private long lastRetryLogNs = System.nanoTime() - RETRY_LOG_INTERVAL_NS;
+    private long retryCount;
     private long lastReadCount;
     private long lastRejectedCount;
     private boolean hasPrintedSummary;
@@ -28,7 +29,12 @@ final class ShipReporter {
         LOG.warn(escape(notice));
     }
 
+    synchronized long getRetryCount() {
+        return retryCount;
+    }
+
     synchronized void logRetry(IOException failure) {
+        retryCount++;
         if (System.nanoTime() - lastRetryLogNs >= RETRY_LOG_INTERVAL_NS) {
             lastRetryLogNs = System.nanoTime();
             LOG.warn("Retrying: {}", ErrorReporter.describeFailure(failure));
@@ -38,18 +44,18 @@ final class ShipReporter {
     /** Logs the totals, if a line was read in the last {@code interval}. */
     synchronized void logProgress(Shipper shipper, Duration interval) {
         ShipStatistics.Snapshot statistics = shipper.getStatistics();
-        if (statistics.readCount() == lastReadCount) {
+        if (statistics.getReadCount() == lastReadCount) {
             return;
         }
         String position = shipper.getProgress()
                 .map(progress -> String.format(Locale.ROOT, "%s %.0f%%: ", progress.path(), 100 * progress.fraction()))
                 .orElse("");
-        double rate = (double) (statistics.readCount() - lastReadCount) / (double) interval.toSeconds();
+        double rate = (double) (statistics.getReadCount() - lastReadCount) / (double) interval.toSeconds();
         LOG.info("{}{}; {} lines/s", position, formatTotals(statistics), formatCompact(rate));
         if (statistics.getRejectedCount() > lastRejectedCount) {
             statistics.rejectedByCause().forEach((cause, count) -> LOG.warn(formatRejections(cause, count)));
         }
-        lastReadCount = statistics.readCount();
+        lastReadCount = statistics.getReadCount();
         lastRejectedCount = statistics.getRejectedCount();
     }
 
@@ -64,8 +70,8 @@ final class ShipReporter {
     }
 
     private static String formatTotals(ShipStatistics.Snapshot statistics) {
-        long pendingCount = statistics.getPendingCount();
-        return formatCount(statistics.readCount()) + " lines read: " + formatCount(statistics.countedCount())
+        long pendingCount = statistics.pendingCount();
+        return formatCount(statistics.getReadCount()) + " lines read: " + formatCount(statistics.countedCount())
                 + " counted, " + formatCount(statistics.getRejectedCount()) + " rejected"
                 + (pendingCount == 0 ? "" : ", " + formatCount(pendingCount) + " not acknowledged yet");
     }

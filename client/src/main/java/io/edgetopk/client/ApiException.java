@@ -15,12 +15,14 @@ public final class ApiException extends IOException {
     private final int statusCode;
     private final String errorCode;
     private final Duration retryAfter;
+    private final byte[] body;
 
-    private ApiException(URI uri, int statusCode, ApiError error, Duration retryAfter) {
+    private ApiException(URI uri, int statusCode, ApiError error, Duration retryAfter, byte[] body) {
         super(uri + ": HTTP " + statusCode + " " + error.code() + ": " + error.message());
         this.statusCode = statusCode;
         this.errorCode = error.code();
         this.retryAfter = retryAfter;
+        this.body = body;
     }
 
     static ApiException fromResponse(URI uri, int statusCode, HttpHeaders headers, byte[] body) {
@@ -28,7 +30,7 @@ public final class ApiException extends IOException {
                 .filter(value -> value.matches("[0-9]{1,6}"))
                 .map(Long::parseLong)
                 .orElse(0L);
-        return new ApiException(uri, statusCode, parseError(body), Duration.ofSeconds(retryAfterSeconds));
+        return new ApiException(uri, statusCode, parseError(body), Duration.ofSeconds(retryAfterSeconds), body);
     }
 
     private static ApiError parseError(byte[] body) {
@@ -47,6 +49,11 @@ public final class ApiException extends IOException {
     /** Returns the {@code code} of the error body, or {@code "unknown"}. */
     public String getErrorCode() {
         return errorCode;
+    }
+
+    /** Parses the error body as {@code type}, for its fields beyond the code and the message. */
+    public <T> T readBody(Class<T> type) throws IOException {
+        return Json.MAPPER.readValue(body, type);
     }
 
     /** Returns whether the same request can succeed later. */

@@ -1,78 +1,72 @@
 package io.edgetopk.client;
 
-import io.edgetopk.client.format.KeyBatch;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects keys into batches for one sender thread. One batch fills while the previous one is in flight, so batches grow
- * with the rate, and writers block when the site is slower than they are. A failure of the handler is final.
- *
- * <p>Thread-safe. It is public for the log shipper; applications use {@link Producer}.
- *
- * @param <C> the type of a checkpoint, which tells the handler how far the input had been read
+ * Collects lines into batches, and sends them to a site on one thread. One batch fills while the previous one is in
+ * flight, so batches grow with the rate, and writers block when the site is slower than they are. A failure to send is
+ * final. Thread-safe.
  */
-public final class BatchQueue<C> implements AutoCloseable {
+final class BatchQueue implements Closeable {
+    static final Duration DEFAULT_LINGER = Duration.ofMillis(10);
+
     /** Writers block once the open batch has this size. */
     private static final int FULL_BATCH_BYTES = 1 << 20;
 
-    private final Handler<C> handler;
+    private final LineSender sender;
     private final Duration linger;
     private final Thread senderThread;
 
-    private KeyBatch openBatch = new KeyBatch();
-    private @Nullable C openCheckpoint;
+    private final ByteArrayOutputStream openBatch = new ByteArrayOutputStream();
     private long openedAtNs;
     private long appendCount;
     private long handledAppendCount;
     private long flushedAppendCount;
     private @Nullable Throwable failure;
 
-    public interface Handler<C> {
-        /** Returns once {@code batch}, which can be empty, is saved. {@code checkpoint} is that of its last append. */
-        void handleBatch(KeyBatch batch, C checkpoint) throws IOException;
-    }
-
-    /** Adds keys to the open batch, under the queue's lock. */
-    public interface Appender {
-        void appendKeys(KeyBatch batch);
-    }
-
-    private BatchQueue(Handler<C> handler, Duration linger) {
-        this.handler = handler;
+    private BatchQueue(LineSender sender, Duration linger) {
+        this.sender = sender;
         this.linger = linger;
         this.senderThread = new Thread(this::runSender, "edgetopk-sender");
         senderThread.setDaemon(true);
     }
 
-    /** Starts the sender thread. A batch that is not full waits at most {@code linger} for more keys. */
-    public static <C> BatchQueue<C> start(Duration linger, Handler<C> handler) {
-        var queue = new BatchQueue<>(handler, linger);
+    /** Starts the sender thread. A batch that is not full waits at most {@code linger} for more lines. */
+    static BatchQueue start(LineSender sender, Duration linger) {
+        var queue = new BatchQueue(sender, linger);
         queue.senderThread.start();
         return queue;
     }
 
-    /** Waits for room, then runs {@code appender}. Its keys and {@code checkpoint} go into the same batch. */
-    public synchronized void append(C checkpoint, Appender appender) throws IOException {
+    /** Waits for room, then adds the line {@code bytes[start..end)}, which is not empty and has no line feed. */
+    synchronized void appendLine(byte[] bytes, int start, int end) throws IOException {
         throwIfFailed();
         while (isFull()) {
             waitForSender();
         }
-        appender.appendKeys(openBatch);
-        appendCount++;
-        if (openCheckpoint == null) {
+        boolean isFirstLine = openBatch.size() == 0;
+        if (isFirstLine) {
             openedAtNs = System.nanoTime();
-            notifyAll();
-        } else if (isFull()) {
+            openBatch.write('\n'); // Required by LineSender.
+        }
+        openBatch.write(bytes, start, end - start);
+        if (bytes[end - 1] == '\r') {
+            openBatch.write('\r'); // The site strips one CR with the LF.
+        }
+        openBatch.write('\n');
+        appendCount++;
+        if (isFirstLine || isFull()) {
             notifyAll();
         }
-        openCheckpoint = checkpoint;
     }
 
     /** Waits until everything appended before this call is saved. */
-    public synchronized void flush() throws IOException {
+    synchronized void flush() throws IOException {
         long target = appendCount;
         flushedAppendCount = target;
         notifyAll();
@@ -81,7 +75,7 @@ public final class BatchQueue<C> implements AutoCloseable {
         }
     }
 
-    public synchronized void throwIfFailed() throws IOException {
+    private void throwIfFailed() throws IOException {
         if (failure instanceof IOException ioFailure) {
             throw ioFailure;
         } else if (failure != null) {
@@ -89,9 +83,17 @@ public final class BatchQueue<C> implements AutoCloseable {
         }
     }
 
-    /** Stops the sender without flushing, and waits until it has stopped. */
+    /** Flushes, then stops the sender, also after a failure. */
     @Override
-    public void close() {
+    public void close() throws IOException {
+        try {
+            flush();
+        } finally {
+            stopSender();
+        }
+    }
+
+    private void stopSender() {
         senderThread.interrupt();
         boolean wasInterrupted = false;
         while (senderThread.isAlive()) {
@@ -107,7 +109,7 @@ public final class BatchQueue<C> implements AutoCloseable {
     }
 
     private boolean isFull() {
-        return openBatch.getByteCount() >= FULL_BATCH_BYTES;
+        return openBatch.size() >= FULL_BATCH_BYTES;
     }
 
     @SuppressWarnings("WaitNotInLoop") // The callers loop.
@@ -121,22 +123,18 @@ public final class BatchQueue<C> implements AutoCloseable {
     }
 
     private void runSender() {
-        KeyBatch batch = new KeyBatch();
         try {
             while (true) {
-                C checkpoint;
+                byte[] batch;
                 long takenAppendCount;
                 synchronized (this) {
-                    checkpoint = waitForDueBatch();
+                    waitForDueBatch();
                     takenAppendCount = appendCount;
-                    KeyBatch emptyBatch = batch;
-                    batch = openBatch;
-                    openBatch = emptyBatch;
-                    openCheckpoint = null;
+                    batch = openBatch.toByteArray();
+                    openBatch.reset();
                     notifyAll();
                 }
-                handler.handleBatch(batch, checkpoint);
-                batch.clear();
+                sender.sendLines(batch);
                 synchronized (this) {
                     handledAppendCount = takenAppendCount;
                     notifyAll();
@@ -149,15 +147,14 @@ public final class BatchQueue<C> implements AutoCloseable {
         }
     }
 
-    private C waitForDueBatch() throws InterruptedException {
-        while (openCheckpoint == null) {
+    private void waitForDueBatch() throws InterruptedException {
+        while (openBatch.size() == 0) {
             wait();
         }
         long dueNs = openedAtNs + linger.toNanos();
         while (!isFull() && flushedAppendCount <= handledAppendCount && dueNs - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, dueNs - System.nanoTime());
         }
-        return openCheckpoint;
     }
 
     private synchronized void fail(Throwable cause) {

@@ -1,16 +1,13 @@
 package io.edgetopk.client;
 
-import io.edgetopk.client.api.IngestAck;
-import io.edgetopk.client.format.ByteArrays;
-import io.edgetopk.client.format.KeyBatch;
-import io.edgetopk.client.format.Rejection;
+import io.edgetopk.records.ByteArrays;
+import io.edgetopk.records.KeyValidator;
+import io.edgetopk.records.Rejection;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Sends keys to one site in batches, in the background. A retried batch counts once. Thread-safe.
@@ -20,22 +17,19 @@ import java.util.concurrent.atomic.AtomicLong;
  * timeout expires, every later call throws that failure, and the batch in flight may or may not be saved.
  */
 public final class Producer implements Closeable {
-    private static final Duration DEFAULT_LINGER = Duration.ofMillis(10);
+    private static final ThreadLocal<KeyValidator> VALIDATOR = ThreadLocal.withInitial(KeyValidator::new);
 
-    private final SiteClient site;
-    private final String producerId = "java-" + UUID.randomUUID();
-    private final AtomicLong savedKeyCount = new AtomicLong();
-    private final BatchQueue<Boolean> queue;
-    private long sequence;
+    private final LineSender sender;
+    private final BatchQueue queue;
 
     public Producer(URI siteUrl, ClientOptions options) {
-        this(siteUrl, options, DEFAULT_LINGER);
+        this(siteUrl, options, BatchQueue.DEFAULT_LINGER);
     }
 
     /** Starts the sender thread. A batch that is not full waits at most {@code linger} for more keys. */
     public Producer(URI siteUrl, ClientOptions options, Duration linger) {
-        site = new SiteClient(siteUrl, options);
-        queue = BatchQueue.start(linger, (batch, unusedCheckpoint) -> sendBatch(batch));
+        sender = new LineSender(new SiteClient(siteUrl, options), SiteClient.KEYS_QUERY);
+        queue = BatchQueue.start(sender, linger);
     }
 
     /**
@@ -56,12 +50,11 @@ public final class Producer implements Closeable {
 
     /** Counts one event whose key is the UTF-8 text {@code bytes[offset..offset+length)}. See {@link #add(String)}. */
     public void add(byte[] bytes, int offset, int length) throws IOException {
-        queue.append(true, batch -> {
-            Rejection rejection = batch.add(bytes, offset, length);
-            if (rejection != null) {
-                throw new IllegalArgumentException(rejection.getDescription());
-            }
-        });
+        Rejection rejection = VALIDATOR.get().validateKey(bytes, offset, offset + length);
+        if (rejection != null) {
+            throw new IllegalArgumentException(rejection.getDescription());
+        }
+        queue.appendLine(bytes, offset, offset + length);
     }
 
     /** Waits until the site has saved every key added before this call. */
@@ -71,19 +64,12 @@ public final class Producer implements Closeable {
 
     /** Returns the number of keys that the site has acknowledged. They are the first keys that were added. */
     public long getSavedKeyCount() {
-        return savedKeyCount.get();
+        return sender.getSavedCount();
     }
 
     /** Flushes, then stops the background thread. */
     @Override
     public void close() throws IOException {
-        try (queue) {
-            flush();
-        }
-    }
-
-    private void sendBatch(KeyBatch batch) throws IOException {
-        IngestAck ack = site.send(producerId, ++sequence, batch.toByteArray());
-        savedKeyCount.addAndGet(batch.getKeyCount() - ack.rejected());
+        queue.close();
     }
 }

@@ -6,6 +6,11 @@ import com.sun.net.httpserver.HttpExchange;
 import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.client.api.SiteStatus;
 import io.edgetopk.client.api.WanCounters;
+import io.edgetopk.records.LogFormat;
+import io.edgetopk.records.ParsedRecord;
+import io.edgetopk.records.RecordHandler;
+import io.edgetopk.records.RecordReader;
+import io.edgetopk.records.Rejection;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -34,6 +39,8 @@ public final class FakeSite implements AutoCloseable {
     private final FakeServer server = new FakeServer(this::handleRequest);
     private String logId = UUID.randomUUID().toString();
     private Supplier<Fault> faults = () -> Fault.NONE;
+    private boolean isLogReplacementDue;
+    private int maxBodySize = Integer.MAX_VALUE;
 
     public URI getUrl() {
         return server.getUrl();
@@ -48,10 +55,19 @@ public final class FakeSite implements AutoCloseable {
         this.faults = faults;
     }
 
+    /** Answers 413 to a larger body, as a proxy does. */
+    public synchronized void setMaxBodySize(int maxBodySize) {
+        this.maxBodySize = maxBodySize;
+    }
+
     /** Acts like a new site at the same URL. */
     public synchronized void replaceLog() {
         logId = UUID.randomUUID().toString();
         rollBackLog();
+    }
+
+    public synchronized void replaceLogBeforeNextBatch() {
+        isLogReplacementDue = true;
     }
 
     /** Loses all events, but keeps the log's identity. */
@@ -66,7 +82,17 @@ public final class FakeSite implements AutoCloseable {
                     exchange, 200, new SiteStatus("s1", logId, null, keys.size(), new WanCounters(0, 0, 0, 0)));
             return;
         }
-        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        byte[] bytes = exchange.getRequestBody().readAllBytes();
+        if (bytes.length > maxBodySize) {
+            exchange.sendResponseHeaders(413, -1);
+            exchange.close();
+            return;
+        }
+        String body = new String(bytes, UTF_8);
+        if (isLogReplacementDue) {
+            isLogReplacementDue = false;
+            replaceLog();
+        }
         String expectedLogId = exchange.getRequestHeaders().getFirst("Log-Id");
         if (expectedLogId != null && !expectedLogId.equals(logId)) {
             FakeServer.sendError(exchange, 409, "other_log");
@@ -80,24 +106,62 @@ public final class FakeSite implements AutoCloseable {
         if (fault == Fault.REFUSE) {
             FakeServer.sendError(exchange, 503, "unavailable");
             return;
+        }
+        var parsed = new ParsedBody();
+        new RecordReader(LogFormat.fromQuery(exchange.getRequestURI().getRawQuery()), List.of())
+                .readLines(bytes, 0, bytes.length, parsed);
+        if (parsed.keys.isEmpty() && !parsed.errors.isEmpty()) {
+            FakeServer.sendJson(
+                    exchange,
+                    400,
+                    Map.of(
+                            "code",
+                            "invalid_records",
+                            "errors",
+                            parsed.errors,
+                            "rejected_by_cause",
+                            parsed.rejectedByCause));
+            return;
         } else if (!isDuplicate && sequence != batch.sequence() + 1) {
             FakeServer.sendError(exchange, 409, sequence > batch.sequence() ? "sequence_gap" : "sequence_conflict");
             return;
         } else if (!isDuplicate) {
-            long first = keys.size() + 1L;
-            for (String line : body.replaceFirst("^\uFEFF", "").split("\r?\n", -1)) {
-                if (!line.isEmpty()) {
-                    keys.add(line);
-                }
-            }
-            batch = new SavedBatch(sequence, body, first, keys.size());
+            batch = new SavedBatch(sequence, body, keys.size() + 1L, (long) keys.size() + parsed.keys.size());
+            keys.addAll(parsed.keys);
             latestBatches.put(producerId, batch);
         }
         if (fault == Fault.LOSE_ACK) {
             exchange.close();
         } else {
             FakeServer.sendJson(
-                    exchange, 200, new IngestAck("s1", batch.first(), batch.watermark(), isDuplicate, 0, List.of()));
+                    exchange,
+                    200,
+                    new IngestAck(
+                            "s1",
+                            batch.first(),
+                            batch.watermark(),
+                            isDuplicate,
+                            parsed.errors.size(),
+                            parsed.errors,
+                            parsed.rejectedByCause,
+                            0));
+        }
+    }
+
+    private static final class ParsedBody implements RecordHandler {
+        final List<String> keys = new ArrayList<>();
+        final List<IngestAck.RecordError> errors = new ArrayList<>();
+        final Map<String, Integer> rejectedByCause = new HashMap<>();
+
+        @Override
+        public void handleRecord(int line, ParsedRecord record) {
+            keys.add(record.getText(ParsedRecord.KEY_INDEX));
+        }
+
+        @Override
+        public void handleRejection(int line, Rejection cause) {
+            errors.add(new IngestAck.RecordError(line, cause.getDescription()));
+            rejectedByCause.merge(cause.getDescription(), 1, Integer::sum);
         }
     }
 

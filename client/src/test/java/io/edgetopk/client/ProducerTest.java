@@ -9,13 +9,16 @@ import io.edgetopk.client.api.IngestAck;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +61,36 @@ class ProducerTest {
         }
         assertThat(site.getKeys().stream().sorted().toList())
                 .isEqualTo(expected.stream().sorted().toList());
+    }
+
+    /** 1 MiB is the default limit of nginx. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, 10_000})
+    void dividesBatchesThatAProxyRefuses(int maxBodySize) throws IOException {
+        site.setMaxBodySize(maxBodySize);
+        List<String> keys = IntStream.range(0, 15_000)
+                .mapToObj(i -> "\uFEFF" + "k".repeat(80) + i)
+                .toList();
+        try (var producer = new Producer(site.getUrl(), OPTIONS, Duration.ofDays(1))) {
+            for (String key : keys) {
+                producer.add(key);
+            }
+        }
+        assertThat(site.getKeys()).isEqualTo(keys);
+    }
+
+    @Test
+    void sendsRecordsAndCountsTheRejectedOnes() throws IOException {
+        try (var producer = new RecordProducer(site.getUrl(), OPTIONS, List.of("host", "request.path"), "time")) {
+            producer.add(Map.of("host", "a"));
+            producer.flush();
+            producer.add(Map.of("host", "a", "request", Map.of("path", "/é"), "time", Instant.EPOCH));
+            producer.add(Map.of("host", "b", "request", Map.of("path", "/"), "time", "yesterday"));
+            producer.flush();
+            assertThat(producer.getSavedRecordCount()).isEqualTo(1);
+            assertThat(producer.getRejectedRecordCount()).isEqualTo(2);
+        }
+        assertThat(site.getKeys()).containsExactly("a/é");
     }
 
     @Test

@@ -165,10 +165,11 @@ class TopKReaderTest {
     @Test
     void writesTheDocumentedFieldNames() {
         assertThat(new String(Json.toBytes(createAnswer(7)), UTF_8))
-                .isEqualTo("{\"version\":7,\"k\":1,\"status\":\"live\",\"as_of\":\"1970-01-01T00:00:00.000Z\","
-                        + "\"blocked_by\":[],\"ranking\":[{\"rank\":1,\"key\":\"a\",\"count_min\":2,\"count_max\":3}],"
-                        + "\"sites\":[{\"id\":\"s1\",\"generation\":1,\"watermark\":3,\"stale\":false,"
-                        + "\"reachable\":true,\"state\":\"log_lost\",\"lag_ms\":9}],\"excluded_sites\":[]}");
+                .isEqualTo(
+                        "{\"version\":7,\"k\":1,\"status\":\"live\",\"as_of\":\"1970-01-01T00:00:00.000Z\","
+                                + "\"blocked_by\":[],\"ranking\":[{\"rank\":1,\"key\":\"a\",\"count_min\":2,\"count_max\":3}],"
+                                + "\"sites\":[{\"id\":\"s1\",\"generation\":1,\"watermark\":3,\"stale\":false,"
+                                + "\"reachable\":true,\"state\":\"log_lost\",\"lag_ms\":9,\"first\":1}],\"excluded_sites\":[]}");
     }
 
     private List<URI> startServers(HttpHandler... handlers) {

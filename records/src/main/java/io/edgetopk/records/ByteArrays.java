@@ -33,6 +33,15 @@ public final class ByteArrays {
         return findMatch(bytes, start, end, 0, '\r' + 1, includesNonAscii ? HIGH_BITS : 0);
     }
 
+    /** Returns how often {@code value} occurs. */
+    public static int count(byte[] bytes, int start, int end, char value) {
+        int count = 0;
+        for (int index = find(bytes, start, end, value); index < end; index = find(bytes, index + 1, end, value)) {
+            count++;
+        }
+        return count;
+    }
+
     /** Returns the index of the last {@code value}, or -1 if there is none. */
     public static int findLast(byte[] bytes, int start, int end, char value) {
         for (int index = end - 1; index >= start; index--) {

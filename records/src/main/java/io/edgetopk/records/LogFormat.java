@@ -95,6 +95,10 @@ public record LogFormat(Map<String, String> parameters) {
         return withHeader(null);
     }
 
+    public boolean acceptsHeader() {
+        return getType().hasHeader();
+    }
+
     public @Nullable String header() {
         return parameters.get("header");
     }

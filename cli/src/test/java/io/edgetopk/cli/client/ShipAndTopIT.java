@@ -8,6 +8,10 @@ import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +53,7 @@ class ShipAndTopIT {
         }
         for (int round = 0; round < 4; round++) {
             long watermark = cluster.getWatermark("s1");
-            try (ProgramRun ship = startShip("keys")) {
+            try (ProgramRun ship = startShip("--format=keys", "keys")) {
                 awaitCondition()
                         .pollInterval(Duration.ofMillis(2))
                         .until(() -> cluster.getWatermark("s1") > watermark
@@ -60,7 +64,7 @@ class ShipAndTopIT {
                 }
             }
         }
-        try (ProgramRun ship = startShip("keys")) {
+        try (ProgramRun ship = startShip("--format=keys", "keys")) {
             assertThat(ship.waitForSuccess()).contains("lines that were shipped to this site before");
         }
         cluster.assertCounts(expected);
@@ -73,9 +77,19 @@ class ShipAndTopIT {
                 not JSON
                 """);
         String key = "=cmd/é,\"\033[2J\u200b";
-        try (ProgramRun ship = startShip("--follow", "--format", "JSON", "--key-field", "host,uri", "log")) {
+        String metricsAddress = "127.0.0.1:" + TestCluster.findFreePort();
+        try (ProgramRun ship = startShip(
+                "--follow", "--format", "JSON", "--key-field", "host,uri", "--metrics-listen", metricsAddress, "log")) {
             cluster.assertCounts(Map.of(key, 1));
-            try (ProgramRun second = startShip("--follow", "log")) {
+            var request = HttpRequest.newBuilder(URI.create("http://" + metricsAddress + "/metrics"))
+                    .build();
+            awaitCondition()
+                    .untilAsserted(() -> assertThat(HttpClient.newHttpClient()
+                                    .send(request, BodyHandlers.ofString())
+                                    .body())
+                            .contains(
+                                    "edgetopk_ship_counted_lines_total 1.0", "edgetopk_ship_rejected_lines_total 1.0"));
+            try (ProgramRun second = startShip("--follow", "--format=keys", "log")) {
                 assertThat(second.waitForError()).contains("another process is shipping");
             }
             ship.getProcess().destroy();
@@ -111,13 +125,13 @@ class ShipAndTopIT {
         cluster.restartNode("s1", "--https", "--ingest-token-file=" + tokenFile);
         siteUrl = siteUrl.replace("http:", "https:");
         String caOption = "--ca-file=" + cluster.getCaFile();
-        try (ProgramRun ship = startShip("--token-file=token", "keys")) {
+        try (ProgramRun ship = startShip("--token-file=token", "--format=keys", "keys")) {
             assertThat(ship.waitForError()).contains("certificate is not trusted");
         }
-        try (ProgramRun ship = startShip(caOption, "keys")) {
+        try (ProgramRun ship = startShip(caOption, "--format=keys", "keys")) {
             assertThat(ship.waitForError()).contains("HTTP 401");
         }
-        try (ProgramRun ship = startShip(caOption, "--token-file=token", "keys")) {
+        try (ProgramRun ship = startShip(caOption, "--token-file=token", "--format=keys", "keys")) {
             ship.waitForSuccess();
         }
         cluster.assertCounts(Map.of("/a", 1));

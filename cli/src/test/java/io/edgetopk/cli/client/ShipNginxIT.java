@@ -11,11 +11,13 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,7 +40,8 @@ class ShipNginxIT {
                 access_log access.log combined;
                 server {
                     listen 127.0.0.1:%d;
-                    return 204;
+                    location / { return 204; }
+                    location /v1/ { proxy_pass %s; access_log off; }
                 }
             }
             """;
@@ -52,14 +55,8 @@ class ShipNginxIT {
     @ParameterizedTest
     @ValueSource(strings = {"create\ndelaycompress", "copytruncate"})
     void countsEachRequestOnceAcrossRotationsAndKills(String rotationMode) throws Exception {
-        port = TestCluster.findFreePort();
-        Files.writeString(
-                directory.resolve("nginx.conf"), NGINX_CONFIG.formatted(System.getProperty("user.name"), port));
-        var nginxCommand =
-                new ProcessBuilder("/usr/sbin/nginx", "-p", directory + "/", "-c", "nginx.conf", "-e", "stderr");
         try (var cluster = new TestCluster(directory, 1, 1, 0);
-                var nginx = new ProgramRun(nginxCommand, directory)) {
-            awaitCondition().until(() -> Files.exists(directory.resolve("nginx.pid")));
+                ProgramRun nginx = startNginx(cluster)) {
             writeLogrotateConfig(rotationMode, nginx.getProcess().pid());
             boolean isLossy = rotationMode.equals("copytruncate");
             for (int round = 0; round < 4; round++) {
@@ -95,6 +92,29 @@ class ShipNginxIT {
                 assertThat(ship.readStdout()).contains("1 rejected: the request line is not");
             }
         }
+    }
+
+    @Test
+    void shipsThroughAProxyWithTheDefaultBodyLimit() throws Exception {
+        Files.write(directory.resolve("keys"), Collections.nCopies(200_000, "/a/key/that/fills/several/batches"));
+        try (var cluster = new TestCluster(directory, 1, 1, 0);
+                ProgramRun unused = startNginx(cluster)) {
+            ProgramRun.runEdgetopk(
+                    directory, "ship", "--url=http://127.0.0.1:" + port, "--state-dir=state", "--format=keys", "keys");
+            cluster.assertCounts(Map.of("/a/key/that/fills/several/batches", 200_000));
+        }
+    }
+
+    private ProgramRun startNginx(TestCluster cluster) throws IOException {
+        port = TestCluster.findFreePort();
+        Files.writeString(
+                directory.resolve("nginx.conf"),
+                NGINX_CONFIG.formatted(System.getProperty("user.name"), port, cluster.getUrl("s1")));
+        var nginx = new ProgramRun(
+                new ProcessBuilder("/usr/sbin/nginx", "-p", directory + "/", "-c", "nginx.conf", "-e", "stderr"),
+                directory);
+        awaitCondition().until(() -> Files.exists(directory.resolve("nginx.pid")));
+        return nginx;
     }
 
     /** copytruncate itself loses what is written between its two steps, so there the load stops first. */

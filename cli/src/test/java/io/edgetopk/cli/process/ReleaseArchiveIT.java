@@ -80,7 +80,7 @@ class ReleaseArchiveIT {
         appendRequests("/a", "/b", "/b");
         startService("site", "s1", "");
         startService("ship", "s1", "");
-        waitForRanking("/b", "/a");
+        waitForRanking("cdn.example/b", "cdn.example/a");
 
         try (ProgramRun run = startCommand("sites reset s1 --yes" + getClientOptions(COORDINATOR_IDS, "read.token"))) {
             assertThat(run.waitForError()).contains("403");
@@ -93,7 +93,7 @@ class ReleaseArchiveIT {
         }
         startService("site", "s1", "");
         appendRequests("/a", "/a");
-        waitForRanking("/a");
+        waitForRanking("cdn.example/a");
     }
 
     /** Runs the unit's ExecStart with the example configuration, after stopping the service if it runs. */
@@ -111,7 +111,8 @@ class ReleaseArchiveIT {
                 .replace("/etc/edgetopk/", "")
                 .replace("/var/lib/", id + "/")
                 .replace("0.0.0.0", id + ".example.org")
-                .replace(":7100", ":" + (basePort + 100));
+                .replace(":7100", ":" + (basePort + 100))
+                .replace(":7300", ":" + (basePort + 99));
         for (String coordinatorId : COORDINATOR_IDS) {
             for (int port : List.of(7000, 7010, 7020)) {
                 config = config.replace(coordinatorId + ".example.org:" + port, getAddress(coordinatorId, port));
@@ -127,8 +128,8 @@ class ReleaseArchiveIT {
 
     private void appendRequests(String... targets) throws IOException {
         List<String> lines = Stream.of(targets)
-                .map(target -> "192.0.2.1 - - [07/Jan/2027:23:00:00 +0000] \"GET " + target
-                        + " HTTP/1.1\" 200 612 \"-\" \"curl/7.88.1\"")
+                .map(target -> "cdn.example 192.0.2.1 - - [07/Jan/2027:23:00:00 +0000] \"GET " + target
+                        + "?token=secret HTTP/1.1\" 200 612 \"-\" \"curl/7.88.1\"")
                 .toList();
         Files.write(directory.resolve("access.log"), lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }

@@ -1,119 +1,233 @@
 package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ApiException;
-import io.edgetopk.client.BatchQueue;
 import io.edgetopk.client.SiteClient;
 import io.edgetopk.client.api.IngestAck;
-import io.edgetopk.client.format.KeyBatch;
+import io.edgetopk.client.ship.LineReader.Batch;
+import io.edgetopk.client.ship.StateFile.State;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the batches of one source so that each counts once.
+ * Sends the batches of one source, one at a time, so that each counts once. Not thread-safe.
  *
- * <p>Invariant: a batch is in the state file, with its sequence and the checkpoint after it, before it is sent. After a
- * crash the same bytes are sent again, which the site counts only if it had not, and reading resumes at the checkpoint.
- * Recovery therefore does not depend on the input file, the options or the batch boundaries being the same.
- *
- * @param <C> the type of a checkpoint
+ * <p>Invariant: the cursors before and after a batch are in the state file, with its sequence, before it is sent. After a
+ * crash, {@link SiteClient#cancelBatch} tells which of the two holds. Recovery therefore needs no copy of the lines, and
+ * does not depend on the options or the batch boundaries being the same.
  */
-final class BatchSender<C> implements BatchQueue.Handler<C> {
-    private static final byte[] NO_BODY = {};
+final class BatchSender {
+    /** A limit on requests below this size is an error of configuration, as it would reject ordinary lines. */
+    private static final int MIN_BATCH_SIZE = 4096;
 
     private final SiteClient site;
     private final String source;
-    private final @Nullable StateFile<C> stateFile;
+    private final @Nullable StateFile stateFile;
+    private final ShipSettings settings;
     private final ShipStatistics statistics;
-    private final Consumer<String> noticeListener;
-    private StateFile.@Nullable State<C> state;
-    private boolean hasSavedBody;
+
+    /** The state after the last batch with a known outcome. */
+    private State state;
+
+    private boolean isStateSaved;
+    private boolean hasPendingRecord;
+    private int maxBatchSize = LineReader.MAX_BATCH_SIZE;
+    private boolean hasCountedLine;
+    private boolean hasRejectedLine;
 
     /** {@code stateFile} is null for a source that cannot be read again. */
     BatchSender(
             SiteClient site,
             String source,
-            @Nullable StateFile<C> stateFile,
-            ShipStatistics statistics,
-            Consumer<String> noticeListener) {
+            @Nullable StateFile stateFile,
+            ShipSettings settings,
+            ShipStatistics statistics) {
         this.site = site;
-        this.stateFile = stateFile;
-        this.statistics = statistics;
-        this.noticeListener = noticeListener;
         this.source = source;
+        this.stateFile = stateFile;
+        this.settings = settings;
+        this.statistics = statistics;
+        this.state = new State(source, null, createProducerId(), 0, List.of());
     }
 
-    /** Completes the batch that an earlier run left pending. Returns its checkpoint, or null if there was no run. */
+    /** Settles the batch that an earlier run left in flight, and returns the resulting state, or null if there was no run. */
     @Nullable
-    C recover() throws IOException {
-        StateFile.Content<C> content = stateFile == null ? null : stateFile.load();
+    State recoverState() throws IOException {
+        StateFile.Content content = stateFile == null ? null : stateFile.load();
         if (content == null) {
             return null;
         }
-        state = content.state();
-        hasSavedBody = content.pendingBody().length > 0;
-        if (hasSavedBody) {
-            IngestAck ack = send(state, content.pendingBody());
-            if (!ack.duplicate()) {
-                long keyCount = ack.watermark() - ack.first() + 1;
-                noticeListener.accept(source + ": counted " + keyCount + " lines that an earlier run had read");
-            }
-        }
-        return content.state().checkpoint();
-    }
-
-    @Override
-    public void handleBatch(KeyBatch batch, C checkpoint) throws IOException {
-        boolean hasKeys = batch.getKeyCount() > 0;
-        String producerId = state == null ? createProducerId() : state.producerId();
-        long sequence = (state == null ? 0 : state.sequence()) + (hasKeys ? 1 : 0);
-        var nextState = new StateFile.State<>(source, producerId, sequence, checkpoint);
-        if (hasKeys) {
-            byte[] body = batch.toByteArray();
-            save(nextState, body);
-            statistics.addAcknowledgedBatch(
-                    batch.getKeyCount(), send(nextState, body).rejected());
-        } else if (!nextState.equals(state)) {
-            save(nextState, NO_BODY);
-        }
-    }
-
-    /** Removes the last batch, which must be acknowledged, from the state file. */
-    void finish() throws IOException {
-        if (state != null && hasSavedBody) {
-            save(state, NO_BODY);
-        }
-    }
-
-    private void save(StateFile.State<C> nextState, byte[] pendingBody) throws IOException {
-        state = nextState;
-        if (stateFile != null) {
-            stateFile.saveAndSync(nextState, pendingBody);
-            hasSavedBody = pendingBody.length > 0;
-        }
-    }
-
-    private IngestAck send(StateFile.State<C> saved, byte[] body) throws IOException {
-        // The state file describes one log, so a batch that reached another would be sent to it again by the next run.
-        String logId = stateFile == null ? null : stateFile.getLogId();
+        isStateSaved = true;
+        state = Objects.requireNonNullElse(content.confirmed(), state);
+        byte[] body = content.version3Body();
         try {
-            return site.sendToLog(logId, saved.producerId(), saved.sequence(), body);
+            if (content.pending() != null) {
+                cancelBatch(content.pending());
+            } else if (body.length > 0) {
+                site.sendLines(
+                        getLogId(), state.producerId(), state.sequence(), SiteClient.KEYS_QUERY, body, 0, body.length);
+            }
         } catch (ApiException e) {
-            if (e.getStatusCode() != 409 || stateFile == null) {
-                throw e;
-            } else if (e.getErrorCode().equals("other_log")) {
-                throw new IOException(
-                        "the site has a new, empty log; the next run sends it the file from the start", e);
-            } else if (!e.getErrorCode().equals("sequence_gap")) {
-                throw new IOException(stateFile.getPath() + " is behind the site's log: it was restored or copied", e);
+            handleRefusal(e);
+        }
+        if (body.length > 0) {
+            saveState(state);
+        }
+        return state;
+    }
+
+    void reportChangedFormat() {
+        if (state.format() != null && !state.format().equals(settings.format().toQuery())) {
+            settings.reportNotice(source
+                    + ": the format or key has changed. The lines that were shipped stay counted as " + state.format()
+                    + ", and only new lines count as " + settings.format().toQuery());
+        }
+    }
+
+    /**
+     * Ships and consumes the complete lines that {@code reader} has read.
+     *
+     * @param cursorsAt gives the source's cursors for a position of {@code reader}
+     */
+    void shipLines(String name, LineReader reader, boolean isFinal, Function<ReadPosition, List<FileCursor>> cursorsAt)
+            throws IOException {
+        for (Batch batch = reader.peekBatch(maxBatchSize, isFinal);
+                batch != null;
+                batch = reader.peekBatch(maxBatchSize, isFinal)) {
+            List<FileCursor> cursors = cursorsAt.apply(batch.endPosition());
+            if (batch.getSize() == 0) {
+                hasRejectedLine |= batch.getLineCount() > 0;
+                statistics.addSkippedBatch(name, batch);
+                saveCursors(cursors);
+            } else if (!sendBatch(name, batch, cursors)) {
+                continue;
+            }
+            reader.consumeBatch(batch);
+        }
+    }
+
+    /** A run with the wrong format rejects every line. It saves no position, so that it can be repeated. */
+    void saveCursors(List<FileCursor> cursors) throws IOException {
+        var next = new State(source, state.format(), state.producerId(), state.sequence(), cursors);
+        if ((hasCountedLine || !hasRejectedLine) && !(isStateSaved && next.equals(state))) {
+            saveState(next);
+        }
+    }
+
+    /** Records that no batch is in flight. */
+    void finish() throws IOException {
+        if (hasPendingRecord) {
+            saveState(state);
+        }
+    }
+
+    /** Returns false if the lines have to be sent again. */
+    private boolean sendBatch(String name, Batch batch, List<FileCursor> cursors) throws IOException {
+        var next = new State(source, settings.format().toQuery(), state.producerId(), state.sequence() + 1, cursors);
+        if (stateFile != null) {
+            stateFile.saveAndSync(isStateSaved ? state : null, next);
+            hasPendingRecord = true;
+        }
+        statistics.addPendingLines(batch.getLineCount());
+        IngestAck ack;
+        try {
+            ack = site.sendLines(
+                    getLogId(),
+                    next.producerId(),
+                    next.sequence(),
+                    batch.format().toQuery(),
+                    batch.bytes(),
+                    batch.start(),
+                    batch.end());
+        } catch (ApiException e) {
+            statistics.addPendingLines(e.isRetryable() ? 0 : -batch.getLineCount());
+            return handleRefusedBatch(name, batch, next, e);
+        }
+        statistics.addPendingLines(-batch.getLineCount());
+        statistics.addAcknowledgedBatch(name, batch, ack);
+        hasCountedLine |= ack.watermark() >= ack.first();
+        state = next;
+        isStateSaved = true;
+        return true;
+    }
+
+    /** Returns false if the lines have to be sent again. */
+    private boolean handleRefusedBatch(String name, Batch batch, State next, ApiException refusal) throws IOException {
+        if (refusal.getErrorCode().equals("invalid_records")) {
+            statistics.addRejectedLines(name, batch, refusal.readBody(IngestAck.class));
+            hasRejectedLine = true;
+            saveCursors(next.cursors());
+            return true;
+        } else if (refusal.getStatusCode() == 413 && batch.getSize() >= 2 * MIN_BATCH_SIZE) {
+            maxBatchSize = batch.getSize() / 2;
+            settings.reportNotice(name + ": HTTP 413 for a batch of " + batch.getSize()
+                    + " bytes; continuing with at most " + maxBatchSize);
+            try {
+                boolean wasSaved = !cancelBatch(next); // By an earlier attempt, whose response was lost.
+                statistics.addCountedLines(wasSaved ? batch.getLineCount() : 0);
+                return wasSaved;
+            } catch (ApiException e) {
+                handleRefusal(e);
+                return false;
             }
         }
-        // The site lacks the preceding batch, so it cannot have this one.
-        noticeListener.accept(source + ": the site's log was rolled back, and lost lines that it had counted");
-        var restarted = new StateFile.State<>(source, createProducerId(), 1, saved.checkpoint());
-        save(restarted, body);
-        return site.sendToLog(logId, restarted.producerId(), restarted.sequence(), body);
+        handleRefusal(refusal);
+        return false;
+    }
+
+    /** Returns false if the site had saved the batch that leads to {@code pending}. */
+    private boolean cancelBatch(State pending) throws IOException {
+        boolean isCancelled = site.cancelBatch(getLogId(), pending.producerId(), pending.sequence());
+        saveState(
+                isCancelled
+                        ? new State(
+                                state.source(),
+                                state.format(),
+                                pending.producerId(),
+                                pending.sequence(),
+                                state.cursors())
+                        : pending);
+        return isCancelled;
+    }
+
+    /** Returns normally if sending can continue. */
+    private void handleRefusal(ApiException refusal) throws IOException {
+        switch (refusal.getErrorCode()) {
+            case "sequence_gap" -> { // The site lacks the preceding batch, so it cannot have this one.
+                settings.reportNotice(source + ": the site's log was rolled back, and lost lines that it had counted");
+                saveState(new State(state.source(), state.format(), createProducerId(), 0, state.cursors()));
+            }
+            case "sequence_conflict", "sequence_too_old" -> {
+                finish(); // The next run must not take the conflict for proof that this batch was saved.
+                throw new IOException(
+                        (stateFile == null ? source : stateFile.getPath())
+                                + " is behind the site's log: it was restored or copied",
+                        refusal);
+            }
+            case "other_log" ->
+                throw new IOException(
+                        "the site has a new, empty log; the next run sends it the file from the start", refusal);
+            case "invalid_parameter" ->
+                throw new IOException("the site may be older than this shipper; upgrade the site first", refusal);
+            default -> throw refusal;
+        }
+    }
+
+    private void saveState(State next) throws IOException {
+        if (stateFile != null) {
+            stateFile.saveAndSync(next, null);
+        }
+        state = next;
+        isStateSaved = true;
+        hasPendingRecord = false;
+    }
+
+    /** The state file describes one log, so a batch that reached another would be sent to it again by the next run. */
+    private @Nullable String getLogId() {
+        return stateFile == null ? null : stateFile.getLogId();
     }
 
     private static String createProducerId() {

@@ -1,101 +1,90 @@
 package io.edgetopk.client.ship;
 
-import io.edgetopk.client.ship.FollowCheckpoint.Cursor;
-import io.edgetopk.client.ship.FollowCheckpoint.Origin;
-import io.edgetopk.client.ship.RotationResolver.Claim;
-import io.edgetopk.client.ship.RotationResolver.Kind;
-import io.edgetopk.client.ship.RotationResolver.Resolution;
+import io.edgetopk.client.ship.FileCursor.Kind;
+import io.edgetopk.client.ship.RotationResolver.Entry;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the file at one path and the files that are rotated away from it. Whenever a file is replaced or truncated,
- * and at the start, {@link RotationResolver} decides where reading continues, so a rotation is handled alike whether or
- * not this process was running. Not thread-safe.
+ * Reads the file at one path and the files that are rotated away from it. At the start, and whenever a file is replaced
+ * or truncated, {@link RotationResolver} decides where reading continues. Not thread-safe.
  */
 final class FileFollower implements Closeable {
-    /** Idle rotated files beyond this number are no longer watched for late writes. */
-    private static final int MAX_ROTATED_FILE_COUNT = 8;
+    /** Late writes to older rotated files are found at the next rotation or start. */
+    private static final int WATCHED_FILE_COUNT = 8;
 
     private final Path path;
-    private final LinePipeline<FollowCheckpoint> pipeline;
+    private final BatchSender sender;
     private final PositionFinder positionFinder;
-    private final Origin origin;
-    private final Duration rotationWait;
-    private final Consumer<String> noticeListener;
+    private final ShipSettings settings;
 
-    /** The checkpoint of an earlier run, until its files are open. */
-    private @Nullable FollowCheckpoint recovered;
+    /** In the order of the resolver's result. */
+    private List<Generation> generations = new ArrayList<>();
 
-    private long horizonNs;
-    private List<TrackedFile> rotated = new ArrayList<>();
-    private @Nullable TrackedFile live;
-    private @Nullable FileStatus lastEmptyLiveStatus;
-    private List<FileStatus> undecidedFiles = List.of();
-    private List<Long> pendingCopyTimes = List.of();
-    private List<KnownFile> knownFiles = List.of();
+    private boolean isFirstRun;
     private boolean needsResolution = true;
+    private @Nullable FileStatus lastUnreadLiveStatus;
 
     /** Looks up what runs without following have shipped. */
     interface PositionFinder {
         ReadPosition findShippedPosition(FileStatus status) throws IOException;
     }
 
-    /** {@code saved} is null on the first run, which excludes the files that have been rotated already. */
-    FileFollower(
-            Path path,
-            @Nullable FollowCheckpoint saved,
-            LinePipeline<FollowCheckpoint> pipeline,
-            PositionFinder positionFinder,
-            Duration rotationWait,
-            Consumer<String> noticeListener)
-            throws IOException {
-        this.path = path;
-        this.pipeline = pipeline;
-        this.positionFinder = positionFinder;
-        this.rotationWait = rotationWait;
-        this.noticeListener = noticeListener;
-        this.recovered = saved == null ? createFirstCheckpoint(path, positionFinder) : saved;
-        this.origin = recovered.origin();
-        this.horizonNs = recovered.horizonNs();
+    private static final class Generation {
+        /** Its position is out of date while the generation is open. */
+        FileCursor cursor;
+
+        /** Null if no file in the directory has the content. */
+        @Nullable
+        FileStatus listedFile;
+
+        /** Can be a deleted file whose archive is {@link #listedFile}. */
+        @Nullable
+        OpenFile openFile;
+
+        Generation(FileCursor cursor, @Nullable FileStatus listedFile, @Nullable OpenFile openFile) {
+            this.cursor = cursor;
+            this.listedFile = listedFile;
+            this.openFile = openFile;
+        }
+
+        FileCursor getCursor() {
+            return openFile == null ? cursor : cursor.withPosition(openFile.getPosition());
+        }
+
+        boolean isOpenAs(@Nullable FileStatus file) {
+            return openFile != null
+                    && file != null
+                    && openFile.getContent().getStatus().inode() == file.inode();
+        }
+
+        /** Records new metadata of the open plain file. */
+        void updateFile(FileStatus file) {
+            listedFile = file;
+            cursor = FileCursor.create(cursor.kind(), file, file.size(), false, cursor.position());
+        }
     }
 
-    private static FollowCheckpoint createFirstCheckpoint(Path path, PositionFinder positionFinder) throws IOException {
-        RotationListing listing = RotationListing.read(path);
-        long horizonNs = listing.rotated().stream()
-                .mapToLong(FileStatus::modifiedNs)
-                .max()
-                .orElse(0);
-        FileStatus status = listing.live();
-        if (status == null) {
-            return new FollowCheckpoint(
-                    new Origin(horizonNs, 0, ""), horizonNs, false, List.of(), List.of(), List.of(), null);
-        }
-        try (LogFile file = LogFile.open(status)) {
-            return new FollowCheckpoint(
-                    new Origin(horizonNs, status.modifiedNs(), file.readHead()),
-                    horizonNs,
-                    false,
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    new Cursor(
-                            status.inode(),
-                            status.createdNs(),
-                            status.modifiedNs(),
-                            positionFinder.findShippedPosition(status)));
+    /** Completes the batch that an earlier run left in flight. */
+    FileFollower(Path path, BatchSender sender, PositionFinder positionFinder, ShipSettings settings)
+            throws IOException {
+        this.path = path;
+        this.sender = sender;
+        this.positionFinder = positionFinder;
+        this.settings = settings;
+        StateFile.State saved = sender.recoverState();
+        isFirstRun = saved == null;
+        if (saved != null) {
+            sender.reportChangedFormat();
+            saved.cursors().forEach(cursor -> generations.add(new Generation(cursor, null, null)));
         }
     }
 
@@ -106,280 +95,284 @@ final class FileFollower implements Closeable {
             hasBacklog = hasBacklog();
             hasBacklog &= poll();
         }
-        for (TrackedFile file : getOpenFiles()) {
-            if (!needsResolution && file.getReader().hasPartialLine() && !pollFile(file)) {
-                shipLines(file, true);
+        for (Generation generation : generations) {
+            OpenFile file = generation.openFile;
+            if (file != null && !needsResolution && !pollFile(generation, file) && !needsResolution) {
+                shipLines(generation, file, true);
             }
         }
     }
 
     /** Reads at most one chunk of each file. Returns false if there was nothing to do. */
     boolean poll() throws IOException {
-        pipeline.throwIfFailed();
         FileStatus liveStatus = FileStatus.read(path);
-        needsResolution |= liveStatus == null
-                ? live != null
-                : live == null || live.getStatus().inode() != liveStatus.inode();
-        for (FileStatus status : undecidedFiles) {
-            needsResolution |= !status.equals(FileStatus.read(status.path()));
-        }
+        Generation live = getLiveGeneration();
+        needsResolution |= live == null ? liveStatus != null : !live.isOpenAs(liveStatus);
+        checkRotatedFiles();
         if (needsResolution) {
             return resolveFiles();
         }
         boolean hasRead = false;
         boolean hasPolledArchive = false;
-        for (TrackedFile file : List.copyOf(rotated)) {
-            // One archive at a time, so that a long backlog does not hold a buffer for each.
-            if (!file.isGzip() || !hasPolledArchive) {
-                hasPolledArchive |= file.isGzip();
-                hasRead |= pollRotatedFile(file);
+        for (Generation generation : generations) {
+            OpenFile file = generation.openFile;
+            if (file != null
+                    && !generation.equals(live)
+                    && !(hasPolledArchive && file.getContent().isCompressed())) {
+                hasPolledArchive |= file.getContent().isCompressed();
+                hasRead |= pollRotatedFile(generation, file);
             }
         }
-        if (live != null && liveStatus != null) {
-            hasRead |= live.hasConsumedContent() ? pollFile(live) : pollEmptyLiveFile(live, liveStatus);
+        if (live != null && live.openFile != null && liveStatus != null) {
+            hasRead |= pollLiveFile(live, live.openFile, liveStatus);
         }
         return hasRead || needsResolution;
     }
 
-    /** Returns whether a file has at least a full chunk to read, or a rotation is being resolved. */
+    /** Returns whether the next poll has a rotation to resolve, an archive to read or a full batch to send. */
     boolean hasBacklog() throws IOException {
-        for (TrackedFile file : getOpenFiles()) {
-            if (file.getUnconsumedSize() > LineReader.MAX_LINE_LENGTH) {
-                return true;
-            }
+        return needsResolution
+                || getBacklogSize() >= LineReader.MAX_BATCH_SIZE
+                || listOpenFiles(generations).stream()
+                        .anyMatch(file -> file.getContent().isCompressed());
+    }
+
+    long getBacklogSize() throws IOException {
+        long size = 0;
+        for (OpenFile file : listOpenFiles(generations)) {
+            size += file.getBacklogSize();
         }
-        return needsResolution;
+        return size;
     }
 
     @Override
     public void close() throws IOException {
-        closeAll(getOpenFiles());
+        closeUnusedFiles(generations, List.of());
     }
 
-    private boolean pollFile(TrackedFile file) throws IOException {
+    private void checkRotatedFiles() throws IOException {
+        int endIndex = generations.size() - (getLiveGeneration() == null ? 0 : 1);
+        for (Generation generation : generations.subList(Math.max(0, endIndex - WATCHED_FILE_COUNT), endIndex)) {
+            FileStatus previous = generation.listedFile;
+            FileStatus current = previous == null ? null : FileStatus.read(previous.path());
+            if (Objects.equals(previous, current)) {
+                continue;
+            }
+            if (current != null && generation.isOpenAs(current) && !RotationNames.hasArchiveExtension(current.path())) {
+                generation.updateFile(current);
+            } else {
+                needsResolution = true;
+            }
+        }
+    }
+
+    private boolean pollFile(Generation generation, OpenFile file) throws IOException {
         ReadPosition chunkStart = file.getReader().getBufferEnd();
         boolean hasChunk = file.readChunk();
-        if (!file.isIntact(chunkStart)) {
+        if (!file.getContent().isIntact(chunkStart)) {
             file.discardBuffer();
             needsResolution = true;
         } else if (hasChunk) {
-            shipLines(file, false);
+            shipLines(generation, file, false);
         }
         return hasChunk;
     }
 
-    /** Without a fingerprint, only a new rotated file reveals that the file was filled, copied and truncated. */
-    private boolean pollEmptyLiveFile(TrackedFile file, FileStatus status) throws IOException {
-        if (status.equals(lastEmptyLiveStatus)) {
+    private boolean pollLiveFile(Generation live, OpenFile file, FileStatus status) throws IOException {
+        if (file.getPosition().hasContent()) {
+            boolean hasChunk = pollFile(live, file);
+            if (!needsResolution) {
+                live.updateFile(status);
+            }
+            return hasChunk;
+        } else if (status.equals(lastUnreadLiveStatus)) {
             return false;
         }
+        // Without a fingerprint, only a new rotated file reveals that the file was filled, copied and truncated.
         file.discardBuffer();
-        boolean hasChunk = file.readChunk();
-        List<TrackedFile> filesBefore = getOpenFiles();
-        if (resolveFiles() && getOpenFiles().equals(filesBefore)) {
-            lastEmptyLiveStatus = status;
-            if (hasChunk) {
-                shipLines(file, false);
-            }
-        } else if (getOpenFiles().contains(file)) {
+        file.readChunk();
+        Generation nextLive = resolveFiles() ? getLiveGeneration() : null;
+        if (nextLive != null
+                && file.equals(nextLive.openFile)
+                && file.getContent().isIntact(file.getReader().getBufferEnd())) {
+            lastUnreadLiveStatus = status;
+            shipLines(nextLive, file, false);
+        } else {
             file.discardBuffer();
         }
         return true;
     }
 
-    private boolean pollRotatedFile(TrackedFile file) throws IOException {
-        boolean isComplete = file.isGzip();
+    private boolean pollRotatedFile(Generation generation, OpenFile file) throws IOException {
+        boolean isCompressed = file.getContent().isCompressed();
+        boolean isCorrupt = false;
         try {
-            if (pollFile(file)) {
-                return true;
+            boolean hasChunk = pollFile(generation, file);
+            if (hasChunk || needsResolution || !(isCompressed || file.isIdleFor(settings.rotationWait()))) {
+                return hasChunk;
             }
-        } catch (EOFException | ZipException e) {
-            noticeListener.accept(file.getStatus().path() + " is corrupt; its remaining lines are lost: " + e);
-            dropFile(file);
-            return true;
+            shipLines(generation, file, true);
+        } catch (InvalidContentException e) {
+            settings.reportNotice(getName(generation, file) + ": " + e.getMessage() + "; its remaining lines are lost");
+            isCorrupt = true;
         }
-        if (isComplete || file.isIdleFor(rotationWait)) {
-            if (file.getReader().hasPartialLine()) {
-                shipLines(file, true);
-            }
-            if (isComplete) {
-                dropFile(file);
-                return true;
-            } else if (!file.getStatus().isCurrent()) {
-                needsResolution = true; // To release a deleted file.
-            }
+        FileStatus listedFile = generation.listedFile;
+        ReadPosition position = file.getPosition();
+        if (listedFile != null && generation.isOpenAs(listedFile)) {
+            generation.cursor = FileCursor.create(
+                    Kind.ROTATED, listedFile, position.offset(), isCompressed && !isCorrupt, position);
+        } else {
+            generation.cursor = generation.getCursor();
+            needsResolution |= generation.cursor.hasRemainingContent();
         }
-        return false;
-    }
-
-    private void shipLines(TrackedFile file, boolean isFinal) throws IOException {
-        pipeline.parseLines(file.getStatus().path().toString(), file.getReader(), isFinal);
-        pipeline.commit(createCheckpoint());
-    }
-
-    private void dropFile(TrackedFile file) throws IOException {
-        rotated.remove(file);
-        raiseHorizon(file.getStatus());
+        generation.openFile = null;
         file.close();
-        pipeline.commit(createCheckpoint());
+        sender.saveCursors(listCursors());
+        return true;
+    }
+
+    private void shipLines(Generation generation, OpenFile file, boolean isFinal) throws IOException {
+        sender.shipLines(getName(generation, file), file.getReader(), isFinal, position -> {
+            List<FileCursor> cursors = listCursors();
+            cursors.set(generations.indexOf(generation), generation.cursor.withPosition(position));
+            return cursors;
+        });
     }
 
     /** Returns false, and changes nothing, if a file was renamed or truncated meanwhile. */
     private boolean resolveFiles() throws IOException {
         needsResolution = true;
-        FollowCheckpoint checkpoint = Objects.requireNonNullElseGet(recovered, this::createCheckpoint);
-        var intactFiles = new HashMap<Cursor, TrackedFile>();
-        var openFileSizes = new HashMap<Cursor, Long>();
-        for (TrackedFile file : getOpenFiles()) {
-            if (file.isIntact(file.getReader().getPosition())) {
-                openFileSizes.put(file.getCursor(), file.getSize());
-                intactFiles.put(file.getCursor(), file);
+        Map<Integer, Long> openSizes = measureIntactFiles();
+        RotationListing listing = RotationListing.read(path);
+        List<Generation> previous = generations;
+        var next = new ArrayList<Generation>();
+        var notices = new ArrayList<String>();
+        try (LogFile liveFile = listing.live() == null ? null : LogFile.open(listing.live())) {
+            if (liveFile != null && liveFile.isCompressed()) {
+                throw new IOException("a compressed file cannot be followed");
             }
-        }
-        RotationListing currentListing = RotationListing.read(path);
-        var nextFiles = new ArrayList<TrackedFile>();
-        try (LogFile liveFile = currentListing.live() == null ? null : LogFile.open(currentListing.live())) {
             // The resolver reads the live file several times, so a truncation in between invalidates its result.
-            ReadPosition liveEnd = liveFile == null ? ReadPosition.START : liveFile.sampleEnd();
-            KnownFileMatcher.Result matched = KnownFileMatcher.matchFiles(checkpoint, currentListing);
-            RotationListing listing = matched.listing();
-            Resolution resolution = RotationResolver.resolve(checkpoint, listing, openFileSizes);
-            openFiles(resolution, listing, intactFiles, nextFiles);
-            boolean wasTruncated = liveFile != null && liveFile.compare(liveEnd) != LogFile.Match.FULL;
-            if (!wasTruncated && listing.hasSameFiles(RotationListing.read(path))) {
-                applyResolution(resolution, listing, checkpoint, intactFiles, nextFiles);
-                knownFiles = matched.knownFiles();
+            ReadPosition liveEnd = liveFile == null ? ReadPosition.START : liveFile.sampleContent(liveFile.getSize());
+            for (Entry entry : RotationResolver.resolve(isFirstRun ? null : listCursors(), listing, openSizes)) {
+                next.add(createGeneration(entry, listing, openSizes.containsKey(entry.previousIndex()), notices));
+            }
+            if ((liveFile == null || liveFile.isIntact(liveEnd)) && listing.hasSameFiles(RotationListing.read(path))) {
+                generations = next;
+                needsResolution = false;
             }
         } catch (NoSuchFileException e) {
             return false;
         } finally {
-            nextFiles.removeAll(getOpenFiles());
-            closeAll(nextFiles);
+            closeUnusedFiles(needsResolution ? next : previous, generations);
         }
         if (!needsResolution) {
-            pipeline.commit(createCheckpoint());
+            isFirstRun = false;
+            lastUnreadLiveStatus = null;
+            notices.forEach(settings::reportNotice);
+            sender.saveCursors(listCursors());
         }
         return !needsResolution;
     }
 
-    /** Adds the files to read to {@code nextFiles}, oldest first. */
-    private void openFiles(
-            Resolution resolution,
-            RotationListing listing,
-            Map<Cursor, TrackedFile> intactFiles,
-            List<TrackedFile> nextFiles)
-            throws IOException {
-        boolean isLiveClaimed = false;
-        for (Claim claim : resolution.claims()) {
-            Cursor cursor = claim.cursor();
-            TrackedFile open = intactFiles.get(cursor);
-            FileStatus status = claim.file();
-            isLiveClaimed |= status != null && status.equals(listing.live());
-            if (status != null && (claim.kind() == Kind.COPY || (claim.kind() == Kind.SAME_FILE && open == null))) {
-                nextFiles.add(TrackedFile.open(status, cursor.startedNs(), cursor.position()));
-            } else if (open != null
-                    && (claim.kind() == Kind.SAME_FILE || isUnlistedFileActive(open, resolution, listing))) {
-                nextFiles.add(open);
+    private Map<Integer, Long> measureIntactFiles() throws IOException {
+        var sizes = new HashMap<Integer, Long>();
+        for (int index = 0; index < generations.size(); index++) {
+            OpenFile file = generations.get(index).openFile;
+            if (file != null && file.getContent().isIntact(file.getPosition())) {
+                sizes.put(
+                        index,
+                        file.getContent().isCompressed()
+                                ? FileCursor.UNKNOWN_SIZE
+                                : file.getContent().getSize());
             }
         }
-        for (FileStatus status : resolution.newFiles()) {
-            nextFiles.add(TrackedFile.open(status, status.modifiedNs(), positionFinder.findShippedPosition(status)));
-        }
-        if (listing.live() != null && !isLiveClaimed) {
-            nextFiles.add(TrackedFile.open(listing.live(), listing.live().modifiedNs(), ReadPosition.START));
-        }
+        return sizes;
     }
 
-    /** A deleted file, or one that was moved to another directory, is read until it has been idle as a rotated file. */
-    private boolean isUnlistedFileActive(TrackedFile file, Resolution resolution, RotationListing listing)
+    private Generation createGeneration(Entry entry, RotationListing listing, boolean isIntact, List<String> notices)
             throws IOException {
-        boolean isAtPath = listing.live() != null
-                && listing.live().inode() == file.getStatus().inode();
-        // A file without a fingerprint cannot claim its archive, which is then among the new files.
-        boolean isArchived =
-                !file.hasConsumedContent() && !resolution.newFiles().isEmpty();
-        return !isAtPath && !isArchived && !isDrained(file);
-    }
-
-    private boolean isDrained(TrackedFile file) throws IOException {
-        return !file.equals(live) && file.isIdleFor(rotationWait) && file.getUnconsumedSize() <= 0;
-    }
-
-    private void applyResolution(
-            Resolution resolution,
-            RotationListing listing,
-            FollowCheckpoint checkpoint,
-            Map<Cursor, TrackedFile> intactFiles,
-            List<TrackedFile> nextFiles)
-            throws IOException {
-        for (Claim claim : resolution.claims()) {
-            TrackedFile open = intactFiles.get(claim.cursor());
-            ReadPosition position = claim.cursor().position();
-            if (claim.file() != null && claim.kind() == Kind.REDUNDANT_COPY) {
-                raiseHorizon(claim.file());
-            } else if (claim.file() != null && claim.kind() == Kind.SAME_FILE && open != null) {
-                open.setStatus(claim.file());
-            } else if (claim.file() == null
-                    && open == null
-                    && position.hasContent()
-                    && claim.cursor().equals(checkpoint.live())) {
-                noticeListener.accept(path + " was truncated or replaced, and no rotated file has its content;"
-                        + " any lines after line " + position.lineCount() + " are lost");
+        FileCursor cursor = entry.cursor();
+        FileStatus file = entry.file();
+        Generation previous = entry.previousIndex() < 0 ? null : generations.get(entry.previousIndex());
+        boolean isLive = cursor.kind() == Kind.LIVE;
+        boolean wasLive = previous != null && previous.cursor.kind() == Kind.LIVE;
+        if (previous != null && previous.openFile != null && isIntact && previous.isOpenAs(listing.live()) == isLive) {
+            if (wasLive && !isLive) {
+                previous.openFile.resetIdleTime();
             }
+            return new Generation(cursor, file, previous.openFile);
+        } else if (file == null) {
+            if (wasLive) {
+                notices.add(path + " was truncated or replaced, and no rotated file has its content;"
+                        + " any lines after line " + cursor.position().lineCount() + " are lost");
+            }
+            return new Generation(cursor, null, null);
         }
-        List<TrackedFile> unusedFiles = getOpenFiles();
-        TrackedFile previousLive = live;
-        live = nextFiles.stream()
-                .filter(file -> file.getStatus().equals(listing.live()))
-                .findFirst()
-                .orElse(null);
-        rotated = new ArrayList<>(nextFiles);
-        rotated.remove(live);
-        if (previousLive != null && !previousLive.equals(live)) {
-            previousLive.resetIdleTime();
+        if (cursor.kind() == Kind.EXCLUDED
+                && previous == null
+                && !isFirstRun
+                && cursor.position().hasContent()) {
+            notices.add(file.path() + " is left out, as it is older than the followed files; ship it without --follow");
+        } else if (cursor.kind() == Kind.EXCLUDED
+                && previous != null
+                && !cursor.isComplete()
+                && file.size() > previous.cursor.fileSize()) {
+            ReadPosition shipped = positionFinder.findShippedPosition(file);
+            cursor = shipped.hasContent() ? FileCursor.create(Kind.ROTATED, file, file.size(), false, shipped) : cursor;
+        } else if (cursor.isUnread() && previous == null && file.size() > 0 && (!isLive || isFirstRun)) {
+            cursor = cursor.withPosition(findStartPosition(file, isLive));
         }
-        while (rotated.size() > MAX_ROTATED_FILE_COUNT && isDrained(rotated.get(0))) {
-            raiseHorizon(rotated.remove(0).getStatus());
-        }
-        unusedFiles.removeAll(getOpenFiles());
-        closeAll(unusedFiles);
-        if (live != null && live.isGzip()) {
-            throw new IOException("a gzip file cannot be followed");
-        }
-        lastEmptyLiveStatus = null;
-        undecidedFiles = resolution.undecidedFiles();
-        pendingCopyTimes =
-                resolution.pendingCopies().stream().map(FileStatus::modifiedNs).toList();
-        recovered = null;
-        needsResolution = false;
+        boolean needsOpening = isLive || cursor.hasRemainingContent();
+        return new Generation(
+                cursor, file, needsOpening ? new OpenFile(file, cursor.position(), settings.format()) : null);
     }
 
-    private void raiseHorizon(FileStatus finishedFile) {
-        horizonNs = Math.max(horizonNs, finishedFile.modifiedNs());
-    }
-
-    private FollowCheckpoint createCheckpoint() {
-        return new FollowCheckpoint(
-                origin,
-                horizonNs,
-                !undecidedFiles.isEmpty(),
-                pendingCopyTimes,
-                knownFiles,
-                rotated.stream().map(TrackedFile::getCursor).toList(),
-                live == null ? null : live.getCursor());
-    }
-
-    private List<TrackedFile> getOpenFiles() {
-        var files = new ArrayList<>(rotated);
-        if (live != null) {
-            files.add(live);
+    /** With {@link ShipSettings#startsAtEnd}, the skipped lines are read for their number and their header. */
+    private ReadPosition findStartPosition(FileStatus status, boolean isLive) throws IOException {
+        ReadPosition shipped = positionFinder.findShippedPosition(status);
+        if (!isLive || !settings.startsAtEnd()) {
+            return shipped;
         }
-        return files;
+        try (LogFile file = LogFile.open(status)) {
+            LineReader reader = file.createReader(shipped, settings.format());
+            while (reader.getPosition().offset() < status.size() && reader.readChunk()) {
+                reader.consumeBatches(false, batch -> {});
+            }
+            return reader.getPosition();
+        }
     }
 
-    private static void closeAll(List<TrackedFile> files) throws IOException {
-        for (TrackedFile file : files) {
-            file.close();
+    private @Nullable Generation getLiveGeneration() {
+        Generation last = generations.isEmpty() ? null : generations.get(generations.size() - 1);
+        return last != null && last.cursor.kind() == Kind.LIVE ? last : null;
+    }
+
+    private List<FileCursor> listCursors() {
+        var cursors = new ArrayList<FileCursor>();
+        generations.forEach(generation -> cursors.add(generation.getCursor()));
+        return cursors;
+    }
+
+    private static String getName(Generation generation, OpenFile file) {
+        return Objects.requireNonNullElse(
+                        generation.listedFile, file.getContent().getStatus())
+                .path()
+                .toString();
+    }
+
+    private static List<OpenFile> listOpenFiles(List<Generation> generations) {
+        return generations.stream()
+                .map(generation -> generation.openFile)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static void closeUnusedFiles(List<Generation> candidates, List<Generation> used) throws IOException {
+        List<OpenFile> usedFiles = listOpenFiles(used);
+        for (OpenFile file : listOpenFiles(candidates)) {
+            if (!usedFiles.contains(file)) {
+                file.close();
+            }
         }
     }
 }

@@ -1,54 +1,132 @@
 package io.edgetopk.client.ship;
 
+import com.github.luben.zstd.ZstdInputStream;
+import io.edgetopk.records.BinaryFormats;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
-import java.util.HexFormat;
-import java.util.Map;
-import java.util.zip.GZIPInputStream;
+import java.io.UncheckedIOException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.CloseShieldInputStream;
+import org.jspecify.annotations.Nullable;
 
-/** Decompresses gzip, and refuses other binary input, parts of which would otherwise be counted as keys for good. */
-final class InputDecoder {
-    static final int MAGIC_LENGTH = 4;
+/**
+ * Decompresses gzip and zstd, and passes other input through. Plain text may follow gzip members, as after {@code cat
+ * access.log.1.gz access.log}; the JDK's decoder would drop it silently. Closing does not close the input.
+ */
+final class InputDecoder extends BulkInputStream {
+    static final String GZIP = "gzip";
 
-    private static final int GZIP_BUFFER_SIZE = 1 << 16;
-    private static final Map<String, String> UNSUPPORTED_FORMATS =
-            Map.of("fffe", "UTF-16", "feff", "UTF-16", "28b52ffd", "zstd", "fd377a58", "xz", "504b0304", "zip");
+    private static final String ZSTD = "zstd";
+    private static final int MAGIC_LENGTH = 4;
+    private static final int BUFFER_SIZE = 1 << 16;
 
-    private InputDecoder() {}
+    private final BufferedInputStream input;
 
-    static boolean isGzip(byte[] magic) {
-        return HexFormat.of().formatHex(magic).startsWith("1f8b");
+    /** Null at the start and after each gzip member. */
+    private @Nullable InputStream part;
+
+    private @Nullable String compression;
+    private boolean isAfterMember;
+    private @Nullable InvalidContentException failure;
+
+    InputDecoder(InputStream rawInput) {
+        input = new BufferedInputStream(new UncheckedInput(rawInput), BUFFER_SIZE);
     }
 
-    /** Returns the decompressed content of {@code input}. */
-    static InputStream decode(InputStream input) throws IOException {
-        PushbackInputStream content = createPeekableStream(input);
-        if (isGzip(peekMagic(content))) {
-            content = createPeekableStream(new GZIPInputStream(content, GZIP_BUFFER_SIZE));
-        }
-        String magic = HexFormat.of().formatHex(peekMagic(content));
-        for (Map.Entry<String, String> format : UNSUPPORTED_FORMATS.entrySet()) {
-            if (magic.startsWith(format.getKey())) {
-                throw new IOException("the content is " + format.getValue() + "; convert it to plain UTF-8 or gzip");
-            }
-        }
-        return content;
-    }
-
-    private static PushbackInputStream createPeekableStream(InputStream input) {
-        return new PushbackInputStream(input, MAGIC_LENGTH) {
-            /** GZIPInputStream silently omits further members if this returns 0, as it does on an empty pipe. */
-            @Override
-            public int available() {
-                return 1;
-            }
-        };
-    }
-
-    private static byte[] peekMagic(PushbackInputStream input) throws IOException {
+    /** Returns {@code gzip} or {@code zstd} if {@code input} starts like that format, and otherwise null. */
+    static @Nullable String readCompression(InputStream input) throws IOException {
         byte[] magic = input.readNBytes(MAGIC_LENGTH);
-        input.unread(magic);
-        return magic;
+        String name = BinaryFormats.findName(magic, 0, magic.length);
+        return GZIP.equals(name) || ZSTD.equals(name) ? name : null;
+    }
+
+    /** Refuses decoded content that starts with {@code head[0..length)}, if parts of it would be misread as keys. */
+    static void checkIsText(byte[] head, int length) throws InvalidContentException {
+        String name = BinaryFormats.findName(head, 0, length);
+        if (name != null) {
+            throw new InvalidContentException(
+                    "the content is " + name + "; convert it to UTF-8 text, which may be gzip or zstd");
+        }
+    }
+
+    /** @throws InvalidContentException if the compressed data is corrupt or incomplete, also in every later call */
+    @Override
+    public int read(byte[] target, int start, int length) throws IOException {
+        if (failure != null) {
+            throw failure;
+        }
+        try {
+            while (true) {
+                part = part == null ? openPart() : part;
+                int count = part.read(target, start, length);
+                if (count >= 0 || !GZIP.equals(compression)) {
+                    return count;
+                }
+                close();
+                skipPadding();
+                isAfterMember = true;
+            }
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getCause());
+        } catch (IOException e) {
+            failure = e instanceof InvalidContentException invalid
+                    ? invalid
+                    : new InvalidContentException("the " + compression + " data is incomplete or corrupt");
+            throw failure;
+        }
+    }
+
+    /** Releases the decompressor's native memory. */
+    @Override
+    public void close() throws IOException {
+        if (part != null && compression != null) {
+            part.close();
+        }
+        part = null;
+    }
+
+    private InputStream openPart() throws IOException {
+        input.mark(MAGIC_LENGTH);
+        compression = readCompression(input);
+        input.reset();
+        if (compression == null) {
+            if (isAfterMember) {
+                input.mark(BinaryFormats.HEAD_LENGTH);
+                byte[] head = input.readNBytes(BinaryFormats.HEAD_LENGTH);
+                input.reset();
+                checkIsText(head, head.length);
+            }
+            return input;
+        }
+        var shieldedInput = CloseShieldInputStream.wrap(input);
+        return compression.equals(GZIP)
+                ? new GzipCompressorInputStream(shieldedInput)
+                : new ZstdInputStream(shieldedInput);
+    }
+
+    private void skipPadding() throws IOException {
+        do {
+            input.mark(1);
+        } while (input.read() == 0);
+        input.reset();
+    }
+
+    /** Keeps a failure of the input apart from the decompressors' exceptions, which have the same type. */
+    private static final class UncheckedInput extends BulkInputStream {
+        private final InputStream input;
+
+        UncheckedInput(InputStream input) {
+            this.input = input;
+        }
+
+        @Override
+        public int read(byte[] target, int start, int length) {
+            try {
+                return input.read(target, start, length);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 }

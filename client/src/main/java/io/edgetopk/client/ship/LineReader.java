@@ -1,156 +1,185 @@
 package io.edgetopk.client.ship;
 
-import io.edgetopk.client.format.ByteArrays;
+import io.edgetopk.records.ByteArrays;
+import io.edgetopk.records.InputChecks;
+import io.edgetopk.records.LogFormat;
+import io.edgetopk.records.Rejection;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.zip.CRC32C;
-import java.util.zip.Checksum;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Splits a stream into lines, one chunk at a time. The stream may grow after it has reported its end. Empty lines,
- * leading NULs and a leading byte-order mark are skipped.
- */
+/** Cuts an input into batches of whole lines, which it does not parse. The input may grow after it has ended. */
 final class LineReader {
-    static final int MAX_LINE_LENGTH = 1 << 20;
+    /** Amortizes the syncs and the round trip of a batch, which is the only one in flight. */
+    static final int MAX_BATCH_SIZE = 4 << 20;
 
-    /** Room for the longest line with CRLF. */
-    private static final int BUFFER_SIZE = MAX_LINE_LENGTH + 2;
+    private static final int INITIAL_BUFFER_SIZE = 1 << 16;
 
-    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-
-    private final InputStream input;
-    private final Checksum checksum;
+    private final Input input;
+    private final LogFormat format;
     private byte[] buffer = {};
-    private int bufferLength;
+    private int start;
+    private int end;
     private ReadPosition position;
+    private boolean isLastLineRejected;
 
-    /** Whether the rest of the last consumed line is of no interest, as the line is rejected or reported already. */
-    private boolean isRestIgnorable;
+    interface Input {
+        /** Reads as {@link java.io.InputStream#read(byte[], int, int)} does. */
+        int read(byte[] target, int start, int length) throws IOException;
 
-    interface LineHandler {
-        /** Takes a line without its terminator. One longer than {@link #MAX_LINE_LENGTH} may be cut short after that. */
-        void handleLine(byte[] bytes, int start, int end, long lineNumber);
+        default boolean wouldBlock() {
+            return false;
+        }
+    }
+
+    /**
+     * The lines in {@code bytes[start..end)}, which are valid until the next read. The range is empty if there is
+     * nothing to send for the step to {@code endPosition}.
+     *
+     * @param format includes the header that applies to the first line
+     * @param problem why the last line before {@code endPosition} is rejected or cut short, if the range is empty
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Batch(
+            byte[] bytes,
+            int start,
+            int end,
+            LogFormat format,
+            ReadPosition startPosition,
+            ReadPosition endPosition,
+            @Nullable String problem) {
+        int getSize() {
+            return end - start;
+        }
+
+        int getLineCount() {
+            return (int) (endPosition.lineCount() - startPosition.lineCount());
+        }
     }
 
     /** {@code input} starts at {@code position}. */
-    LineReader(InputStream input, ReadPosition position) {
-        this(input, position, new CRC32C());
-    }
-
-    /** The reader adds each byte that it consumes to {@code checksum}. */
-    LineReader(InputStream input, ReadPosition position, Checksum checksum) {
+    LineReader(Input input, ReadPosition position, LogFormat format) {
         this.input = input;
-        this.checksum = checksum;
         this.position = position;
+        this.format = format;
     }
 
-    /** Returns the position after the consumed lines. */
+    /** Returns the position after the consumed batches. */
     ReadPosition getPosition() {
         return position;
     }
 
     /** Returns the position after the buffer, which can end in a partial line. */
     ReadPosition getBufferEnd() {
-        return position.advance(buffer, bufferLength, position.lineCount());
-    }
-
-    long getChecksum() {
-        return checksum.getValue();
-    }
-
-    /** Returns whether the buffer continues a line that was consumed as final, before it had a line feed. */
-    boolean continuesFinalLine() {
-        return position.endsInsideLine()
-                && !isRestIgnorable
-                && bufferLength > 0
-                && buffer[0] != '\r'
-                && buffer[0] != '\n';
-    }
-
-    boolean hasPartialLine() {
-        return bufferLength > 0;
-    }
-
-    /** Reads a chunk, which {@link #consumeLines} must process next. Returns false at the end of the stream. */
-    boolean readChunk() throws IOException {
-        if (buffer.length == 0) {
-            buffer = new byte[BUFFER_SIZE];
-        }
-        while (true) {
-            int count = input.read(buffer, bufferLength, buffer.length - bufferLength);
-            if (count < 0) {
-                return false;
-            }
-            bufferLength += count;
-            if (!position.hasContent()) {
-                skipLeadingNuls();
-            }
-            if (bufferLength > 0) {
-                return true;
-            }
-        }
+        return position.advance(buffer, start, end);
     }
 
     /**
-     * Passes the complete lines of the buffer to {@code handler}.
+     * Reads up to one batch into the buffer. Returns false at the end of the input.
+     *
+     * @throws InvalidContentException if the input is binary or corrupt, after the content before a corruption
+     */
+    boolean readChunk() throws IOException {
+        System.arraycopy(buffer, start, buffer, 0, end - start);
+        end -= start;
+        start = 0;
+        int previousEnd = end;
+        while (end < MAX_BATCH_SIZE && (end == previousEnd || !input.wouldBlock())) {
+            if (end == buffer.length) {
+                buffer = Arrays.copyOf(buffer, Math.max(INITIAL_BUFFER_SIZE, 2 * end));
+            }
+            int count;
+            try {
+                count = input.read(buffer, end, buffer.length - end);
+            } catch (InvalidContentException e) {
+                if (end == previousEnd) {
+                    throw e;
+                }
+                count = -1; // The next call gets the exception again.
+            }
+            if (count < 0) {
+                break;
+            }
+            end += count;
+            skipLeadingNuls();
+        }
+        if (!position.hasContent()) {
+            InputDecoder.checkIsText(buffer, end);
+            if (!format.parameters().containsKey("format")) {
+                InputChecks.checkIsKeys(buffer, 0, end);
+            }
+        }
+        return end > previousEnd;
+    }
+
+    /**
+     * Returns the next lines of the buffer without consuming them, or null if it has no complete line.
      *
      * @param isFinal whether a last line without a line feed is complete
      */
-    void consumeLines(boolean isFinal, LineHandler handler) {
-        boolean isDiscarding = position.endsInsideLine();
-        long lineCount = position.lineCount();
-        int start = 0;
-        while (start < bufferLength) {
-            int end = ByteArrays.find(buffer, start, bufferLength, '\n');
-            if (end == bufferLength) {
-                isRestIgnorable = isDiscarding || isInvalidPartialLine(start, end);
-                if (!isFinal && !isRestIgnorable) {
-                    break;
-                }
-            }
-            if (!isDiscarding) {
-                handleLine(start, end, ++lineCount, handler);
-            }
-            isDiscarding = false;
-            start = Math.min(end + 1, bufferLength);
+    @Nullable
+    Batch peekBatch(int maxSize, boolean isFinal) {
+        if (start == end) {
+            return null;
+        } else if (position.endsInsideLine()) {
+            boolean isKnown = isLastLineRejected || buffer[start] == '\r' || buffer[start] == '\n';
+            return createSkippedBatch(
+                    Math.min(ByteArrays.find(buffer, start, end, '\n') + 1, end),
+                    0,
+                    isKnown ? null : "the line was shipped before it was complete; its rest is ignored");
         }
-        position = position.advance(buffer, start, lineCount);
-        removeBytes(start);
+        int limit = Math.min(end, start + maxSize);
+        int linesEnd = isFinal && limit == end ? end : ByteArrays.findLast(buffer, start, limit, '\n') + 1;
+        if (linesEnd > start) {
+            int lineCount = ByteArrays.count(buffer, start, linesEnd - 1, '\n') + 1;
+            LogFormat startFormat =
+                    position.header() != null && format.acceptsHeader() ? format.withHeader(position.header()) : format;
+            String header = startFormat.advance(buffer, start, linesEnd).header();
+            ReadPosition endPosition = position.advance(buffer, start, linesEnd).addLines(lineCount, header);
+            return new Batch(buffer, start, linesEnd, startFormat, position, endPosition, null);
+        } else if (ByteArrays.find(buffer, start, limit, '\r') < limit - 1) {
+            // A file with CR line ends would never get a line feed.
+            return createSkippedBatch(limit, 1, Rejection.LINE_HAS_CARRIAGE_RETURN.getDescription());
+        } else if (limit - start == maxSize) {
+            String proxyCause = "the line is longer than the requests that a proxy before the site accepts";
+            return createSkippedBatch(
+                    limit, 1, maxSize == MAX_BATCH_SIZE ? Rejection.LINE_TOO_LONG.getDescription() : proxyCause);
+        }
+        return null;
     }
 
-    /** Consumes the whole buffer without counting its lines. */
-    void skipBuffer() {
-        position = getBufferEnd();
-        removeBytes(bufferLength);
+    void consumeBatch(Batch batch) {
+        start += (int) (batch.endPosition().offset() - position.offset());
+        position = batch.endPosition();
+        isLastLineRejected = batch.getSize() == 0 && (batch.problem() != null || isLastLineRejected);
     }
 
-    /** Such a line is passed on at once, because a file with CR line ends never gets a line feed. */
-    private boolean isInvalidPartialLine(int start, int end) {
-        return end - start == buffer.length || ByteArrays.find(buffer, start, end, '\r') < end - 1;
-    }
-
-    private void handleLine(int start, int end, long lineNumber, LineHandler handler) {
-        boolean hasByteOrderMark = lineNumber == 1 && ByteArrays.startsWith(buffer, start, end, BYTE_ORDER_MARK);
-        boolean isTooLong = end - start == buffer.length;
-        int textStart = hasByteOrderMark && !isTooLong ? start + BYTE_ORDER_MARK.length : start;
-        int textEnd = end > textStart && buffer[end - 1] == '\r' ? end - 1 : end;
-        if (textEnd > textStart) {
-            handler.handleLine(buffer, textStart, textEnd, lineNumber);
+    /** Passes the complete lines of the buffer to {@code handler}, and consumes them. */
+    void consumeBatches(boolean isFinal, Consumer<Batch> handler) {
+        for (Batch batch = peekBatch(MAX_BATCH_SIZE, isFinal);
+                batch != null;
+                batch = peekBatch(MAX_BATCH_SIZE, isFinal)) {
+            handler.accept(batch);
+            consumeBatch(batch);
         }
     }
 
+    private Batch createSkippedBatch(int skippedEnd, int lineCount, @Nullable String problem) {
+        ReadPosition endPosition = position.advance(buffer, start, skippedEnd).addLines(lineCount, position.header());
+        return new Batch(buffer, start, start, format, position, endPosition, problem);
+    }
+
+    /** A writer without {@code O_APPEND} leaves them after a truncation. */
     private void skipLeadingNuls() {
         int count = 0;
-        while (count < bufferLength && buffer[count] == 0) {
+        while (!position.hasContent() && count < end && buffer[count] == 0) {
             count++;
         }
-        position = position.skipLeadingNuls(count);
-        removeBytes(count);
-    }
-
-    private void removeBytes(int count) {
-        checksum.update(buffer, 0, count);
-        bufferLength -= count;
-        System.arraycopy(buffer, count, buffer, 0, bufferLength);
+        if (count > 0) {
+            position = position.advance(buffer, 0, count);
+            end -= count;
+            System.arraycopy(buffer, count, buffer, 0, end);
+        }
     }
 }

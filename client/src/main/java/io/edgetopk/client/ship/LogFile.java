@@ -2,6 +2,7 @@ package io.edgetopk.client.ship;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.edgetopk.records.LogFormat;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,14 +11,13 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
-import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
-/** An open plain or gzip file. It stays readable after it is renamed or deleted. */
+/** An open plain or compressed file. It stays readable after it is renamed or deleted. */
 final class LogFile implements Closeable {
+    /** How much of an archive is decompressed to identify it. */
+    static final int SAMPLE_SIZE = 1 << 16;
+
     /** How the content compares with a part of it that was read earlier. */
     enum Match {
         /** The fingerprint is present. */
@@ -27,15 +27,16 @@ final class LogFile implements Closeable {
         NONE
     }
 
-    private static final int VERIFICATION_BUFFER_SIZE = 1 << 16;
-
+    private final FileStatus status;
     private final FileChannel channel;
-    private final boolean isGzip;
+    private final @Nullable String compression;
+    private InputStream readerInput = InputStream.nullInputStream();
     private volatile long lastReadOffset;
 
-    private LogFile(FileChannel channel) throws IOException {
+    private LogFile(FileStatus status, FileChannel channel) throws IOException {
+        this.status = status;
         this.channel = channel;
-        this.isGzip = InputDecoder.isGzip(new ChannelInput(0).readNBytes(InputDecoder.MAGIC_LENGTH));
+        this.compression = InputDecoder.readCompression(new ChannelInput(0));
     }
 
     /**
@@ -49,7 +50,7 @@ final class LogFile implements Closeable {
             if (!status.isCurrent()) {
                 throw new NoSuchFileException(status.path().toString());
             }
-            return new LogFile(channel);
+            return new LogFile(status, channel);
         } catch (IOException e) {
             channel.close();
             throw e;
@@ -63,41 +64,31 @@ final class LogFile implements Closeable {
         }
     }
 
-    boolean isGzip() {
-        return isGzip;
+    /** Returns the metadata from when the file was opened. */
+    FileStatus getStatus() {
+        return status;
+    }
+
+    boolean isCompressed() {
+        return compression != null;
     }
 
     long getSize() throws IOException {
         return channel.size();
     }
 
-    /** A gzip file ends with the size of its content, modulo 2^32. */
-    boolean isArchiveOfSize(long size) throws IOException {
-        return isGzip && readTrailerSize() == (int) size;
-    }
-
-    int readTrailerSize() throws IOException {
-        return readIntBeforeEnd(Integer.BYTES);
-    }
-
-    /** Returns the CRC-32 of the content of a gzip file. */
-    int readTrailerChecksum() throws IOException {
-        return readIntBeforeEnd(2 * Integer.BYTES);
-    }
-
-    /** Returns the CRC-32 of the content in {@code [start, end)}, or of the part before its end or a corruption. */
-    int computeChecksum(long start, long end) throws IOException {
-        var checksum = new CRC32();
-        try {
-            InputStream content = new CheckedInputStream(openContent(start), checksum);
-            byte[] buffer = new byte[(int) Math.min(end - start, VERIFICATION_BUFFER_SIZE)];
-            for (long offset = start; offset < end; offset += buffer.length) {
-                content.readNBytes(buffer, 0, (int) Math.min(end - offset, buffer.length));
-            }
-        } catch (EOFException | ZipException e) {
-            // The follower reports a corrupt archive if it has to read it.
+    /** Returns the size of a gzip file's last member modulo 2^32, or {@link FileCursor#UNKNOWN_SIZE} for other files. */
+    long readTrailerSize() throws IOException {
+        if (!InputDecoder.GZIP.equals(compression)) {
+            return FileCursor.UNKNOWN_SIZE;
         }
-        return (int) checksum.getValue();
+        ByteBuffer value = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        channel.read(value, Math.max(0, getSize() - Integer.BYTES));
+        return Integer.toUnsignedLong(value.getInt(0));
+    }
+
+    boolean isGzipOfSize(long contentSize) throws IOException {
+        return readTrailerSize() == Integer.toUnsignedLong((int) contentSize);
     }
 
     /** Returns the offset in the raw file at which the latest read ended. Thread-safe. */
@@ -105,43 +96,48 @@ final class LogFile implements Closeable {
         return lastReadOffset;
     }
 
-    LineReader createReader(ReadPosition position) throws IOException {
-        InputStream input = position.hasContent() ? openContent(position.offset()) : decodeFromStart();
-        return new LineReader(input, position.hasContent() ? position : ReadPosition.START);
+    /** Returns a reader from {@code position}, which replaces the previous reader. An archive is decompressed so far. */
+    LineReader createReader(ReadPosition position, LogFormat format) throws IOException {
+        ReadPosition start = position.hasContent() ? position : ReadPosition.START;
+        readerInput.close();
+        readerInput = openContent(start.offset());
+        return new LineReader(readerInput::read, start, format);
     }
 
-    /** Reads the content before {@code position}, and returns null unless its CRC32C is {@code expectedChecksum}. */
-    @Nullable
-    LineReader createVerifiedReader(ReadPosition position, long expectedChecksum) throws IOException {
-        InputStream content = decodeFromStart();
-        var checksum = new CRC32C();
-        var prefix = new CheckedInputStream(content, checksum);
-        byte[] buffer = new byte[VERIFICATION_BUFFER_SIZE];
-        for (long remaining = position.offset(); remaining > 0; ) {
-            int count = prefix.read(buffer, 0, (int) Math.min(remaining, buffer.length));
-            if (count < 0) {
-                return null;
-            }
-            remaining -= count;
-        }
-        return checksum.getValue() == expectedChecksum ? new LineReader(content, position, checksum) : null;
+    /** Returns whether the CRC32C of the content before {@code position} is that of {@code position}. */
+    boolean hasChecksumOf(ReadPosition position) throws IOException {
+        ReadPosition actual = scanContent(position.offset(), Integer.MAX_VALUE);
+        return actual.offset() == position.offset() && actual.checksum() == position.checksum();
     }
 
-    /** Returns the {@link ReadPosition#head} of the whole file. */
+    /** Returns the {@link ReadPosition#head} of the whole file, or of the part before a corruption. */
     String readHead() throws IOException {
-        LineReader reader = createReader(ReadPosition.START);
-        while (reader.getPosition().head().length() < ReadPosition.FINGERPRINT_LENGTH && reader.readChunk()) {
-            reader.skipBuffer();
+        return scanContent(Long.MAX_VALUE, ReadPosition.FINGERPRINT_LENGTH).head();
+    }
+
+    /** Returns a position with the fingerprint at {@code offset}, or at the end of an archive that is shorter. */
+    ReadPosition readPosition(long offset) throws IOException {
+        ReadPosition start = scanContent(offset, isCompressed() ? Integer.MAX_VALUE : ReadPosition.FINGERPRINT_LENGTH);
+        if (isCompressed() || !start.hasContent()) {
+            return start;
         }
-        return reader.getPosition().head();
+        ReadPosition end = sampleContent(offset);
+        return new ReadPosition(end.offset(), 0, start.headOffset(), start.head(), end.tail(), 0, null);
+    }
+
+    /** Returns a position whose fingerprint is a plain file's bytes before {@code offset}, to detect a truncation. */
+    ReadPosition sampleContent(long offset) throws IOException {
+        long start = Math.max(0, offset - ReadPosition.FINGERPRINT_LENGTH);
+        String text = readText(start, (int) (offset - start));
+        return new ReadPosition(start + text.length(), 0, start, text, text, 0, null);
     }
 
     /** Returns whether the file still has the content before {@code position}. Nothing rewrites an archive. */
     boolean isIntact(ReadPosition position) throws IOException {
-        return isGzip || compare(position) == Match.FULL;
+        return isCompressed() || compare(position) == Match.FULL;
     }
 
-    /** Compares the first bytes only, which takes no time even in a gzip file. */
+    /** Compares the first bytes only, which takes no time even in an archive. */
     Match compareHead(ReadPosition position) throws IOException {
         String head = readText(position.headOffset(), position.head().length());
         if (head.equals(position.head())) {
@@ -164,25 +160,10 @@ final class LogFile implements Closeable {
 
     /** Returns whether this file is not empty, and {@code other} has the fingerprint of all of it. */
     boolean isPrefixOf(LogFile other) throws IOException {
-        try {
-            LineReader reader = createReader(ReadPosition.START);
-            while (reader.readChunk()) {
-                reader.skipBuffer();
-                if (other.compare(reader.getPosition()) != Match.FULL) {
-                    return false;
-                }
-            }
-            return reader.getPosition().hasContent();
-        } catch (EOFException | ZipException e) {
-            return false;
-        }
-    }
-
-    /** Returns a position whose fingerprint is a plain file's last bytes, to detect a later truncation. */
-    ReadPosition sampleEnd() throws IOException {
-        long start = Math.max(0, getSize() - ReadPosition.FINGERPRINT_LENGTH);
-        String text = readText(start, ReadPosition.FINGERPRINT_LENGTH);
-        return new ReadPosition(start + text.length(), 0, start, text, text);
+        ReadPosition sample = readPosition(isCompressed() ? SAMPLE_SIZE : getSize());
+        return sample.hasContent()
+                && other.compare(sample) == Match.FULL
+                && (!isCompressed() || other.compare(readPosition(Long.MAX_VALUE)) == Match.FULL);
     }
 
     /** Flushes what other processes have written, so that a power loss cannot leave a position beyond the file. */
@@ -192,49 +173,57 @@ final class LogFile implements Closeable {
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        try (channel) {
+            readerInput.close();
+        }
     }
 
-    private int readIntBeforeEnd(int distance) throws IOException {
-        ByteBuffer value = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        channel.read(value, Math.max(0, getSize() - distance));
-        return value.getInt(0);
+    /** Reads from the start until {@code endOffset}, a head of {@code headLength} bytes, the end or a corruption. */
+    private ReadPosition scanContent(long endOffset, int headLength) throws IOException {
+        ReadPosition position = ReadPosition.START;
+        byte[] buffer = new byte[SAMPLE_SIZE];
+        try (InputStream content = openContent(0)) {
+            while (position.offset() < endOffset && position.head().length() < headLength) {
+                int count = content.read(buffer, 0, (int) Math.min(buffer.length, endOffset - position.offset()));
+                if (count < 0) {
+                    break;
+                }
+                position = position.advance(buffer, 0, count);
+            }
+        } catch (InvalidContentException e) {
+            // The corruption is reported if the lines have to be shipped.
+        }
+        return position;
     }
 
     /** Returns fewer than {@code length} characters if the content ends, or is corrupt, before that. */
     private String readText(long offset, int length) throws IOException {
-        try {
-            return new String(openContent(offset).readNBytes(length), ISO_8859_1);
-        } catch (EOFException | ZipException e) {
+        try (InputStream content = openContent(offset)) {
+            return new String(content.readNBytes(length), ISO_8859_1);
+        } catch (InvalidContentException e) {
             return "";
         }
     }
 
     private InputStream openContent(long offset) throws IOException {
-        if (!isGzip) {
+        if (!isCompressed()) {
             return new ChannelInput(offset);
         }
-        InputStream content = decodeFromStart();
-        content.skipNBytes(offset);
+        var content = new InputDecoder(new ChannelInput(0));
+        try {
+            content.skipNBytes(offset);
+        } catch (EOFException | InvalidContentException e) {
+            // The next read finds the same end or corruption.
+        }
         return content;
     }
 
-    private InputStream decodeFromStart() throws IOException {
-        return InputDecoder.decode(new ChannelInput(0));
-    }
-
     /** Reads at its own offset, so that several streams share the channel. */
-    private final class ChannelInput extends InputStream {
+    private final class ChannelInput extends BulkInputStream {
         private long offset;
 
         ChannelInput(long offset) {
             this.offset = offset;
-        }
-
-        @Override
-        public int read() throws IOException {
-            byte[] one = new byte[1];
-            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
         }
 
         @Override

@@ -1,60 +1,63 @@
 package io.edgetopk.client.ship;
 
+import io.edgetopk.client.ship.FileCursor.Kind;
+import io.edgetopk.client.ship.ShippedFileFinder.ShippedFile;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** Ships a stream or a file to its end, without following it. Thread-safe. */
 final class OneShotShipper {
-    static final String INCOMPLETE_GZIP = "the gzip data is incomplete";
-
-    private final PipelineFactory factory;
+    private final SenderFactory senders;
+    private final ShipSettings settings;
     private final BooleanSupplier isStopped;
 
-    OneShotShipper(PipelineFactory factory, BooleanSupplier isStopped) {
-        this.factory = factory;
+    OneShotShipper(SenderFactory senders, BooleanSupplier isStopped) {
+        this.senders = senders;
+        this.settings = senders.settings();
         this.isStopped = isStopped;
     }
 
     void shipStream(String name, InputStream input) throws IOException {
-        try (LinePipeline<ReadPosition> pipeline = factory.createPipeline(factory.createSender(name, null))) {
-            var reader = new LineReader(InputDecoder.decode(input), ReadPosition.START);
-            shipToEnd(name, reader, pipeline, null, reader::getPosition);
+        var pipe = new PipeReader(input);
+        try {
+            shipToEnd(
+                    name,
+                    new LineReader(pipe, ReadPosition.START, settings.format()),
+                    senders.createSender(name, null),
+                    null);
+        } finally {
+            pipe.stop();
         }
     }
 
-    /** Ships {@code file}, whose content starts with {@code head}. Returns the number of skipped lines. */
-    long shipFile(StateDirectory states, FileStatus status, LogFile file, String head, boolean again)
-            throws IOException {
-        String name = status.path().toString();
+    /** Returns the number of skipped lines. */
+    long shipFile(StateDirectory states, LogFile file, boolean again) throws IOException {
+        Path path = file.getStatus().path();
+        String head = file.readHead();
         try (Closeable unused = states.lockFileStates(head)) {
-            var matcher = new FileMatcher(status, file, states.listFileStates(head));
-            FileMatcher.Result match = matcher.findMatch();
+            ShippedFileFinder finder = createFinder(states, file, head);
+            ShippedFile match = finder.findMatch();
+            BatchSender sender = senders.createSender(
+                    path.toString(), match == null ? states.createFileState(head) : match.stateFile());
+            sender.recoverState();
+            ReadPosition start =
+                    match == null || again ? ReadPosition.START : match.cursor().position();
             if (match == null && !again) {
-                matcher.checkNotShorterCopy();
-            } else if (match != null && !again && !match.source().equals(status.path())) {
-                factory.reportNotice(name + " begins with the lines that were shipped as " + match.source());
+                finder.checkNotShorterCopy();
+            } else if (match != null && !again) {
+                if (!match.source().equals(path)) {
+                    settings.reportNotice(path + " begins with the lines that were shipped as " + match.source());
+                }
+                sender.reportChangedFormat();
             }
-            BatchSender<FileCheckpoint> sender =
-                    factory.createSender(name, match == null ? states.createFileState(head) : match.stateFile());
-            sender.recover();
-            LineReader reader = match == null || again ? file.createReader(ReadPosition.START) : match.reader();
-            long skippedLineCount = reader.getPosition().lineCount();
-            try (LinePipeline<FileCheckpoint> pipeline = factory.createPipeline(sender)) {
-                shipToEnd(
-                        name,
-                        reader,
-                        pipeline,
-                        file,
-                        () -> new FileCheckpoint(
-                                status.inode(), status.modifiedNs(), reader.getChecksum(), reader.getPosition()));
-            }
-            return skippedLineCount;
+            shipToEnd(path.toString(), file.createReader(start, settings.format()), sender, file);
+            return start.lineCount();
         }
     }
 
@@ -66,27 +69,34 @@ final class OneShotShipper {
                 return ReadPosition.START;
             }
             try (Closeable unused = states.lockFileStates(head)) {
-                FileMatcher.Result match = new FileMatcher(status, file, states.listFileStates(head)).findMatch();
+                ShippedFile match = createFinder(states, file, head).findMatch();
                 if (match == null) {
                     return ReadPosition.START;
                 }
-                BatchSender<FileCheckpoint> sender =
-                        factory.createSender(status.path().toString(), match.stateFile());
-                sender.recover();
-                sender.finish();
-                ReadPosition position = match.reader().getPosition();
-                factory.reportNotice(status.path() + ": skipped " + position.lineCount()
+                ReadPosition position = match.cursor().position();
+                settings.reportNotice(status.path() + ": skipped " + position.lineCount()
                         + " lines that were shipped as " + match.source());
                 return position;
             }
-        } catch (EOFException | ZipException e) {
-            return ReadPosition.START; // The follower reports the corrupt archive when it reads it.
         }
     }
 
+    /** The caller holds the lock of the states for {@code head}. */
+    private ShippedFileFinder createFinder(StateDirectory states, LogFile file, String head) throws IOException {
+        var candidates = new ArrayList<ShippedFile>();
+        for (StateFile stateFile : states.listFileStates(head)) {
+            StateFile.State state = senders.createSender(file.getStatus().path().toString(), stateFile)
+                    .recoverState();
+            if (state != null && !state.cursors().isEmpty()) {
+                candidates.add(new ShippedFile(
+                        stateFile, Path.of(state.source()), state.cursors().get(0)));
+            }
+        }
+        return new ShippedFileFinder(file, candidates);
+    }
+
     /** {@code file} is null for a stream. */
-    private <C> void shipToEnd(
-            String name, LineReader reader, LinePipeline<C> pipeline, @Nullable LogFile file, Supplier<C> checkpoint)
+    private void shipToEnd(String name, LineReader reader, BatchSender sender, @Nullable LogFile file)
             throws IOException {
         boolean hasChunk = true;
         while (hasChunk && !isStopped.getAsBoolean()) {
@@ -97,16 +107,21 @@ final class OneShotShipper {
                     throw new IOException("the file was truncated");
                 }
             } catch (IOException e) {
-                pipeline.finish();
-                String cause = e instanceof EOFException ? INCOMPLETE_GZIP : e.getMessage();
-                throw new IOException(
-                        cause + " after line " + reader.getPosition().lineCount(), e);
+                sender.finish();
+                long lineCount = reader.getPosition().lineCount();
+                throw lineCount == 0 ? e : new IOException(e.getMessage() + " after line " + lineCount);
             }
-            pipeline.parseLines(name, reader, !hasChunk);
-            if (reader.getPosition().hasContent()) {
-                pipeline.commit(checkpoint.get());
-            }
+            sender.shipLines(name, reader, !hasChunk, position -> createCursors(file, position));
         }
-        pipeline.finish();
+        if (reader.getPosition().hasContent()) {
+            sender.saveCursors(createCursors(file, reader.getPosition())); // The name or the inode can have changed.
+        }
+        sender.finish();
+    }
+
+    private static List<FileCursor> createCursors(@Nullable LogFile file, ReadPosition position) {
+        return file == null
+                ? List.of()
+                : List.of(FileCursor.create(Kind.ROTATED, file.getStatus(), FileCursor.UNKNOWN_SIZE, false, position));
     }
 }

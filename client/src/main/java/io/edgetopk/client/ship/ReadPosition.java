@@ -2,17 +2,29 @@ package io.edgetopk.client.ship;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * How much of a file has been consumed, with a fingerprint of that part. Offsets refer to the decompressed content. The
- * fingerprint's strings hold one byte a character.
+ * How much of a file has been consumed, with a fingerprint of that part. The fingerprint is the file's identity: any
+ * file that has it, whatever its name, inode or compression, can continue at this position. Offsets refer to the
+ * decompressed content, and the fingerprint's strings hold one byte a character.
  *
  * @param headOffset the number of leading NUL bytes
  * @param head the first consumed bytes after the leading NULs
  * @param tail the last consumed bytes
+ * @param checksum the CRC32C of the consumed part, if all of it was read
+ * @param header the CSV header or W3C {@code #Fields} line that applies to the next line
  */
-record ReadPosition(long offset, long lineCount, long headOffset, String head, String tail) {
+record ReadPosition(
+        long offset,
+        long lineCount,
+        long headOffset,
+        String head,
+        String tail,
+        int checksum,
+        @Nullable String header) {
     static final int FINGERPRINT_LENGTH = 1024;
-    static final ReadPosition START = new ReadPosition(0, 0, 0, "", "");
+    static final ReadPosition START = new ReadPosition(0, 0, 0, "", "", 0, null);
 
     /** Returns whether any byte other than a leading NUL has been consumed. */
     boolean hasContent() {
@@ -24,16 +36,26 @@ record ReadPosition(long offset, long lineCount, long headOffset, String head, S
         return hasContent() && !tail.endsWith("\n");
     }
 
-    ReadPosition skipLeadingNuls(int count) {
-        return new ReadPosition(offset + count, 0, offset + count, "", "");
+    /** Returns the position after {@code bytes[start..end)}, with the same line count and header. */
+    ReadPosition advance(byte[] bytes, int start, int end) {
+        int textStart = start;
+        while (!hasContent() && textStart < end && bytes[textStart] == 0) {
+            textStart++;
+        }
+        int headLength = Math.min(end - textStart, FINGERPRINT_LENGTH - head.length());
+        int tailLength = Math.min(end - textStart, FINGERPRINT_LENGTH);
+        return new ReadPosition(
+                offset + (end - start),
+                lineCount,
+                headOffset + (textStart - start),
+                head + new String(bytes, textStart, headLength, ISO_8859_1),
+                tail.substring(Math.max(0, tail.length() + tailLength - FINGERPRINT_LENGTH))
+                        + new String(bytes, end - tailLength, tailLength, ISO_8859_1),
+                Checksums.extendCrc32c(checksum, bytes, start, end),
+                header);
     }
 
-    /** Returns the position after {@code bytes[0..length)}. */
-    ReadPosition advance(byte[] bytes, int length, long newLineCount) {
-        String newHead = head + new String(bytes, 0, Math.min(length, FINGERPRINT_LENGTH - head.length()), ISO_8859_1);
-        int tailLength = Math.min(length, FINGERPRINT_LENGTH);
-        String newTail = tail.substring(Math.max(0, tail.length() + tailLength - FINGERPRINT_LENGTH))
-                + new String(bytes, length - tailLength, tailLength, ISO_8859_1);
-        return new ReadPosition(offset + length, newLineCount, headOffset, newHead, newTail);
+    ReadPosition addLines(int count, @Nullable String newHeader) {
+        return new ReadPosition(offset, lineCount + count, headOffset, head, tail, checksum, newHeader);
     }
 }

@@ -1,6 +1,6 @@
 package io.edgetopk.client.ship;
 
-import io.edgetopk.client.ship.FollowCheckpoint.Cursor;
+import io.edgetopk.client.ship.RotationNames.Age;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +20,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param live the file at the path itself
  * @param rotated the files with names such as {@code access.log.2.gz} or {@code access.log-20270107}, oldest first
+ * @param ages what the name of each rotated file states
  * @param others all other files, one of which can be the log after a rename by hand
  * @param hasBirthTimes whether a file of the log has a birth time that is not merely its modification time
  */
 record RotationListing(
-        @Nullable FileStatus live, List<FileStatus> rotated, List<FileStatus> others, boolean hasBirthTimes) {
+        @Nullable FileStatus live,
+        List<FileStatus> rotated,
+        Map<FileStatus, Age> ages,
+        List<FileStatus> others,
+        boolean hasBirthTimes) {
     static RotationListing read(Path path) throws IOException {
         FileStatus live = FileStatus.read(path);
         var rotated = new ArrayList<FileStatus>();
@@ -39,10 +46,12 @@ record RotationListing(
         } catch (DirectoryIteratorException e) {
             throw e.getCause();
         }
-        rotated.sort(Comparator.comparing(FileStatus::path, RotationNames.createAgeComparator(path)));
+        var ages = new HashMap<FileStatus, Age>();
+        rotated.forEach(status -> ages.put(status, RotationNames.parseAge(path, status.path())));
+        rotated.sort(Comparator.comparing(ages::get, Age.OLDEST_FIRST));
         boolean hasBirthTimes = Stream.concat(Stream.ofNullable(live), rotated.stream())
                 .anyMatch(status -> status.createdNs() != status.modifiedNs());
-        return new RotationListing(live, rotated, others, hasBirthTimes);
+        return new RotationListing(live, rotated, ages, others, hasBirthTimes);
     }
 
     /** Returns whether both listings have the same inodes under the log's names, and the same empty ones. */
@@ -50,9 +59,11 @@ record RotationListing(
         return describeFiles().equals(other.describeFiles());
     }
 
-    /** Returns whether the birth time proves that {@code file} is not the file of {@code cursor}. */
-    boolean reusesInode(FileStatus file, Cursor cursor) {
-        return hasBirthTimes && file.createdNs() != cursor.createdNs();
+    /** Returns whether both are rotated files, and their names show that {@code first} was rotated earlier. */
+    boolean isOlder(@Nullable FileStatus first, @Nullable FileStatus second) {
+        Age firstAge = ages.get(first);
+        Age secondAge = ages.get(second);
+        return firstAge != null && secondAge != null && firstAge.isOlderThan(secondAge);
     }
 
     private List<String> describeFiles() {
@@ -62,9 +73,9 @@ record RotationListing(
         return names;
     }
 
-    /** gzip and logrotate delete the original once its archive is complete. */
+    /** gzip, zstd --rm and logrotate delete the original once its archive is complete. */
     private static boolean isBeingCompressed(Path file) {
-        return RotationNames.hasGzipExtension(file) && Files.exists(RotationNames.removeGzipExtension(file));
+        return RotationNames.hasArchiveExtension(file) && Files.exists(RotationNames.removeArchiveExtension(file));
     }
 
     /** An unrelated symbolic link can point into a directory that this user cannot search. */

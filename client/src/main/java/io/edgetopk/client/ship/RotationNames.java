@@ -9,17 +9,37 @@ import java.util.stream.IntStream;
 
 /** The names of rotated files, such as {@code access.log.2.gz} or {@code access.log-20270107}. */
 final class RotationNames {
-    private static final Pattern GZIP_EXTENSION = Pattern.compile("\\.gz\\z");
-    private static final Pattern SUFFIX = Pattern.compile("[._-]([0-9][0-9._-]*?)(\\.gz)?");
+    private static final Pattern ARCHIVE_EXTENSION = Pattern.compile("\\.(gz|zst)\\z");
+    private static final Pattern SUFFIX = Pattern.compile("[._-]([0-9][0-9._-]*?)(\\.gz|\\.zst)?");
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+(?=[^/]*\\z)");
-
-    /** A longer suffix is a date, which grows with time. A shorter one is an index, which grows with age. */
     private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
+
+    /**
+     * The age that a name states: either an index, which grows with age, or a date, which grows with time.
+     *
+     * @param index -1 for a date
+     * @param date empty for an index
+     */
+    record Age(int index, String date) {
+        static final Comparator<Age> OLDEST_FIRST = Comparator.comparing(Age::date)
+                .thenComparing(Comparator.comparingInt(Age::index).reversed());
+
+        /** An index and a date are not comparable. */
+        boolean isOlderThan(Age other) {
+            return date.isEmpty() == other.date.isEmpty() && OLDEST_FIRST.compare(this, other) < 0;
+        }
+    }
 
     private RotationNames() {}
 
     static boolean isRotationOf(Path livePath, Path other) {
         return !getSuffix(livePath, other).isEmpty();
+    }
+
+    /** {@code rotatedPath} must be a rotation of {@code livePath}. */
+    static Age parseAge(Path livePath, Path rotatedPath) {
+        String suffix = getSuffix(livePath, rotatedPath);
+        return INDEX.matcher(suffix).matches() ? new Age(Integer.parseInt(suffix), "") : new Age(-1, suffix);
     }
 
     /** Returns each path of which {@code rotatedPath} can be a rotation, longest first. */
@@ -31,29 +51,21 @@ final class RotationNames {
                 .toList();
     }
 
-    /** Returns whether the paths differ only in {@code .gz} and in numbers, as {@code a.log} and {@code a.1.log} do. */
+    /** Returns whether the paths differ only in numbers and compression, as {@code a.log} and {@code a.1.log.gz} do. */
     static boolean isSameLog(Path first, Path second) {
         return removeNumbers(first).equals(removeNumbers(second));
     }
 
-    static boolean hasGzipExtension(Path path) {
-        return GZIP_EXTENSION.matcher(path.toString()).find();
+    static boolean hasArchiveExtension(Path path) {
+        return ARCHIVE_EXTENSION.matcher(path.toString()).find();
     }
 
-    static Path removeGzipExtension(Path path) {
-        return Path.of(GZIP_EXTENSION.matcher(path.toString()).replaceFirst(""));
-    }
-
-    /** Orders the rotations of {@code livePath}, oldest first. */
-    static Comparator<Path> createAgeComparator(Path livePath) {
-        return Comparator.comparing(path -> {
-            String suffix = getSuffix(livePath, path);
-            return INDEX.matcher(suffix).matches() ? "i" + (200_000 - Integer.parseInt(suffix)) : "d" + suffix;
-        });
+    static Path removeArchiveExtension(Path path) {
+        return Path.of(ARCHIVE_EXTENSION.matcher(path.toString()).replaceFirst(""));
     }
 
     private static String removeNumbers(Path path) {
-        return NUMBER.matcher(removeGzipExtension(path).toString()).replaceAll("");
+        return NUMBER.matcher(removeArchiveExtension(path).toString()).replaceAll("");
     }
 
     private static String getSuffix(Path livePath, Path other) {

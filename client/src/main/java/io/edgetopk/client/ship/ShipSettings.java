@@ -1,22 +1,39 @@
 package io.edgetopk.client.ship;
 
-import io.edgetopk.client.format.KeyParser;
+import io.edgetopk.records.LogFormat;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The settings of a {@link Shipper}.
  *
- * @param parserFactory creates one parser for each source
+ * @param format how the site reads the lines. If it names no format, only a stream of plain keys can be shipped.
  * @param stateDirectory where the read positions are saved
- * @param rotationWait the time without writes after which a rotated file's unterminated last line counts, and after
- *     which a deleted file is closed
+ * @param rotationWait the time without writes after which a rotated file's unterminated last line counts, and the file
+ *     is closed
+ * @param startsAtEnd whether the first run that follows a path skips the lines that its file has already
  * @param noticeListener takes warnings such as the first rejected lines, on any thread. They contain raw log text.
  */
 public record ShipSettings(
-        Supplier<KeyParser> parserFactory,
+        LogFormat format,
         Path stateDirectory,
         Duration rotationWait,
-        Consumer<String> noticeListener) {}
+        boolean startsAtEnd,
+        Consumer<String> noticeListener) {
+    public ShipSettings {
+        var parameters = new HashMap<>(format.parameters());
+        parameters.put("origin", "file");
+        if (List.of("json", "csv", "tsv").contains(parameters.getOrDefault("format", ""))) {
+            parameters.putIfAbsent(
+                    "key_field", "key"); // Otherwise a log without that field would be saved without keys.
+        }
+        format = LogFormat.fromParameters(parameters);
+    }
+
+    void reportNotice(String notice) {
+        noticeListener.accept(notice);
+    }
+}

@@ -1,8 +1,8 @@
 package io.edgetopk.client.ship;
 
 import io.edgetopk.client.SiteClient;
+import io.edgetopk.records.BinaryFormats;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -11,9 +11,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -30,9 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class Shipper {
     private static final long POLL_INTERVAL_MS = 50;
 
-    private final PipelineFactory factory;
+    private final SenderFactory factory;
     private final OneShotShipper oneShotShipper;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final Map<Path, Long> backlogSizes = new ConcurrentHashMap<>();
     private volatile Supplier<Optional<Progress>> progress = Optional::empty;
 
     /** The share of {@code path} that has been read, from 0 to 1. */
@@ -43,8 +46,19 @@ public final class Shipper {
     }
 
     public Shipper(SiteClient site, ShipSettings settings) {
-        this.factory = new PipelineFactory(site, settings, new ShipStatistics());
+        this.factory = new SenderFactory(site, settings);
         this.oneShotShipper = new OneShotShipper(factory, () -> stopSignal.getCount() == 0);
+    }
+
+    /** Throws if the file is in an unsupported format, so that a caller can check all files before it ships the first. */
+    public static void checkIsText(Path path) throws IOException {
+        try (InputStream input = Files.newInputStream(path);
+                var content = new InputDecoder(input)) {
+            byte[] head = content.readNBytes(BinaryFormats.HEAD_LENGTH);
+            InputDecoder.checkIsText(head, head.length);
+        } catch (InvalidContentException e) {
+            throw new IOException("cannot ship " + path, e);
+        }
     }
 
     /** Returns the line counts of all sources so far. Thread-safe. */
@@ -57,12 +71,17 @@ public final class Shipper {
         return progress.get();
     }
 
+    /** Returns the bytes of the followed files that were not shipped when they were last polled. Thread-safe. */
+    public long getBacklogSize() {
+        return backlogSizes.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     /** Makes the running call stop reading, and return once the lines that it has read are counted. Thread-safe. */
     public void requestStop() {
         stopSignal.countDown();
     }
 
-    /** Ships {@code input}, which can be gzip, to its end. A stream has no saved state: shipping it again counts again. */
+    /** Ships {@code input}, which can be compressed, to its end. A stream has no saved state: shipping it again counts again. */
     public void shipStream(String name, InputStream input) throws IOException {
         factory.site().getStatus(); // Fails on a wrong URL or token before any input is consumed.
         progress = Optional::empty;
@@ -84,24 +103,22 @@ public final class Shipper {
             throw new NoSuchFileException(givenPath.toString());
         }
         try (LogFile file = LogFile.open(status)) {
-            String head = file.readHead();
             Path followedPath;
             try (Closeable unused = states.lockPath(path)) {
-                followedPath = again ? null : findFollowedPath(states, status, head);
+                followedPath = again ? null : findFollowedPath(states, status);
                 if (followedPath == null) {
                     progress = () -> Optional.of(new Progress(
                             givenPath,
                             Math.min(1, (double) file.getLastReadOffset() / (double) Math.max(1, status.size()))));
-                    return head.isEmpty() ? 0 : oneShotShipper.shipFile(states, status, file, head, again);
+                    return oneShotShipper.shipFile(states, file, again);
                 }
             }
-            factory.reportNotice(givenPath + ": continuing " + followedPath + " and its rotations from where --follow"
-                    + " stopped (--again counts the file from its start)");
+            factory.settings()
+                    .reportNotice(givenPath + ": continuing " + followedPath + " and its rotations from where --follow"
+                            + " stopped (--again counts the file from its start)");
             progress = Optional::empty;
             runFollower(states, followedPath, FileFollower::readToEnd);
             return 0;
-        } catch (EOFException e) {
-            throw new IOException(OneShotShipper.INCOMPLETE_GZIP, e);
         }
     }
 
@@ -144,18 +161,19 @@ public final class Shipper {
 
     private void followFile(Path path) throws IOException {
         try {
-            runFollower(factory.openStateDirectory(), path, this::pollUntilStopped);
+            runFollower(factory.openStateDirectory(), path, follower -> pollUntilStopped(path, follower));
         } catch (IOException e) {
             throw new IOException("cannot follow " + path, e);
         }
     }
 
-    private void pollUntilStopped(FileFollower follower) throws IOException {
+    private void pollUntilStopped(Path path, FileFollower follower) throws IOException {
         try {
             boolean isStopped = false;
             while (!isStopped) {
                 // Pausing even while lines arrive makes them share the syncs and the request of one batch.
                 boolean isBehind = follower.poll() && follower.hasBacklog();
+                backlogSizes.put(path, follower.getBacklogSize());
                 isStopped = stopSignal.await(isBehind ? 0 : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
             }
         } catch (InterruptedException e) {
@@ -166,18 +184,11 @@ public final class Shipper {
     /** Runs {@code task} on a follower that continues the saved state of {@code path}. */
     private void runFollower(StateDirectory states, Path path, FollowerTask task) throws IOException {
         try (Closeable unused = states.lockPath(path)) {
-            BatchSender<FollowCheckpoint> sender = factory.createSender(path.toString(), states.getFollowState(path));
-            FollowCheckpoint saved = sender.recover();
-            try (LinePipeline<FollowCheckpoint> pipeline = factory.createPipeline(sender);
-                    var follower = new FileFollower(
-                            path,
-                            saved,
-                            pipeline,
-                            status -> oneShotShipper.findShippedPosition(states, status),
-                            factory.settings().rotationWait(),
-                            factory::reportNotice)) {
+            BatchSender sender = factory.createSender(path.toString(), states.getFollowState(path));
+            try (var follower = new FileFollower(
+                    path, sender, status -> oneShotShipper.findShippedPosition(states, status), factory.settings())) {
                 task.run(follower);
-                pipeline.finish();
+                sender.finish();
             }
         }
     }
@@ -187,7 +198,7 @@ public final class Shipper {
         for (Path givenPath : givenPaths) {
             Path path = resolvePath(givenPath);
             if (!Files.exists(path)) {
-                factory.reportNotice(path + " does not exist yet");
+                factory.settings().reportNotice(path + " does not exist yet");
             } else if (!Files.isRegularFile(path)) {
                 throw new IOException("cannot follow " + givenPath + ": not a regular file");
             }
@@ -205,29 +216,22 @@ public final class Shipper {
     }
 
     /** Returns the followed path whose state covers the file, or null. */
-    private static @Nullable Path findFollowedPath(StateDirectory states, FileStatus status, String head)
-            throws IOException {
+    private static @Nullable Path findFollowedPath(StateDirectory states, FileStatus status) throws IOException {
         if (states.getFollowState(status.path()).load() != null) {
             return status.path();
         }
         for (Path livePath : RotationNames.listLivePaths(status.path())) {
-            StateFile.Content<FollowCheckpoint> content =
-                    states.getFollowState(livePath).load();
-            if (content != null && isFollowedFile(content.state().checkpoint(), livePath, status, head)) {
+            StateFile.Content content = states.getFollowState(livePath).load();
+            if (content != null
+                    && content.confirmed() != null
+                    && RotationResolver.resolve(content.confirmed().cursors(), RotationListing.read(livePath), Map.of())
+                            .stream()
+                            .noneMatch(entry -> entry.cursor().kind() == FileCursor.Kind.EXCLUDED
+                                    && entry.cursor().inode() == status.inode())) {
                 return livePath;
             }
         }
         return null;
-    }
-
-    private static boolean isFollowedFile(FollowCheckpoint checkpoint, Path livePath, FileStatus status, String head)
-            throws IOException {
-        FileStatus original =
-                KnownFileMatcher.matchFiles(checkpoint, RotationListing.read(livePath)).listing().rotated().stream()
-                        .filter(file -> file.inode() == status.inode())
-                        .findFirst()
-                        .orElse(status);
-        return checkpoint.origin().includesFile(original, head);
     }
 
     private static InterruptedIOException convertInterrupt() {

@@ -41,8 +41,8 @@ final class StateDirectory {
         return channel;
     }
 
-    StateFile<FollowCheckpoint> getFollowState(Path source) {
-        return new StateFile<>(resolveName("path " + source, STATE_EXTENSION), logId, FollowCheckpoint.class);
+    StateFile getFollowState(Path source) {
+        return new StateFile(resolveName("path " + source, STATE_EXTENSION), logId);
     }
 
     /** Waits for the lock of {@link #listFileStates}. It excludes other processes, and not other threads. */
@@ -58,25 +58,25 @@ final class StateDirectory {
     }
 
     /** Returns the states that can belong to a file whose content now starts with {@code head}. */
-    List<StateFile<FileCheckpoint>> listFileStates(String head) throws IOException {
-        var states = new ArrayList<StateFile<FileCheckpoint>>();
+    List<StateFile> listFileStates(String head) throws IOException {
+        var states = new ArrayList<StateFile>();
         for (String prefix : Stream.of(head, getFirstLine(head)).distinct().toList()) {
             Path directory = resolveName("head " + prefix, "");
             if (Files.exists(directory)) {
                 try (Stream<Path> paths = Files.list(directory)) {
                     paths.filter(path -> path.toString().endsWith(STATE_EXTENSION))
-                            .forEach(path -> states.add(new StateFile<>(path, logId, FileCheckpoint.class)));
+                            .forEach(path -> states.add(new StateFile(path, logId)));
                 }
             }
         }
         return states;
     }
 
-    StateFile<FileCheckpoint> createFileState(String head) throws IOException {
+    StateFile createFileState(String head) throws IOException {
         String prefix = head.length() < ReadPosition.FINGERPRINT_LENGTH ? getFirstLine(head) : head;
         Path directory = resolveName("head " + prefix, "");
         StateFile.createDirectory(directory);
-        return new StateFile<>(directory.resolve(UUID.randomUUID() + STATE_EXTENSION), logId, FileCheckpoint.class);
+        return new StateFile(directory.resolve(UUID.randomUUID() + STATE_EXTENSION), logId);
     }
 
     private Path resolveName(String key, String extension) {

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.format.WholeLineParser;
+import io.edgetopk.records.LogFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +14,13 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -341,7 +344,136 @@ class FileFollowerTest {
         assertCounted("a\nc\n");
     }
 
-    /** The touched archive moves the horizon past the copy, before all of the live file is read. */
+    @Test
+    void countsAGenerationThatRepeatsOneWhoseDeletionWasSeen() throws IOException {
+        log.append("same\n");
+        assertCounted("same\n");
+        log.rotateByRename();
+        log.compress(".1");
+        stopFollower();
+        Files.delete(log.getPath(".1.gz"));
+        assertCounted("same\n");
+        stopFollower();
+        log.append("same\n");
+        log.rotateByCopy();
+        log.append("b\n");
+        assertCounted("same\nsame\nb\n");
+    }
+
+    @Test
+    void countsAGenerationThatRepeatsADeletedOneAfterALineThatWasRead() throws Exception {
+        log.append("a\nb\n");
+        log.rotateByCopy();
+        log.append("a\n");
+        assertCounted("a\n");
+        stopFollower();
+        waitForClockTick();
+        Files.delete(log.getPath(".1"));
+        log.append("b\n");
+        log.rotateByCopy();
+        log.append("c\n");
+        log.rotateByCopy();
+        assertCounted("a\nb\nc\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', false", "'', true", ".gz, false", ".gz, true"})
+    void recognizesARestoredFileThatWasMissingOrHalfWritten(String extension, boolean isHalfWritten)
+            throws IOException {
+        createFollower(Duration.ZERO);
+        String lines = IntStream.range(0, 2000).mapToObj(i -> i + "\n").collect(Collectors.joining());
+        log.append(lines);
+        assertCounted(lines);
+        log.rotateByRename();
+        log.compress(extension.isEmpty() ? ".none" : ".1");
+        log.append("b\n");
+        assertCounted(lines + "b\n");
+        Path rotated = log.getPath(".1" + extension);
+        byte[] backup = Files.readAllBytes(rotated);
+        Files.delete(rotated);
+        stopFollower();
+        assertCounted(lines + "b\n");
+        if (isHalfWritten) {
+            Files.write(rotated, Arrays.copyOf(backup, backup.length / 2));
+            stopFollower();
+            assertCounted(lines + "b\n");
+        }
+        Files.write(rotated, backup);
+        stopFollower();
+        assertCounted(lines + "b\n");
+    }
+
+    @Test
+    void recognizesRestoredFilesOfEqualContent() throws IOException {
+        for (int count = 1; count <= 2; count++) {
+            log.append("same\n");
+            assertCounted("same\n".repeat(count));
+            log.rotateByRename();
+            log.compress(".1");
+        }
+        assertCounted("same\nsame\n");
+        stopFollower();
+        log.replaceWithCopy(".1.gz");
+        log.replaceWithCopy(".2.gz");
+        assertCounted("same\nsame\n");
+    }
+
+    @Test
+    void recognizesTheOnlyRotatedFileAfterARestoreOfTheDirectory() throws IOException {
+        log.append("a\n");
+        assertCounted("a\n");
+        log.rotateByRename();
+        log.compress(".1");
+        assertCounted("a\n");
+        stopFollower();
+        log.replaceWithCopy("");
+        log.replaceWithCopy(".1.gz");
+        assertCounted("a\n");
+    }
+
+    @Test
+    void readsGenerationsAfterAChangeFromIndexesToDates() throws IOException {
+        log.append("old\n");
+        log.rotateByRename();
+        assertCounted("");
+        stopFollower();
+        for (String date : List.of("-20270107", "-20270108")) {
+            log.append(date + "\n");
+            Files.move(log.getPath(""), log.getPath(date));
+            log.compress(date);
+        }
+        assertCounted("-20270107\n-20270108\n");
+    }
+
+    @Test
+    void appliesEachFilesOwnHeaderAcrossBatchesRestartsAndRotations() throws IOException {
+        createFollower(Duration.ofHours(1), "format=csv&key_field=url", false);
+        log.append("status,url\n");
+        assertCounted("");
+        log.append("200,/a\n");
+        assertCounted("/a\n");
+        stopFollower();
+        log.append("200,/b\n");
+        log.rotateByRename();
+        log.compress(".1");
+        log.append("url,status\n/c,200\n");
+        assertCounted("/a\n/b\n/c\n");
+    }
+
+    @Test
+    void startsAtTheEndOnlyInTheFirstRunAndKeepsTheLastFieldsLine() throws IOException {
+        createFollower(Duration.ofHours(1), "format=w3c&key_part=path", true);
+        log.append("#Fields: sc-status cs-uri-stem\n200 /old\n#Fields: cs-uri-stem sc-status\n/old 200\n/a");
+        assertCounted("");
+        log.append(" 200\n");
+        stopFollower();
+        assertCounted("/a\n");
+        log.rotateByRename();
+        log.append("#Fields: sc-status cs-uri-stem\n200 /b\n");
+        stopFollower();
+        assertCounted("/a\n/b\n");
+    }
+
     @Test
     void readsACopyThatIsOlderThanATouchedArchive() throws IOException {
         log.append("");
@@ -570,7 +702,12 @@ class FileFollowerTest {
     }
 
     private void createFollower(Duration rotationWait) {
-        var settings = new ShipSettings(WholeLineParser::new, directory.resolve("state"), rotationWait, notices::add);
+        createFollower(rotationWait, "format=keys", false);
+    }
+
+    private void createFollower(Duration rotationWait, String formatQuery, boolean startsAtEnd) {
+        var settings = new ShipSettings(
+                LogFormat.fromQuery(formatQuery), directory.resolve("state"), rotationWait, startsAtEnd, notices::add);
         follower = new TestFollower(new SiteClient(site.getUrl(), OPTIONS), settings, log.getPath(""));
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.format.WholeLineParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +38,8 @@ class RotatedFileShippingTest {
     void createShipper() throws IOException {
         log = new TestLog(directory.toRealPath().resolve("access.log"));
         var client = new SiteClient(site.getUrl(), ClientOptions.createDefault());
-        var settings = new ShipSettings(WholeLineParser::new, directory.resolve("state"), Duration.ZERO, notices::add);
+        var settings =
+                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), Duration.ZERO, false, notices::add);
         shipper = new Shipper(client, settings);
         follower = new TestFollower(client, settings, log.getPath(""));
     }

@@ -6,7 +6,6 @@ import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.FakeSite.Fault;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.format.WholeLineParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,9 +144,10 @@ class RotationModelTest {
         log.append("");
         var client = new SiteClient(site.getUrl(), NO_RETRIES);
         var settings = new ShipSettings(
-                WholeLineParser::new,
+                TestLog.KEYS_FORMAT,
                 directory.resolve("state"),
                 rotationWait,
+                false,
                 notice -> history.append(notice).append('\n'));
         shipper = new Shipper(client, settings);
         follower = new TestFollower(client, settings, log.getPath(""));

@@ -6,14 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.Zstd;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.FakeSite.Fault;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.format.AccessLogParser;
-import io.edgetopk.client.format.KeyParser;
-import io.edgetopk.client.format.Rejection;
-import io.edgetopk.client.format.WholeLineParser;
+import io.edgetopk.records.LogFormat;
+import io.edgetopk.records.Rejection;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,11 +23,10 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -36,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShipperTest {
@@ -50,7 +49,7 @@ class ShipperTest {
     private final FakeSite site = new FakeSite();
 
     private final List<String> notices = new ArrayList<>();
-    private Supplier<KeyParser> parserFactory = WholeLineParser::new;
+    private String formatQuery = "format=keys";
     private Path file;
 
     @BeforeEach
@@ -65,8 +64,9 @@ class ShipperTest {
                 IntStream.range(0, 100_000).mapToObj(i -> "k".repeat(80) + i).toList();
         byte[] content = String.join("\n", keys).getBytes(UTF_8);
         Files.write(file, isGzip ? TestLog.gzip(content) : content);
-        var requestCount = new AtomicInteger();
-        site.setFaults(() -> Fault.ALL.get(requestCount.getAndIncrement() % Fault.ALL.size()));
+        var random = new Random(1);
+        site.setMaxBodySize(2 << 20);
+        site.setFaults(() -> random.nextBoolean() ? Fault.NONE : Fault.ALL.get(random.nextInt(Fault.ALL.size())));
         int failureCount = 0;
         for (boolean isDone = false; !isDone; ) {
             try {
@@ -126,35 +126,31 @@ class ShipperTest {
     @Test
     void countsOnceIfTheLogIsReplacedBeforeTheFirstBatch() throws IOException {
         Files.writeString(file, "a\n");
-        parserFactory = () -> {
-            site.replaceLog();
-            return new WholeLineParser();
-        };
+        site.replaceLogBeforeNextBatch();
         assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasStackTraceContaining("new, empty log");
-        parserFactory = WholeLineParser::new;
         createShipper(site).shipFile(file, false);
         assertThat(site.getKeys()).containsExactly("a");
     }
 
     @Test
     void repeatsARunThatRejectedEveryLine() throws IOException {
-        parserFactory = () -> new AccessLogParser(AccessLogParser.KeyPart.TARGET);
+        formatQuery = "format=combined";
         createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
-        parserFactory = WholeLineParser::new;
+        formatQuery = "format=keys";
         createShipper(site).shipFile(file, false);
         assertThat(site.getKeys()).containsExactly("a");
     }
 
     @Test
     void accountsForEveryLineAndNamesTheCauses() throws IOException {
-        String content = "a\n\nÿ\n" + "x".repeat(8193) + "\n" + "y".repeat(3_000_000) + "\nb\r\n";
+        String content = "a\n\nÿ\n" + "x".repeat(8193) + "\n" + "y".repeat(9_000_000) + "\nb\r\n";
         Shipper shipper = createShipper(site);
         shipper.shipFile(Files.writeString(file, content, ISO_8859_1), false);
         assertThat(site.getKeys()).containsExactly("a", "b");
         assertThat(shipper.getStatistics())
                 .isEqualTo(new ShipStatistics.Snapshot(
-                        5,
                         2,
+                        0,
                         Map.of(
                                 Rejection.KEY_NOT_UTF8.getDescription(), 1L,
                                 Rejection.KEY_TOO_LONG.getDescription(), 1L,
@@ -206,7 +202,7 @@ class ShipperTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "\n"})
     void rejectsCarriageReturnLineEndsAndShipsTheConvertedFile(String end) throws IOException {
-        parserFactory = () -> new AccessLogParser(AccessLogParser.KeyPart.TARGET);
+        formatQuery = "format=combined";
         String line = "192.0.2.1 - - [07/Jan/2027:00:00:00 +0000] \"GET /a HTTP/1.1\" 200 1";
         Shipper shipper = createShipper(site);
         shipper.shipFile(Files.writeString(file, (line + "\r").repeat(3) + end), false);
@@ -231,6 +227,96 @@ class ShipperTest {
         assertThat(site.getKeys()).isEmpty();
     }
 
+    /** The first bytes of bzip2, lz4, xz and zip. */
+    @ParameterizedTest
+    @CsvSource({"425a6839314159265359, bzip2", "04224d186440a7, lz4", "fd377a585a00, xz", "504b03041400, zip"})
+    void refusesOtherCompressionAlsoInsideGzipAndInAPipe(String hex, String name) throws IOException {
+        byte[] content = HexFormat.of().parseHex(hex + "0a610a");
+        for (byte[] input : List.of(content, TestLog.gzip(content))) {
+            Files.write(file, input);
+            assertThatThrownBy(() -> Shipper.checkIsText(file)).hasStackTraceContaining(name);
+            assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasMessageContaining(name);
+            assertThatThrownBy(() -> createShipper(site).shipStream("pipe", new ByteArrayInputStream(input)))
+                    .hasMessageContaining(name);
+        }
+        assertThat(site.getKeys()).isEmpty();
+    }
+
+    @Test
+    void readsTextAndPaddingAfterGzip() throws IOException {
+        Files.write(file, TestLog.gzip("a\n".getBytes(UTF_8)));
+        Files.write(file, new byte[100], StandardOpenOption.APPEND);
+        createShipper(site).shipFile(file, false);
+        Files.writeString(file, "b\nc\n", StandardOpenOption.APPEND);
+        createShipper(site).shipFile(file, false);
+        assertThat(site.getKeys()).containsExactly("a", "b", "c");
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void continuesInAZstdArchiveOfSeveralFramesAndReportsAnIncompleteOne() throws IOException {
+        createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
+        Files.delete(file);
+        Path archive = Files.write(directory.resolve("input.1.zst"), Zstd.compress("a\nb".getBytes(UTF_8)));
+        byte[] frame = Zstd.compress("c\nd\n".getBytes(UTF_8));
+        Files.write(archive, Arrays.copyOf(frame, frame.length - 3), StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> createShipper(site).shipFile(archive, false))
+                .hasMessageContaining("zstd data is incomplete");
+        Files.write(archive, Arrays.copyOfRange(frame, frame.length - 3, frame.length), StandardOpenOption.APPEND);
+        createShipper(site).shipFile(archive, false);
+        assertThat(site.getKeys()).containsExactly("a", "bc", "d");
+    }
+
+    /** 1 MiB is the default limit of nginx. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, 50_000})
+    void dividesBatchesThatAProxyRefusesAndRejectsOnlyALargerLine(int maxBodySize) throws IOException {
+        site.setMaxBodySize(maxBodySize);
+        List<String> keys =
+                IntStream.range(0, 30_000).mapToObj(i -> "k".repeat(80) + i).toList();
+        Shipper shipper = createShipper(site);
+        shipper.shipFile(Files.writeString(file, "x".repeat(maxBodySize) + "\n" + String.join("\n", keys)), false);
+        assertThat(site.getKeys()).isEqualTo(keys);
+        assertThat(shipper.getStatistics().getRejectedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void countsOnceIfASavedBatchIsRefusedAsTooLargeWhenItIsRepeated() throws IOException {
+        List<String> keys = IntStream.range(0, 10_000).mapToObj(i -> "k" + i).toList();
+        site.setFaults(() -> {
+            site.setMaxBodySize(10_000);
+            site.setFaults(() -> Fault.NONE);
+            return Fault.LOSE_ACK;
+        });
+        var settings =
+                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), Duration.ZERO, false, notices::add);
+        new Shipper(new SiteClient(site.getUrl(), ClientOptions.createDefault()), settings)
+                .shipFile(Files.write(file, keys), false);
+        assertThat(site.getKeys()).isEqualTo(keys);
+        assertThat(notices).singleElement().asString().contains("413");
+    }
+
+    @Test
+    void reportsARerunWithAnotherKey() throws IOException {
+        formatQuery = "format=json&key_field=a";
+        createShipper(site).shipFile(Files.writeString(file, "{\"a\": 1, \"b\": 2}\n"), false);
+        createShipper(site).shipFile(file, false);
+        assertThat(notices).isEmpty();
+        formatQuery = "format=json&key_field=b";
+        createShipper(site).shipFile(file, false);
+        assertThat(notices).singleElement().asString().contains("has changed", "key_field=a", "key_field=b");
+        assertThat(site.getKeys()).containsExactly("1");
+    }
+
+    @Test
+    void refusesJsonInAStreamWithoutAFormat() {
+        formatQuery = "";
+        var input = new ByteArrayInputStream("{\"key\": \"a\"}\n".getBytes(UTF_8));
+        assertThatThrownBy(() -> createShipper(site).shipStream("pipe", input))
+                .hasMessageContaining("no format is named");
+        assertThat(site.getKeys()).isEmpty();
+    }
+
     @Test
     void refusesACorruptOrARestoredStateFile() throws IOException {
         createShipper(site).shipFile(Files.writeString(file, "a\n"), false);
@@ -245,6 +331,7 @@ class ShipperTest {
 
         Files.write(stateFile, backup);
         Files.writeString(file, "a\nb\nc\n");
+        assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasMessageContaining("restored");
         assertThatThrownBy(() -> createShipper(site).shipFile(file, false)).hasMessageContaining("restored");
         backup[backup.length / 2] ^= 1;
         Files.write(stateFile, backup);
@@ -261,6 +348,11 @@ class ShipperTest {
     private Shipper createShipper(FakeSite target) {
         return new Shipper(
                 new SiteClient(target.getUrl(), NO_RETRIES),
-                new ShipSettings(parserFactory, directory.resolve("state"), Duration.ofSeconds(30), notices::add));
+                new ShipSettings(
+                        LogFormat.fromQuery(formatQuery),
+                        directory.resolve("state"),
+                        Duration.ofSeconds(30),
+                        false,
+                        notices::add));
     }
 }

@@ -7,13 +7,13 @@ import java.nio.file.Path;
 
 /** A {@link FileFollower} that the test polls, so that the test decides what happens between two polls. */
 final class TestFollower implements Closeable {
-    private final PipelineFactory factory;
+    private final SenderFactory factory;
     private final Path path;
-    private LinePipeline<FollowCheckpoint> pipeline;
+    private BatchSender sender;
     private FileFollower follower;
 
     TestFollower(SiteClient site, ShipSettings settings, Path path) {
-        this.factory = new PipelineFactory(site, settings, new ShipStatistics());
+        this.factory = new SenderFactory(site, settings);
         this.path = path;
     }
 
@@ -21,22 +21,18 @@ final class TestFollower implements Closeable {
     boolean poll() throws IOException {
         if (follower == null) {
             StateDirectory states = factory.openStateDirectory();
-            BatchSender<FollowCheckpoint> sender = factory.createSender(path.toString(), states.getFollowState(path));
-            FollowCheckpoint saved = sender.recover();
-            pipeline = factory.createPipeline(sender);
+            sender = factory.createSender(path.toString(), states.getFollowState(path));
             follower = new FileFollower(
                     path,
-                    saved,
-                    pipeline,
+                    sender,
                     status -> new OneShotShipper(factory, () -> false).findShippedPosition(states, status),
-                    factory.settings().rotationWait(),
-                    factory::reportNotice);
+                    factory.settings());
         }
         return follower.poll();
     }
 
     void flush() throws IOException {
-        pipeline.finish();
+        sender.finish();
     }
 
     void pollUntilIdle() throws IOException {
@@ -51,7 +47,6 @@ final class TestFollower implements Closeable {
     @Override
     public void close() throws IOException {
         if (follower != null) {
-            pipeline.close();
             follower.close();
             follower = null;
         }

@@ -2,6 +2,7 @@ package io.edgetopk.client.ship;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.edgetopk.records.LogFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -18,6 +19,8 @@ import java.util.zip.GZIPOutputStream;
 
 /** Writes and rotates a log as a server and logrotate do. Modification times come from a counter, so they never tie. */
 final class TestLog {
+    static final LogFormat KEYS_FORMAT = LogFormat.fromQuery("format=keys");
+
     private static final int MAX_INDEX = 100;
 
     private final Path path;
@@ -102,6 +105,10 @@ final class TestLog {
     /** Leaves modification times to the kernel, for a reader that could see one before {@link #touch} replaces it. */
     void useSystemClock() {
         usesSystemClock = true;
+    }
+
+    void setClock(long timeNs) {
+        clock = Instant.EPOCH.plusNanos(timeNs);
     }
 
     void touch(String suffix) throws IOException {

@@ -1,0 +1,71 @@
+package io.edgetopk.client;
+
+import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.records.ByteArrays;
+import java.io.IOException;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Numbers the requests of one producer, and divides a batch that the site or a proxy finds too large. */
+final class LineSender {
+    private final SiteClient site;
+    private final String query;
+    private final String producerId = "java-" + UUID.randomUUID();
+    private final AtomicLong savedCount = new AtomicLong();
+    private final AtomicLong rejectedCount = new AtomicLong();
+    private long sequence;
+    private int maxRequestSize = Integer.MAX_VALUE;
+
+    LineSender(SiteClient site, String query) {
+        this.site = site;
+        this.query = query;
+    }
+
+    long getSavedCount() {
+        return savedCount.get();
+    }
+
+    long getRejectedCount() {
+        return rejectedCount.get();
+    }
+
+    /**
+     * Sends {@code lines}, each of which is between two line feeds. Each request starts with a line feed too, so that the
+     * site does not strip a key's leading U+FEFF as a byte-order mark. Not thread-safe.
+     */
+    void sendLines(byte[] lines) throws IOException {
+        int start = 0;
+        while (start < lines.length - 1) {
+            int firstLineEnd = ByteArrays.find(lines, start + 1, lines.length, '\n');
+            int limit = start + Math.min(lines.length - start, maxRequestSize);
+            int lastLineEnd = Math.max(firstLineEnd, ByteArrays.findLast(lines, start, limit, '\n'));
+            if (sendRequest(lines, start, lastLineEnd + 1, lastLineEnd > firstLineEnd)) {
+                start = lastLineEnd;
+            }
+        }
+    }
+
+    /** Returns false if the lines have to be sent again. */
+    private boolean sendRequest(byte[] lines, int start, int end, boolean isDivisible) throws IOException {
+        try {
+            IngestAck ack = site.sendLines(null, producerId, sequence + 1, query, lines, start, end);
+            sequence++;
+            savedCount.addAndGet(ack.watermark() - ack.first() + 1);
+            rejectedCount.addAndGet(ack.rejected());
+            return true;
+        } catch (ApiException e) {
+            int lineCount = ByteArrays.count(lines, start + 1, end, '\n');
+            if (e.getErrorCode().equals("invalid_records")) {
+                rejectedCount.addAndGet(lineCount);
+                return true;
+            } else if (e.getStatusCode() != 413 || !isDivisible) {
+                throw e;
+            }
+            maxRequestSize = (end - start) / 2;
+            // An earlier attempt, whose response was lost, can have saved the batch.
+            boolean wasSaved = !site.cancelBatch(null, producerId, ++sequence);
+            savedCount.addAndGet(wasSaved ? lineCount : 0);
+            return wasSaved;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.edgetopk.client.ship;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Drains a pipe on its own thread while a batch is in flight. Otherwise the pipe's 64 KiB would limit each batch. */
+final class PipeReader implements LineReader.Input {
+    private static final int BLOCK_SIZE = 1 << 16;
+
+    /** An empty block marks the end of the input, or {@link #failure}. */
+    private final BlockingQueue<ByteBuffer> blocks = new ArrayBlockingQueue<>(LineReader.MAX_BATCH_SIZE / BLOCK_SIZE);
+
+    private final Thread thread;
+    private volatile @Nullable IOException failure;
+    private ByteBuffer block = ByteBuffer.allocate(0);
+    private boolean hasEnded;
+
+    /** {@code pipe} can be compressed. */
+    PipeReader(InputStream pipe) {
+        thread = new Thread(() -> copyBlocks(pipe), "edgetopk-pipe");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    @Override
+    public int read(byte[] target, int start, int length) throws IOException {
+        if (!block.hasRemaining() && !hasEnded) {
+            try {
+                block = blocks.take();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted");
+            }
+            hasEnded = !block.hasRemaining();
+        }
+        if (hasEnded && failure != null) {
+            throw failure;
+        }
+        int count = Math.min(length, block.remaining());
+        block.get(target, start, count);
+        return hasEnded ? -1 : count;
+    }
+
+    @Override
+    public boolean wouldBlock() {
+        return !block.hasRemaining() && blocks.isEmpty();
+    }
+
+    void stop() {
+        thread.interrupt();
+    }
+
+    private void copyBlocks(InputStream pipe) {
+        try {
+            try (var content = new InputDecoder(pipe)) {
+                byte[] buffer = new byte[BLOCK_SIZE];
+                for (int count = content.read(buffer); count >= 0; count = content.read(buffer)) {
+                    if (count > 0) {
+                        blocks.put(ByteBuffer.wrap(Arrays.copyOf(buffer, count)));
+                    }
+                }
+            } catch (IOException e) {
+                failure = e;
+            } catch (RuntimeException | LinkageError e) {
+                failure = new IOException(e);
+            }
+            blocks.put(ByteBuffer.allocate(0));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
