@@ -149,3 +149,37 @@ file is then still found as a copy. Waiting for the truncation was not built: af
 file would wait until the next rotation.
 
 With the final code, seeds 4,300 to 5,199 passed in both modes, and 5,200 to 5,799 passed with birth times disabled.
+
+## One cursor for each generation
+
+Finished files had no cursor, and were told from new ones by a horizon of modification times. Every later fix added state to
+protect that horizon: known files with their original times, pending copies, undecided files, the origin. Now each
+generation in the directory keeps its cursor, a file is new if it continues none, and all of those are gone.
+
+| Option | Verdict |
+|---|---|
+| Drop the recognition of touched and restored files | Rejected: it brings back double counts that were fixed |
+| Content alone | Rejected as before: equal generations are legitimate |
+| An order-preserving alignment of cursors and files with scores | Not built. Scores would be constants without a reason |
+| **Passes by strength of evidence, all with the same fingerprint test** | Chosen |
+
+The scripted tests passed unchanged, except one on files shipped without following, whose new name was no longer saved by a run
+without new lines. 2 of 200 new seeds of the model lost a generation. A vanished archive's cursor took a new, smaller archive
+with the same 1 KiB header for its own half-written restore. Two wrong assumptions: that a file older than any matched one
+cannot be new, although a cursor that was found but not yet read stands for exactly such a file; and that an equal head with
+a smaller size is enough for "shorter".
+
+Known wrong counts, before and after:
+
+| History | Before | After |
+|---|---|---|
+| A restored file was found missing or half written | Counted twice | Right, unless the live file was empty when last read and has changed since |
+| Restored files of equal content | Counted twice | The same |
+| The only rotated file is restored, and the empty live file too | Counted twice | Right if the live file was restored first |
+| A new generation equals a just-deleted one | Skipped | Right if a line of it had been read, or the deletion was seen |
+| Rotation changes from indexes to dates while `ship` is down | Later generations lost (from reading the code) | Right: names are compared only within one scheme |
+
+What remains is not a matter of code: both histories leave the same names, contents and order of times.
+
+The matching code did not get shorter: 454 lines for `CursorMatcher` and `RotationResolver`, against 486 for the resolver, the
+known-file matcher and their records. The gain is that the saved state has one kind of entry.

@@ -81,3 +81,28 @@ Batches of 4 MiB instead of 1 MiB gained nothing (7.3 to 9.0 s against 6.8 to 7.
 combined lines ship at nearly the same rate, so parsing is not the limit. One batch is in flight at a time, and its save,
 its transfer and the site's commit run in sequence; overlapping them needs two pending batches in the state file, and was
 not built, as the rate is five times what a site receives.
+
+## Raw lines, and no saved body
+
+Rankings are defined in the cluster, so the shipper cannot know which fields matter, and sends whole lines. Saving the
+pending body would then write and sync the whole log a second time on the edge server: 40 MB/s, or 3.4 TB a day.
+
+| Option | Verdict |
+|---|---|
+| Keep saving the body | Rejected for that cost |
+| Source offsets: the site skips byte ranges that it has counted | Rejected on paper. It needs no sync for each batch, but the site would keep a source for every generation for ever, and a range alone does not show that a file was replaced |
+| Save the range, and send the same bytes again | Rejected as before: rotation can delete them, and the site then waits for a batch that nobody has |
+| **Save the cursors before and after the batch; after a crash, send an empty batch with its sequence** | Chosen. The reply says which cursors hold, and a delayed original can no longer be saved. The site needed no change |
+
+The cost: one batch of lines that were read, not acknowledged, and whose file vanished while the shipper was down is no
+longer recovered from the state. The lines after that batch were lost in that case before too.
+
+The same step fixes HTTP 413. A fixed batch size below nginx's 1 MiB would have fixed one proxy. Halving after any 413 is
+safe only if the refused batch cannot have been saved by an earlier attempt, which the empty batch settles. One trap: after a
+real conflict the pending record must be removed, or the next run reads the conflict as proof that its batch was saved.
+
+The state file became a log of records, because each generation now has a cursor of 2 KiB, and rewriting 1,000 of them for
+each batch was out of the question. An append also takes one sync instead of two. With no parsing left to overlap, the
+sender thread and its queue went: the follower reads, saves and sends on one thread.
+
+The state now records the format of its last batch, only to warn. It still does not identify the state.
