@@ -28,8 +28,9 @@ public class WriteFixture {
                 sparse.addKey(0, 6);
                 sparse.setLastEventSource("sparse.log", 2 * index, 2 * index + 1);
             }
-            store.append(sparse, result -> {});
+            store.append(sparse, AppendResult.Saved.class::cast);
             store.commit();
+            store.maintain();
             long position = 0;
             for (int batchIndex = 0; batchIndex < 40; batchIndex++) {
                 if (batchIndex == 20) {
@@ -40,7 +41,7 @@ public class WriteFixture {
                 if (batchIndex % 7 == 0) {
                     store.sealCut();
                 }
-                store.append(createBatch(batchIndex), result -> {});
+                store.append(createBatch(batchIndex), AppendResult.Saved.class::cast);
                 store.commit();
                 store.maintain();
             }
@@ -55,7 +56,7 @@ public class WriteFixture {
                         disk, new StoreSettings(4 << 20, 1000, 2048, 1 << 20), Runnable::run, new SplittableRandom(1))) {
             store.saveRegistrationAndSync(new SiteLog.Registration(0x1122334455667788L, 3, false));
             for (int batchIndex = 0; batchIndex < 4; batchIndex++) {
-                store.append(createBatch(batchIndex), result -> {});
+                store.append(createBatch(batchIndex), AppendResult.Saved.class::cast);
                 store.commit();
             }
         }

@@ -1,6 +1,7 @@
 package io.edgetopk.site;
 
 import io.edgetopk.site.ingest.BatchSink;
+import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.site.storage.SiteStore;
@@ -33,6 +34,7 @@ final class IngestQueue implements BatchSink {
     private final WakeupSignal wakeup;
     private volatile Optional<String> refusal = Optional.of(RECOVERING);
     private volatile Optional<String> writeRefusal = Optional.empty();
+    private volatile ActiveProjections projections = ActiveProjections.INITIAL;
     private volatile long watermark;
 
     private record Entry(EventBatch batch, long submittedNanos, CompletableFuture<AppendResult> result) {}
@@ -49,6 +51,15 @@ final class IngestQueue implements BatchSink {
             wakeup.sendSignal();
         }
         return entry.result();
+    }
+
+    @Override
+    public ActiveProjections getProjections() {
+        return projections;
+    }
+
+    void setProjections(ActiveProjections current) {
+        projections = current;
     }
 
     /** Returns why events are refused now, if they are. */
@@ -101,6 +112,7 @@ final class IngestQueue implements BatchSink {
             if (!refuseIfUnavailable(entry)) {
                 eventCount += Math.max(1, entry.batch().getEventCount());
                 appendedEntries.add(entry);
+                entry.batch().setTimeMs(System.currentTimeMillis());
                 store.append(entry.batch(), result -> completeEntry(entry, result));
             }
         }

@@ -18,7 +18,6 @@ final class SiteWriter {
     private final IngestQueue queue;
     private final ProtocolDriver driver;
     private final WakeupSignal wakeup;
-    private final ScanThrottle scanThrottle = new ScanThrottle();
     private long nextMaintenanceMs;
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
@@ -41,7 +40,8 @@ final class SiteWriter {
     void runUntilStopped() throws InterruptedException {
         while (!isStopping) {
             committer.handlePendingEvents();
-            runProtocol();
+            driver.handlePendingEvents();
+            queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(queue::refuseWaiting);
             if (committer.canAppend() && queue.appendGroup(store)) {
@@ -56,9 +56,7 @@ final class SiteWriter {
                 wakeup.awaitSignal(CAPACITY_POLL_INTERVAL_MS);
             } else if (queue.isEmpty() || !committer.canAppend()) {
                 long nowMs = getNowMs();
-                long deadlineMs = Math.min(
-                        Math.max(driver.getNextDeadlineMs(nowMs), scanThrottle.getResumeMs()),
-                        committer.getNextDeadlineMs());
+                long deadlineMs = Math.min(driver.getNextDeadlineMs(nowMs), committer.getNextDeadlineMs());
                 wakeup.awaitSignal(Math.min(nextMaintenanceMs, deadlineMs) - nowMs);
             }
         }
@@ -73,14 +71,6 @@ final class SiteWriter {
     /** Returns the store's statistics, at most a second old. */
     StoreStatistics getStatistics() {
         return statistics;
-    }
-
-    private void runProtocol() {
-        long startMs = getNowMs();
-        if (startMs >= scanThrottle.getResumeMs()) {
-            driver.handlePendingEvents();
-            scanThrottle.recordStep(startMs, getNowMs(), store.getColdScanCount());
-        }
     }
 
     private void maintainStore() {

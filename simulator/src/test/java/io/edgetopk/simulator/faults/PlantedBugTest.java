@@ -2,7 +2,6 @@ package io.edgetopk.simulator.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.site.storage.SiteStore;
@@ -10,7 +9,6 @@ import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.DiskFile;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -53,14 +51,15 @@ final class PlantedBugTest {
 
     @Test
     void keyHiddenAboveTheBorderIsCaught() {
-        assertCaught(
-                "P2",
-                wrapCut(
-                        "findLargest",
-                        original -> ((List<?>) original.invoke())
-                                .stream()
-                                        .filter(item -> ((KeyCount) item).key().getLength() != 2)
-                                        .toList()));
+        assertCaught("P2", wrapCut("findLargest", original -> {
+            var largest = (Cut.LargestKeys) original.invoke();
+            return new Cut.LargestKeys(
+                    largest.keys().stream()
+                            .filter(entry -> entry.key().getLength() != 2)
+                            .toList(),
+                    largest.maxOmittedCount(),
+                    largest.tiesInKeyOrder());
+        }));
     }
 
     @Test

@@ -130,10 +130,10 @@ final class BatchBuilder implements RecordHandler {
         int start = record.getStart(KEY_INDEX);
         int length = record.getEnd(KEY_INDEX) - start;
         if (copiesKeys) {
-            if (copiedByteCount + length > batch.getBytes().length) {
+            if (copiedByteCount + length > batch.getKeys().getBytes().length) {
                 throw new HttpException(413, "body_too_large", "the keys are longer than the body");
             }
-            System.arraycopy(record.getBytes(KEY_INDEX), start, batch.getBytes(), copiedByteCount, length);
+            System.arraycopy(record.getBytes(KEY_INDEX), start, batch.getKeys().getBytes(), copiedByteCount, length);
             start = copiedByteCount;
             copiedByteCount += length;
         }

@@ -21,7 +21,6 @@ final class BatchSubmitter {
     private final LongAdder rejectedRecords = new LongAdder();
     private final LongAdder duplicateBatches = new LongAdder();
     private final LongAdder repeatedEvents = new LongAdder();
-    private final LongAdder expiredEvents = new LongAdder();
     private final Metrics.Histogram ackSeconds;
 
     BatchSubmitter(BatchSink sink, Metrics metrics) {
@@ -31,8 +30,6 @@ final class BatchSubmitter {
                 "edgetopk_site_duplicate_batches", "Retries of a saved producer sequence.", duplicateBatches::sum);
         metrics.addCounter(
                 "edgetopk_site_repeated_events", "Events skipped as their offset was counted.", repeatedEvents::sum);
-        metrics.addCounter(
-                "edgetopk_site_expired_events", "Events skipped as their offset is too old.", expiredEvents::sum);
         ackSeconds = metrics.addHistogram(
                 "edgetopk_site_ack_seconds",
                 "Time from the end of a request to its acknowledgement.",
@@ -65,16 +62,15 @@ final class BatchSubmitter {
         } else {
             rejectedRecords.add(rejections.getCount());
             repeatedEvents.add(saved.repeatedEventCount());
-            expiredEvents.add(saved.expiredEventCount());
         }
         return new Outcome(saved, rejections);
     }
 
     private static HttpException createError(AppendResult.Refused refused) {
         int status = switch (refused.reason()) {
-            case SEQUENCE_CONFLICT, SEQUENCE_GAP, SEQUENCE_TOO_OLD -> 409;
+            case SEQUENCE_CONFLICT, SEQUENCE_GAP, SEQUENCE_TOO_OLD, OFFSET_TOO_OLD -> 409;
             case OVERLOADED -> 429;
-            case DISK_FULL -> 503;
+            case DISK_FULL, STALE_PROJECTIONS -> 503;
         };
         return new HttpException(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
     }

@@ -82,9 +82,6 @@ public final class IngestApi {
                 if (saved.repeatedEventCount() > 0) {
                     json.writeNumberField("repeated", saved.repeatedEventCount());
                 }
-                if (saved.expiredEventCount() > 0) {
-                    json.writeNumberField("expired", saved.expiredEventCount());
-                }
             }
             outcome.rejections().writeFields(json);
             json.writeEndObject();

@@ -5,6 +5,7 @@ import io.edgetopk.site.storage.ReplicatedLog.Point;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
@@ -21,6 +22,9 @@ public final class Replica implements Closeable {
     private final Disk disk;
     private final StoreSettings settings;
     private final Executor backgroundExecutor;
+    /** Shared by a store and the copy that replaces it, so that only one count table is resident. */
+    private final PageMemory memory = new PageMemory();
+
     private final EpochFile epochFile;
     private final StagingArea staging;
     private @Nullable ReplicaStore store;
@@ -110,7 +114,7 @@ public final class Replica implements Closeable {
         store = null;
         return recovered == null
                 ? SiteStore.open(disk, settings, backgroundExecutor, random)
-                : recovered.promote(random);
+                : SiteStore.promote(recovered, settings, random);
     }
 
     @Override
@@ -122,7 +126,7 @@ public final class Replica implements Closeable {
 
     private void openCopy(Point expectedEnd, Optional<Point> currentEnd) throws TransferException {
         try {
-            store = ReplicaStore.open(staging.finishCopy(), settings, backgroundExecutor);
+            store = ReplicaStore.open(staging.finishCopy(), settings, memory, backgroundExecutor);
         } catch (IOException e) {
             throw new TransferException("cannot open the copy", e);
         }
@@ -134,7 +138,7 @@ public final class Replica implements Closeable {
     }
 
     private void openStore() throws IOException {
-        store = ReplicaStore.exists(disk) ? ReplicaStore.open(disk, settings, backgroundExecutor) : null;
+        store = ReplicaStore.exists(disk) ? ReplicaStore.open(disk, settings, memory, backgroundExecutor) : null;
     }
 
     private void closeStore() throws IOException {

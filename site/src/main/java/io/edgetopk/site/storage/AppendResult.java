@@ -8,9 +8,9 @@ public sealed interface AppendResult {
      *
      * @param duplicate true if an earlier request saved this producer sequence
      * @param repeatedEventCount events that were skipped because their source offset was counted before
-     * @param expiredEventCount events that were skipped because their source offset is too old to judge
+     * @param timeMs the time of the events that have none or a later one. It is 0 if release 0.1.0 saved the batch.
      */
-    record Saved(long first, long watermark, boolean duplicate, int repeatedEventCount, int expiredEventCount)
+    record Saved(long first, long watermark, boolean duplicate, int repeatedEventCount, long timeMs)
             implements AppendResult {}
 
     /** Nothing of the batch is saved. */
@@ -23,6 +23,10 @@ public sealed interface AppendResult {
         SEQUENCE_GAP,
         /** The sequence was saved so long ago that its positions and fingerprint are no longer known. */
         SEQUENCE_TOO_OLD,
+        /** Release 0.1.0 has dropped the ranges around a source offset, so it is unknown whether that was counted. */
+        OFFSET_TOO_OLD,
+        /** The batch lacks one of the {@link ActiveProjections}. It must be projected and appended again. */
+        STALE_PROJECTIONS,
         /** The log could not be written. The same batch can be sent again. */
         DISK_FULL,
         /** The memory limit is reached until cold keys have moved to disk. The same batch can be sent again. */

@@ -1,5 +1,13 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.dedup.CountedOffsets;
+import io.edgetopk.site.storage.dedup.ProducerState;
+import io.edgetopk.site.storage.dedup.Sender;
+import io.edgetopk.site.storage.dedup.SenderStates;
+import io.edgetopk.site.storage.disk.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The batches that the next sync saves: their log records, and the results that hold if it succeeds.
@@ -14,22 +23,26 @@ import java.util.function.Consumer;
  * <p>Adding a batch changes no state, except that new keys get ids with a count of 0. A failed write therefore has
  * nothing to undo.
  */
-final class CommitGroup {
-    private static final int MAX_EVENTS_PER_RECORD = 8192;
+final class CommitGroup implements SenderStates {
+    private static final AppendResult.Refused STALE_PROJECTIONS = new AppendResult.Refused(
+            AppendResult.Reason.STALE_PROJECTIONS, "the site has adopted a ranking since the batch was parsed");
 
     private record Completion(Consumer<AppendResult> callback, AppendResult result) {}
 
     private final StoreState state;
     private final ByteWriter records = new ByteWriter();
+    private final BatchEncoder encoder;
     private final List<Completion> completions = new ArrayList<>();
-    /** The sender states as they will be after this group. */
-    private final Map<Sender, long[]> senderStates = new HashMap<>();
 
-    private final int[] ids = new int[MAX_EVENTS_PER_RECORD];
-    private long eventCount;
+    // The state as it will be after this group.
+    private final Map<Sender, long[]> senderStates = new HashMap<>();
+    private final Map<RankingCounts, Long> progressByRanking = new HashMap<>();
+    private long recordCount;
+    private long futureEventCount;
 
     CommitGroup(StoreState state) {
         this.state = state;
+        encoder = new BatchEncoder(state, records);
     }
 
     boolean isEmpty() {
@@ -38,6 +51,16 @@ final class CommitGroup {
 
     ByteWriter getRecords() {
         return records;
+    }
+
+    /** Returns the watermark after this group. */
+    long getEndWatermark() {
+        return state.getWatermark() + recordCount;
+    }
+
+    /** Returns how many records of this group have a time after that of their acknowledgement. */
+    long getFutureEventCount() {
+        return futureEventCount;
     }
 
     void addBatch(EventBatch batch, Consumer<AppendResult> callback) throws IOException {
@@ -52,87 +75,150 @@ final class CommitGroup {
     /** Gives every batch {@code refusal}: even a duplicate or a conflict can refer to a batch of this group. */
     void refuseAll(AppendResult.Refused refusal) {
         completions.replaceAll(completion -> new Completion(completion.callback(), refusal));
-        records.clear();
+        clearRecords();
     }
 
     /** Calls the callbacks, and empties the group. */
     void complete() {
         completions.forEach(completion -> completion.callback().accept(completion.result()));
         completions.clear();
+        clearRecords();
+    }
+
+    @Override
+    public long[] getState(Sender sender) throws IOException {
+        long[] pending = senderStates.get(sender);
+        return pending == null ? state.getSenders().getState(sender) : pending;
+    }
+
+    @Override
+    public void putState(Sender sender, long[] senderState) {
+        senderStates.put(sender, senderState);
+    }
+
+    private void clearRecords() {
         records.clear();
         senderStates.clear();
-        eventCount = 0;
+        progressByRanking.clear();
+        recordCount = 0;
+        futureEventCount = 0;
     }
 
     private AppendResult writeProducerBatch(EventBatch batch, String producerId) throws IOException {
         Sender producer = Sender.forProducer(producerId);
-        long[] previous = getSenderState(producer);
-        AppendResult verdict =
-                ProducerState.checkSequence(previous, producerId, batch.getSequence(), batch.getFingerprint());
-        if (verdict != null) {
-            return verdict;
+        var previous = new ProducerState(getState(producer));
+        if (batch.getSequence() != previous.getLastSequence() + 1) {
+            return judgeRetry(previous, batch);
         }
-        AppendResult.Saved saved = writeBatch(batch);
-        LogRecords.writeProducerBatch(
-                records, producer, batch.getFingerprint(), (int) (saved.watermark() - saved.first() + 1));
-        senderStates.put(
-                producer, ProducerState.addBatch(previous, batch.getFingerprint(), saved.first(), saved.watermark()));
-        return saved;
+        AppendResult result = writeBatch(batch);
+        if (result instanceof AppendResult.Saved saved) {
+            long fingerprint = batch.getFingerprint();
+            int savedCount = (int) (saved.watermark() - saved.first() + 1);
+            LogRecords.writeProducerBatch(records, producer, fingerprint, savedCount, saved.timeMs());
+            putState(
+                    producer,
+                    previous.addBatch(
+                            new ProducerState.Batch(fingerprint, saved.first(), saved.watermark(), saved.timeMs())));
+        }
+        return result;
     }
 
-    private AppendResult.Saved writeBatch(EventBatch batch) throws IOException {
-        return batch.hasSourceRanges() ? writeNewOffsets(batch) : writeEvents(batch, 0, 0);
+    /** Returns the result for a batch that is not its producer's next one. */
+    private static AppendResult judgeRetry(ProducerState producer, EventBatch batch) {
+        String subject = "sequence " + batch.getSequence() + " of producer " + batch.getProducerId();
+        long nextSequence = producer.getLastSequence() + 1;
+        if (batch.getSequence() > nextSequence) {
+            return new AppendResult.Refused(
+                    AppendResult.Reason.SEQUENCE_GAP, subject + " leaves a gap: the next is " + nextSequence);
+        }
+        ProducerState.Batch saved = producer.findBatch(batch.getSequence()).orElse(null);
+        if (saved == null) {
+            return new AppendResult.Refused(
+                    AppendResult.Reason.SEQUENCE_TOO_OLD,
+                    subject + " is too old to compare: the next is " + nextSequence);
+        }
+        return saved.fingerprint() == batch.getFingerprint()
+                ? new AppendResult.Saved(saved.first(), saved.watermark(), true, 0, saved.timeMs())
+                : new AppendResult.Refused(
+                        AppendResult.Reason.SEQUENCE_CONFLICT, subject + " was saved with another body");
     }
 
-    private AppendResult.Saved writeNewOffsets(EventBatch batch) throws IOException {
-        var newEvents = new EventBatch();
-        newEvents.reset(batch.getBytes());
+    private AppendResult writeBatch(EventBatch batch) throws IOException {
+        for (RankingCounts ranking : state.getCounts().getRankings()) {
+            if (!batch.canSupply(ranking.getDefinition())) {
+                return STALE_PROJECTIONS;
+            }
+        }
+        return batch.hasSourceRanges()
+                ? writeNewOffsets(batch)
+                : writeRecords(batch, IntStream.range(0, batch.getEventCount()).toArray());
+    }
+
+    private AppendResult writeNewOffsets(EventBatch batch) throws IOException {
+        var newRecords = new IntArrayList();
         Map<String, Sender> sourcesByName = new HashMap<>();
-        Map<Sender, OffsetRanges> rangesBySource = new LinkedHashMap<>();
-        int expiredCount = 0;
-        for (int i = 0; i < batch.getEventCount(); i++) {
-            EventBatch.SourceRange range = batch.getSourceRange(i);
-            OffsetRanges.Verdict verdict = OffsetRanges.Verdict.NEW;
-            if (range != null) {
-                Sender source = sourcesByName.computeIfAbsent(range.source(), Sender::forSource);
-                OffsetRanges ranges = rangesBySource.get(source);
-                if (ranges == null) {
-                    ranges = new OffsetRanges(getSenderState(source));
-                    rangesBySource.put(source, ranges);
+        Map<Sender, CountedOffsets> offsetsBySource = new LinkedHashMap<>();
+        for (int index = 0; index < batch.getEventCount(); index++) {
+            EventBatch.SourceRange range = batch.getSourceRange(index);
+            if (range == null) {
+                newRecords.add(index);
+                continue;
+            }
+            Sender source = sourcesByName.computeIfAbsent(range.source(), Sender::forSource);
+            CountedOffsets offsets = offsetsBySource.get(source);
+            if (offsets == null) {
+                offsets = new CountedOffsets(this, source);
+                offsetsBySource.put(source, offsets);
+            }
+            CountedOffsets.Result result = offsets.addIfNew(range.start(), range.end());
+            if (result == CountedOffsets.Result.UNKNOWN) {
+                return new AppendResult.Refused(
+                        AppendResult.Reason.OFFSET_TOO_OLD,
+                        "offset " + range.start() + " of source " + range.source()
+                                + " may have been counted: release 0.1.0 did not keep its range");
+            } else if (result == CountedOffsets.Result.NEW) {
+                newRecords.add(index);
+            }
+        }
+        for (Map.Entry<Sender, CountedOffsets> entry : offsetsBySource.entrySet()) {
+            for (long[] ranges : entry.getValue().getAddedRanges()) {
+                LogRecords.writeSourceRanges(records, entry.getKey(), ranges);
+                CountedOffsets.addRanges(this, entry.getKey(), ranges);
+            }
+        }
+        return writeRecords(batch, newRecords.toIntArray());
+    }
+
+    private AppendResult.Saved writeRecords(EventBatch batch, int[] newRecords) {
+        // After the site's clock has gone back, events without a time would otherwise be too old.
+        for (RankingCounts ranking : state.getCounts().getRankings()) {
+            batch.setTimeMs(Math.max(batch.getTimeMs(), ranking.getWindowStartMs()));
+        }
+        long first = getEndWatermark() + 1;
+        if (newRecords.length > 0) {
+            encoder.writeRecords(batch, newRecords, selectRankings(batch, newRecords));
+            recordCount += newRecords.length;
+            futureEventCount += batch.countFutureEvents(newRecords);
+        }
+        int repeatedCount = batch.getEventCount() - newRecords.length;
+        return new AppendResult.Saved(first, getEndWatermark(), false, repeatedCount, batch.getTimeMs());
+    }
+
+    /** Returns the rankings that count the batch, and stops those that it would take past the limit. */
+    private List<RankingCounts> selectRankings(EventBatch batch, int[] newRecords) {
+        List<RankingCounts> selected = new ArrayList<>();
+        for (RankingCounts ranking : state.getCounts().getRankings()) {
+            long progress = progressByRanking.getOrDefault(ranking, ranking.getProgress());
+            if (!ranking.isStopped() && progress <= Coverage.MAX_PROGRESS) {
+                progress += BatchEncoder.sumWeights(batch, newRecords, ranking);
+                progressByRanking.put(ranking, progress);
+                if (progress <= Coverage.MAX_PROGRESS) {
+                    selected.add(ranking);
+                } else {
+                    LogRecords.writeRankingStop(records, ranking.getNumber());
                 }
-                verdict = ranges.addIfNew(range.start(), range.end());
-            }
-            if (verdict == OffsetRanges.Verdict.NEW) {
-                newEvents.addKey(batch.getKeyOffset(i), batch.getKeyLength(i));
-            } else if (verdict == OffsetRanges.Verdict.EXPIRED) {
-                expiredCount++;
             }
         }
-        for (Map.Entry<Sender, OffsetRanges> entry : rangesBySource.entrySet()) {
-            long[] added = entry.getValue().getAddedRanges();
-            if (added.length > 0) {
-                LogRecords.writeSourceRanges(records, entry.getKey(), added);
-                senderStates.put(entry.getKey(), OffsetRanges.addRanges(getSenderState(entry.getKey()), added));
-            }
-        }
-        return writeEvents(newEvents, batch.getEventCount() - newEvents.getEventCount() - expiredCount, expiredCount);
-    }
-
-    private AppendResult.Saved writeEvents(EventBatch batch, int repeatedCount, int expiredCount) {
-        int count = batch.getEventCount();
-        long first = state.getWatermark() + eventCount + 1;
-        CountTable table = state.getCounts().getTable();
-        for (int start = 0; start < count; start += ids.length) {
-            int idCount = Math.min(ids.length, count - start);
-            table.resolveIds(batch, start, idCount, ids);
-            LogRecords.writeEvents(records, ids, idCount, table.getKeyCount());
-        }
-        eventCount += count;
-        return new AppendResult.Saved(first, first + count - 1, false, repeatedCount, expiredCount);
-    }
-
-    private long[] getSenderState(Sender sender) throws IOException {
-        long[] pending = senderStates.get(sender);
-        return pending == null ? state.getSenders().getState(sender) : pending;
+        return selected;
     }
 }

@@ -1,27 +1,29 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.disk.Blocks;
+import io.edgetopk.site.storage.disk.ByteWriter;
+import io.edgetopk.site.storage.log.History;
+import io.edgetopk.site.storage.log.WriteAheadLog;
+import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
-/** The origin of a log's frames: turns batches into frames, and decides when the table spills. */
+/** The origin of a log's frames: turns batches into frames. */
 final class DurableSiteStore implements SiteStore {
     private static final AppendResult.Refused DISK_FULL = new AppendResult.Refused(
             AppendResult.Reason.DISK_FULL, "the site cannot write to its data directory, whose disk may be full");
     private static final AppendResult.Refused OVERLOADED = new AppendResult.Refused(
             AppendResult.Reason.OVERLOADED, "the site is at its memory limit while cold keys move to disk");
-
-    /** The fractions of the free memory that the new table may take at the start and at the end of a spill's run. */
-    private static final double FIRST_SPILL_ALLOWANCE = 0.15;
-
-    private static final double LAST_SPILL_ALLOWANCE = 0.9;
 
     private enum Phase {
         APPENDING,
@@ -32,9 +34,10 @@ final class DurableSiteStore implements SiteStore {
     private final StoreSettings settings;
     private final LoggedState logged;
     private final StoreState state;
+    private final Counts counts;
     private final WriteAheadLog log;
     private final CommitGroup group;
-    private final ColdScanner scanner;
+    private final SpillPolicy spillPolicy;
     private final ByteWriter frame = new ByteWriter();
     private Phase phase = Phase.APPENDING;
     /** The ids from this one on have no {@code KEYS} record yet. */
@@ -42,41 +45,54 @@ final class DurableSiteStore implements SiteStore {
 
     private long loggedKeyBytes;
     private boolean writeFailed;
-    private @Nullable StoreCut cut;
+    private ActiveProjections projections;
     private long commitCount;
     private long spillCount;
+    private long futureEventCount;
 
     private DurableSiteStore(LoggedState logged, StoreSettings settings) {
         this.settings = settings;
         this.logged = logged;
         state = logged.getState();
+        counts = state.getCounts();
         log = logged.getLog();
         group = new CommitGroup(state);
-        scanner = new ColdScanner(state.getCounts());
+        spillPolicy = new SpillPolicy(settings, counts);
+        projections = ActiveProjections.collectFrom(counts.getRankings());
         markKeysLogged();
-    }
-
-    static SiteStore open(StoreDirectory directory, StoreSettings settings, RandomGenerator random) throws IOException {
-        if (LoggedState.isEmpty(directory)) {
-            LoggedState.create(directory, generateId(random), random.nextLong());
-        }
-        return LoggedState.recover(directory, settings).promote(random);
     }
 
     static SiteStore startIncarnation(LoggedState logged, StoreSettings settings, RandomGenerator random)
             throws IOException {
         var store = new DurableSiteStore(logged, settings);
         var incarnation = new History.Incarnation(generateId(random), store.getWatermark(), store.log.getEndPosition());
-        if (!store.trySaveRecord(output -> LogRecords.writeIncarnation(output, incarnation))) {
+        boolean isSaved = store.trySaveRecord(output -> {
+            if (logged.getDirectory().getFormatVersion() != Blocks.FORMAT_VERSION) {
+                LogRecords.writeFormatVersion(output);
+            }
+            LogRecords.writeIncarnation(output, incarnation);
+        });
+        if (!isSaved) {
             store.close();
             throw new IOException("cannot start a new incarnation: " + DISK_FULL.message());
         }
         return store;
     }
 
+    static long generateId(RandomGenerator random) {
+        return random.nextLong(1, Long.MAX_VALUE);
+    }
+
+    @Override
+    public ActiveProjections getProjections() {
+        return projections;
+    }
+
     @Override
     public boolean hasCapacity() {
-        return !(isAtMemoryLimit() || isAheadOfSpill()) || isDiskFull();
+        boolean isAheadOfSpill =
+                spillPolicy.isAheadOfSpill(logged.getSnapshotter().getSpillProgress());
+        return !(isAtMemoryLimit() || isAheadOfSpill) || isDiskFull();
     }
 
     @Override
@@ -121,6 +137,7 @@ final class DurableSiteStore implements SiteStore {
     public void apply() {
         checkPhase(Phase.SYNCED);
         commitCount += group.getRecords().getSize() > 0 ? 1 : 0;
+        futureEventCount += group.getFutureEventCount();
         applyRecords(group.getRecords());
         phase = Phase.APPENDING;
         group.complete();
@@ -134,14 +151,16 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public Cut sealCut(int rankingId, long windowStartMs) {
-        if (cut == null || cut.getWatermark() != getWatermark()) {
-            if (cut != null) {
-                cut.markReplaced();
-            }
-            state.getCounts().seal(getWatermark());
-            cut = new StoreCut(state.getCounts(), scanner, getWatermark());
+        RankingCounts ranking = counts.findById(rankingId)
+                .orElseThrow(() -> new IllegalArgumentException("the log has no ranking with id=" + rankingId));
+        Window window = ranking.getDefinition().window();
+        long startMs = window.getPaneStartMs(Math.max(0, windowStartMs));
+        if (startMs > ranking.getWindowStartMs()) {
+            checkNoUnwrittenBatch();
+            // On a full disk the window keeps its start, and the cut says so.
+            trySaveRecord(output -> LogRecords.writeWindowStart(output, ranking.getNumber(), startMs));
         }
-        return cut;
+        return ranking.sealCut(getWatermark());
     }
 
     @Override
@@ -173,8 +192,14 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public void saveRegistrationAndSync(Registration registration) {
-        if (!trySaveRecord(output -> LogRecords.writeRegistration(output, registration))) {
+        checkNoUnwrittenBatch();
+        List<RankingCounts> previous = List.copyOf(counts.getRankings());
+        if (!trySaveRecord(output -> LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1))) {
             throw new UncheckedIOException(new IOException("cannot save the registration: " + DISK_FULL.message()));
+        }
+        projections = ActiveProjections.collectFrom(counts.getRankings());
+        if (!counts.getRankings().containsAll(previous)) {
+            spillPolicy.handleRankingDeleted();
         }
     }
 
@@ -204,28 +229,24 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public long getColdScanCount() {
-        return scanner.getScanCount();
-    }
-
-    @Override
     public StoreStatistics getStatistics() {
-        ColdCounts cold = state.getCounts().getCold();
+        List<Run> runs = counts.listRuns();
         return new StoreStatistics(
                 getWatermark(),
-                getTable().getKeyCount(),
-                state.getCounts().getUsedBytes(),
-                cold.getRuns().getRuns().stream().mapToLong(Run::getEntryCount).sum(),
-                cold.getRuns().getRuns().stream().mapToLong(Run::getSize).sum(),
+                counts.getDictionary().getKeyCount(),
+                counts.getUsedBytes(),
+                runs.stream().mapToLong(Run::getEntryCount).sum(),
+                runs.stream().mapToLong(Run::getSize).sum(),
                 log.getEndPosition() - logged.getSnapshotter().getSavedPosition(),
                 state.getSenders().getSenderCount(),
                 isDiskFull(),
-                logged.getWrittenBytes(),
+                logged.getDirectory().getWrittenBytes(),
                 commitCount,
                 logged.getSnapshotter().getSnapshotCount(),
                 spillCount,
-                cold.getLookupCount(),
-                getColdScanCount());
+                counts.getLookupCount(),
+                counts.getScanCount(),
+                futureEventCount);
     }
 
     @Override
@@ -258,30 +279,25 @@ final class DurableSiteStore implements SiteStore {
         if (snapshotter.isPending()) {
             return;
         }
-        // The last quarter of the memory takes the new table until the frozen one is on disk.
-        if (state.getCounts().getUsedBytes() >= settings.tableBytes() / 4 * 3
-                || getTable().getKeyCount() >= settings.maxKeysInMemory()) {
-            int[] retainedIds = state.getCounts().selectRetainedIds();
-            if (trySaveRecord(output -> LogRecords.writeSpill(output, retainedIds))) {
-                markKeysLogged();
-                spillCount++;
-            }
-        } else if (snapshotter.isDue()) {
-            log.sync();
-            snapshotter.startSnapshot();
+        int[] retainedIds = spillPolicy.pollSpill().orElse(null);
+        if (retainedIds != null && trySaveRecord(output -> LogRecords.writeSpill(output, retainedIds))) {
+            markKeysLogged();
+            spillCount++;
+        } else if (!writeFailed && !spillPolicy.isPlanning()) {
+            snapshotter.startSnapshotIfDue();
         }
     }
 
     /** Writes the keys that are not logged yet, and {@code records}, as one frame. */
     private boolean tryWriteFrame(ByteWriter records) {
-        KeyArena arena = getTable().getArena();
-        int keyCount = arena.getKeyCount();
+        KeyDictionary keys = counts.getDictionary();
+        int keyCount = keys.getKeyCount();
         boolean written = tryAppendFrame(output -> {
             // Growing by steps would leave twice the size of a large frame as garbage.
             output.ensureCapacity(Math.toIntExact(
-                    LogRecords.getMaxKeysBytes(keyCount - loggedKeyCount, arena.getKeyBytes() - loggedKeyBytes)
+                    LogRecords.getMaxKeysBytes(keyCount - loggedKeyCount, keys.getKeyBytes() - loggedKeyBytes)
                             + records.getSize()));
-            LogRecords.writeKeys(output, arena.openCursor(loggedKeyCount, keyCount));
+            LogRecords.writeKeys(output, keys.openCursor(loggedKeyCount));
             output.writeBytes(records.getBytes(), 0, records.getSize());
         });
         if (written) {
@@ -292,8 +308,8 @@ final class DurableSiteStore implements SiteStore {
     }
 
     private void markKeysLogged() {
-        loggedKeyCount = getTable().getKeyCount();
-        loggedKeyBytes = getTable().getArena().getKeyBytes();
+        loggedKeyCount = counts.getDictionary().getKeyCount();
+        loggedKeyBytes = counts.getDictionary().getKeyBytes();
     }
 
     /** Writes, syncs and applies one record in a frame of its own. */
@@ -312,7 +328,7 @@ final class DurableSiteStore implements SiteStore {
     private boolean tryAppendFrame(Consumer<ByteWriter> payloadWriter) {
         int start = Blocks.beginBlock(frame);
         payloadWriter.accept(frame);
-        Blocks.endBlock(frame, start, log.getTag(log.getEndPosition()));
+        Blocks.endBlock(frame, start, log.getTag(log.getEndPosition()), Blocks.FORMAT_VERSION);
         boolean written = log.tryAppend(frame.getBytes(), frame.getSize());
         frame.clear();
         return written;
@@ -327,28 +343,11 @@ final class DurableSiteStore implements SiteStore {
     }
 
     private boolean isAtMemoryLimit() {
-        return state.getCounts().getUsedBytes() >= settings.tableBytes()
-                || state.getSenders().getUsedBytes() > 2 * settings.senderBytes();
-    }
-
-    /** Pacing the new table by the run's progress turns one long wait at the memory limit into many short ones. */
-    private boolean isAheadOfSpill() {
-        OptionalDouble progress = logged.getSnapshotter().getSpillProgress();
-        if (progress.isEmpty()) {
-            return false;
-        }
-        double allowance =
-                FIRST_SPILL_ALLOWANCE + (LAST_SPILL_ALLOWANCE - FIRST_SPILL_ALLOWANCE) * progress.getAsDouble();
-        long startBytes = state.getCounts().getUsedBytesAtSpill();
-        return state.getCounts().getUsedBytes() - startBytes > allowance * (settings.tableBytes() - startBytes);
+        return spillPolicy.isAtMemoryLimit() || state.getSenders().getUsedBytes() > 2 * settings.senderBytes();
     }
 
     private boolean isDiskFull() {
         return writeFailed || logged.getSnapshotter().isWaitingForSpace();
-    }
-
-    private CountTable getTable() {
-        return state.getCounts().getTable();
     }
 
     private void checkPhase(Phase expected) {
@@ -357,7 +356,10 @@ final class DurableSiteStore implements SiteStore {
         }
     }
 
-    private static long generateId(RandomGenerator random) {
-        return random.nextLong(1, Long.MAX_VALUE);
+    /** A batch that is appended and not written would follow the next record in the log, but was encoded before it. */
+    private void checkNoUnwrittenBatch() {
+        if (phase == Phase.APPENDING && !group.isEmpty()) {
+            throw new IllegalStateException("the commit group must be written first");
+        }
     }
 }

@@ -1,53 +1,108 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.protocol.Key;
+import static java.util.Objects.requireNonNull;
+
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.site.storage.table.KeyColumn;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A reusable batch of events whose keys are slices of one byte array. Not thread-safe. */
+/**
+ * A reusable batch of records: the field {@code key} of each, and what the other rankings take from them. Not
+ * thread-safe.
+ */
 public final class EventBatch {
     /** The limit on the UTF-8 length of a producer id or a source name. */
     public static final int MAX_SENDER_NAME_BYTES = 1024;
 
-    private static final int INITIAL_CAPACITY = 16;
+    /** The event time of a record that has none. */
+    public static final long NO_TIME = Long.MIN_VALUE;
+
+    /** The weight of a record that fails a projection's conditions. */
+    public static final long FILTERED = -1;
+
+    /** The weight of a record in which a field of the projection is missing or invalid. */
+    public static final long SKIPPED = -2;
 
     /** The offsets {@code [start, end)} that one event occupies in a source, such as a line in a file. */
     record SourceRange(String source, long start, long end) {}
 
-    private byte[] bytes = new byte[0];
-    /** The offset and the length of each key, interleaved. */
-    private int[] slices = new int[2 * INITIAL_CAPACITY];
+    /** What one projection takes from each record. See {@link #addProjection}. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Column(KeyColumn keys, long @Nullable [] weights) {
+        long getWeight(int record) {
+            if (weights != null) {
+                return weights[record];
+            }
+            return keys.getLength(record) == 0 ? SKIPPED : 1;
+        }
+    }
 
+    private final KeyColumn keys = new KeyColumn();
+    private final Map<RecordProjection, Column> columns = new HashMap<>();
+    private long @Nullable [] eventTimesMs;
+    private boolean areEventTimesOmitted;
+    private long timeMs;
     private @Nullable SourceRange[] sourceRanges = new SourceRange[0];
-    private int eventCount;
     private @Nullable String producerId;
     private long sequence;
     private long fingerprint;
 
-    /** Removes all events and the producer, and sets the array that later slices refer to. */
+    /** Empties the batch, and sets the array that the slices of {@link #addKey} refer to. */
     public void reset(byte[] keyBytes) {
-        bytes = keyBytes;
-        eventCount = 0;
+        keys.reset(keyBytes);
+        columns.clear();
+        eventTimesMs = null;
+        areEventTimesOmitted = false;
+        timeMs = 0;
         producerId = null;
         if (hasSourceRanges()) {
             sourceRanges = new SourceRange[0];
         }
     }
 
-    /** Adds one event. Storage does not check that the key is UTF-8. */
+    /** Adds one record, with its field {@code key}. */
     public void addKey(int offset, int length) {
-        if (length < 1 || length > Key.MAX_LENGTH) {
-            throw new IllegalArgumentException("key length=" + length + " must be in 1.." + Key.MAX_LENGTH);
-        }
-        Objects.checkFromIndexSize(offset, length, bytes.length);
-        if (2 * eventCount == slices.length) {
-            slices = Arrays.copyOf(slices, 2 * slices.length);
-        }
-        slices[2 * eventCount] = offset;
-        slices[2 * eventCount + 1] = length;
-        eventCount++;
+        keys.addKey(offset, length);
+    }
+
+    /** Adds one record that {@link RecordProjection#KEY} skips. */
+    public void addRecordWithoutKey() {
+        keys.addAbsent();
+    }
+
+    public KeyColumn getKeys() {
+        return keys;
+    }
+
+    /**
+     * Supplies a projection other than {@link RecordProjection#KEY}.
+     *
+     * @param projectedKeys one entry for each record. Projections that pass the same instance share one lookup a key.
+     * @param weights for each record its weight, {@link #FILTERED} or {@link #SKIPPED}. If it is null, a record has
+     *     weight 1, or is skipped if its key is absent.
+     */
+    public void addProjection(RecordProjection projection, KeyColumn projectedKeys, long @Nullable [] weights) {
+        columns.put(projection, new Column(projectedKeys, weights));
+    }
+
+    /** Sets each record's time since the epoch, or {@link #NO_TIME}. */
+    public void setEventTimes(long[] timesMs) {
+        eventTimesMs = timesMs;
+    }
+
+    /** Notes that the records have times which were not parsed, so that no window may count them. */
+    public void markEventTimesOmitted() {
+        areEventTimesOmitted = true;
+    }
+
+    /** Sets the site's time, which records with no time or a later one get. */
+    public void setTimeMs(long siteTimeMs) {
+        timeMs = Math.max(0, siteTimeMs);
     }
 
     /**
@@ -57,6 +112,7 @@ public final class EventBatch {
      */
     public void setLastEventSource(String source, long startOffset, long endOffset) {
         checkSenderName("source", source);
+        int eventCount = getEventCount();
         if (eventCount == 0 || startOffset < 0 || endOffset <= startOffset) {
             throw new IllegalArgumentException("startOffset=" + startOffset + " and endOffset=" + endOffset
                     + " must be a non-negative, non-empty range, and eventCount=" + eventCount + " must be positive");
@@ -83,19 +139,40 @@ public final class EventBatch {
     }
 
     public int getEventCount() {
-        return eventCount;
+        return keys.getSize();
     }
 
-    public byte[] getBytes() {
-        return bytes;
+    boolean canSupply(RankingDefinition definition) {
+        RecordProjection projection = definition.projection();
+        return getEventCount() == 0
+                || ((projection.equals(RecordProjection.KEY) || columns.containsKey(projection))
+                        && (!areEventTimesOmitted || definition.window().isAllTime()));
     }
 
-    public int getKeyOffset(int eventIndex) {
-        return slices[2 * eventIndex];
+    Column getColumn(RecordProjection projection) {
+        return projection.equals(RecordProjection.KEY)
+                ? new Column(keys, null)
+                : requireNonNull(columns.get(projection));
     }
 
-    public int getKeyLength(int eventIndex) {
-        return slices[2 * eventIndex + 1];
+    long getTimeMs() {
+        return timeMs;
+    }
+
+    /** Returns the time at which {@code record} counts. One before the epoch counts as 0, which is in no window. */
+    long getEventTimeMs(int record) {
+        return eventTimesMs == null || eventTimesMs[record] == NO_TIME
+                ? timeMs
+                : Math.max(0, Math.min(eventTimesMs[record], timeMs));
+    }
+
+    long countFutureEvents(int[] records) {
+        long[] timesMs = eventTimesMs;
+        return timesMs == null
+                ? 0
+                : Arrays.stream(records)
+                        .filter(record -> timesMs[record] > timeMs)
+                        .count();
     }
 
     @Nullable

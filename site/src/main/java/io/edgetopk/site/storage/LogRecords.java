@@ -1,31 +1,71 @@
 package io.edgetopk.site.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.dedup.CountedOffsets;
+import io.edgetopk.site.storage.dedup.ProducerState;
+import io.edgetopk.site.storage.dedup.Sender;
+import io.edgetopk.site.storage.dedup.SenderTable;
+import io.edgetopk.site.storage.disk.Blocks;
+import io.edgetopk.site.storage.disk.ByteReader;
+import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.CorruptDataException;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.log.History;
+import io.edgetopk.site.storage.table.KeyArena;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * The records in a log frame, and their effect on the state. Ingest, recovery and mirrors all apply records here.
  *
  * <p>A key's bytes are logged once, in a {@code KEYS} record. Events refer to keys by id, in 1 to 4 bytes.
+ *
+ * <p>A site applies a registration and a window's start at once, even if the frame before still waits for a mirror.
+ * Their effect therefore does not depend on whether that frame has been applied.
  */
 final class LogRecords {
+    /** The most ids in one record. */
+    static final int MAX_ID_COUNT = 8192;
+
     private static final int KEYS = 1;
-    private static final int EVENTS = 2;
-    private static final int PRODUCER_BATCH = 3;
-    private static final int SOURCE_RANGES = 4;
     private static final int INCARNATION = 5;
-    private static final int REGISTRATION = 6;
     /** Alone in its frame, because the snapshot that follows starts at the frame's end. */
     private static final int SPILL = 7;
+    /** The first record of a site process that writes a later format version than the log had. */
+    private static final int FORMAT_VERSION = 8;
 
-    private static final int ID_CHUNK_LENGTH = 1024;
+    private static final int WATERMARK_INCREMENT = 9;
+    private static final int KEY_IDS = 10;
+    private static final int RANKING_EVENTS = 11;
+    private static final int PRODUCER_BATCH = 12;
+    private static final int SOURCE_RANGES = 13;
+    private static final int REGISTRATION = 14;
+    private static final int WINDOW_START = 15;
+    private static final int RANKING_STOP = 16;
 
+    // Only release 0.1.0 writes these.
+    private static final int V1_EVENTS = 2;
+    private static final int V1_PRODUCER_BATCH = 3;
+    private static final int V1_SOURCE_RANGES = 4;
+    private static final int V1_REGISTRATION = 6;
+
+    private final StoreDirectory directory;
     private final StoreState state;
-    private final int[] ids = new int[ID_CHUNK_LENGTH];
+    private final RankingEvents events = new RankingEvents();
 
-    LogRecords(StoreState state) {
+    /** The content of the latest {@code KEY_IDS} record. */
+    private final int[] ids = new int[MAX_ID_COUNT];
+
+    private int idCount;
+
+    LogRecords(StoreDirectory directory, StoreState state) {
+        this.directory = directory;
         this.state = state;
     }
 
@@ -45,21 +85,38 @@ final class LogRecords {
         return 3 * ByteWriter.MAX_VARINT_BYTES + 2L * keyCount + keyBytes;
     }
 
-    /** Writes events whose key ids are all below {@code keyCount}. */
-    static void writeEvents(ByteWriter output, int[] keyIds, int eventCount, int keyCount) {
-        int width = (Integer.SIZE - Integer.numberOfLeadingZeros(keyCount | 1) + Byte.SIZE - 1) / Byte.SIZE;
-        output.writeVarint(EVENTS);
-        output.writeVarint(eventCount);
-        output.writeVarint(width);
-        output.writePackedInts(keyIds, eventCount, width);
+    /** Starts a batch, which takes the next {@code recordCount} positions. */
+    static void writeWatermarkIncrement(ByteWriter output, int recordCount) {
+        output.writeVarint(WATERMARK_INCREMENT);
+        output.writeVarint(recordCount);
     }
 
-    /** Marks the last {@code eventCount} events as the producer's next batch. */
-    static void writeProducerBatch(ByteWriter output, Sender producer, long fingerprint, int eventCount) {
+    /** Writes ids, all below {@code keyCount}, for the {@code RANKING_EVENTS} records that follow. */
+    static void writeKeyIds(ByteWriter output, int[] keyIds, int count, int keyCount) {
+        int width = (Integer.SIZE - Integer.numberOfLeadingZeros(keyCount | 1) + Byte.SIZE - 1) / Byte.SIZE;
+        output.writeVarint(KEY_IDS);
+        output.writeVarint(count);
+        output.writeVarint(width);
+        output.writePackedInts(keyIds, count, width);
+    }
+
+    static void writeRankingEvents(
+            ByteWriter output, int rankingNumber, EventCounts eventCounts, RankingEvents events, int idCount) {
+        output.writeVarint(RANKING_EVENTS);
+        output.writeVarint(rankingNumber);
+        output.writeVarint(eventCounts.counted());
+        output.writeVarint(eventCounts.skipped());
+        output.writeVarint(eventCounts.tooOld());
+        events.writeTo(output, idCount);
+    }
+
+    /** Marks the last {@code recordCount} positions as the producer's next batch. */
+    static void writeProducerBatch(ByteWriter output, Sender producer, long fingerprint, int recordCount, long timeMs) {
         output.writeVarint(PRODUCER_BATCH);
         output.writeByteArray(producer.toBytes());
         output.writeLong(fingerprint);
-        output.writeVarint(eventCount);
+        output.writeVarint(recordCount);
+        output.writeVarint(timeMs);
     }
 
     static void writeSourceRanges(ByteWriter output, Sender source, long[] ranges) {
@@ -68,14 +125,32 @@ final class LogRecords {
         output.writeVarintArray(ranges);
     }
 
+    static void writeFormatVersion(ByteWriter output) {
+        output.writeVarint(FORMAT_VERSION);
+        output.writeVarint(Blocks.FORMAT_VERSION);
+    }
+
     static void writeIncarnation(ByteWriter output, History.Incarnation incarnation) {
         output.writeVarint(INCARNATION);
         incarnation.writeTo(output);
     }
 
-    static void writeRegistration(ByteWriter output, Registration registration) {
+    /** The new rankings of {@code registration} count from the position {@code first} on. */
+    static void writeRegistration(ByteWriter output, Registration registration, long first) {
         output.writeVarint(REGISTRATION);
-        History.writeRegistration(output, registration);
+        output.writeByteArray(registration.toBytes());
+        output.writeVarint(first);
+    }
+
+    static void writeWindowStart(ByteWriter output, int rankingNumber, long startMs) {
+        output.writeVarint(WINDOW_START);
+        output.writeVarint(rankingNumber);
+        output.writeVarint(startMs);
+    }
+
+    static void writeRankingStop(ByteWriter output, int rankingNumber) {
+        output.writeVarint(RANKING_STOP);
+        output.writeVarint(rankingNumber);
     }
 
     static void writeSpill(ByteWriter output, int[] retainedIds) {
@@ -88,50 +163,81 @@ final class LogRecords {
         return records.hasRemaining() && records.getBytes()[records.skip(0)] == SPILL;
     }
 
-    void applyRecords(ByteReader records) throws IOException {
-        while (records.hasRemaining()) {
-            int type = records.readVarintAsInt();
+    void applyRecords(ByteReader input) throws IOException {
+        Counts counts = state.getCounts();
+        while (input.hasRemaining()) {
+            int type = input.readVarintAsInt();
             switch (type) {
-                case KEYS -> state.getCounts().getTable().readKeys(records, records.readVarintAsInt());
-                case EVENTS -> applyEvents(records);
-                case PRODUCER_BATCH -> applyProducerBatch(records);
-                case SOURCE_RANGES -> applySourceRanges(records);
-                case INCARNATION -> state.getHistory().addIncarnation(History.Incarnation.readFrom(records));
-                case REGISTRATION -> state.getHistory().readRegistration(records);
+                case KEYS -> counts.getDictionary().readKeys(input, input.readVarintAsInt());
+                case WATERMARK_INCREMENT -> state.advanceWatermark(input.readVarint());
+                case KEY_IDS -> readKeyIds(input);
+                case RANKING_EVENTS -> applyRankingEvents(input);
+                case PRODUCER_BATCH, V1_PRODUCER_BATCH -> applyProducerBatch(input, type == PRODUCER_BATCH);
+                case SOURCE_RANGES ->
+                    CountedOffsets.addRanges(state.getSenders(), readSender(input), input.readVarintArray());
+                case FORMAT_VERSION -> directory.setFormatVersion(input.readVarintAsInt());
+                case INCARNATION -> state.getHistory().addIncarnation(History.Incarnation.readFrom(input));
+                case REGISTRATION -> applyRegistration(input);
+                case WINDOW_START -> readRanking(input).expirePanes(input.readVarint());
+                case RANKING_STOP ->
+                    Optional.ofNullable(counts.findByNumber(input.readVarintAsInt()))
+                            .ifPresent(ranking -> ranking.stopAt(state.getWatermark()));
                 case SPILL ->
-                    state.getCounts()
-                            .spill(Arrays.stream(records.readVarintArray())
-                                    .mapToInt(Math::toIntExact)
-                                    .toArray());
+                    counts.startSpill(Arrays.stream(input.readVarintArray())
+                            .mapToInt(Math::toIntExact)
+                            .toArray());
+                case V1_EVENTS -> applyVersion1Events(input);
+                case V1_SOURCE_RANGES ->
+                    CountedOffsets.addRangesAndTruncate(state.getSenders(), readSender(input), input.readVarintArray());
+                case V1_REGISTRATION ->
+                    state.getHistory().setRegistration(History.readRegistration(input, Blocks.FIRST_FORMAT_VERSION));
                 default -> throw new CorruptDataException("the log has a record of unknown type=" + type);
             }
         }
     }
 
-    private void applyEvents(ByteReader input) {
-        int eventCount = input.readVarintAsInt();
-        int width = input.readVarintAsInt();
-        CountArray counts = state.getCounts().getTable().getCounts();
-        for (int done = 0; done < eventCount; done += ids.length) {
-            int count = Math.min(ids.length, eventCount - done);
-            input.readPackedInts(ids, count, width);
-            counts.incrementUnsealed(ids, count);
+    private void readKeyIds(ByteReader input) {
+        idCount = input.readVarintAsInt();
+        input.readPackedInts(ids, idCount, input.readVarintAsInt());
+    }
+
+    private void applyRankingEvents(ByteReader input) {
+        RankingCounts ranking = state.getCounts().findByNumber(input.readVarintAsInt());
+        var eventCounts = new EventCounts(input.readVarint(), input.readVarint(), input.readVarint());
+        events.applyFrom(input, ids, idCount, ranking, state.getWatermark());
+        if (ranking != null) {
+            ranking.addEventCounts(eventCounts);
         }
-        state.advanceWatermark(eventCount);
     }
 
-    private void applyProducerBatch(ByteReader input) throws IOException {
-        Sender producer = Sender.fromBytes(input.readByteArray());
-        long fingerprint = input.readLong();
-        long first = state.getWatermark() - input.readVarint() + 1;
-        SenderTable senders = state.getSenders();
-        senders.putState(
-                producer, ProducerState.addBatch(senders.getState(producer), fingerprint, first, state.getWatermark()));
+    private void applyVersion1Events(ByteReader input) {
+        readKeyIds(input);
+        state.advanceWatermark(idCount);
+        RankingCounts ranking = requireNonNull(state.getCounts().findByNumber(0));
+        ranking.addEvents(state.getWatermark(), 0, ids, null, 0, idCount);
+        ranking.addEventCounts(new EventCounts(idCount, 0, 0));
     }
 
-    private void applySourceRanges(ByteReader input) throws IOException {
-        Sender source = Sender.fromBytes(input.readByteArray());
+    private void applyProducerBatch(ByteReader input, boolean hasTime) throws IOException {
+        Sender producer = readSender(input);
+        long watermark = state.getWatermark();
+        var batch = new ProducerState.Batch(
+                input.readLong(), watermark - input.readVarint() + 1, watermark, hasTime ? input.readVarint() : 0);
         SenderTable senders = state.getSenders();
-        senders.putState(source, OffsetRanges.addRanges(senders.getState(source), input.readVarintArray()));
+        senders.putState(producer, new ProducerState(senders.getState(producer)).addBatch(batch));
+    }
+
+    private void applyRegistration(ByteReader input) {
+        Registration registration = History.readRegistration(input, Blocks.FORMAT_VERSION);
+        state.getHistory().setRegistration(registration);
+        state.getCounts().applyCatalog(registration.catalog(), input.readVarint());
+    }
+
+    private RankingCounts readRanking(ByteReader input) {
+        return requireNonNull(state.getCounts().findByNumber(input.readVarintAsInt()));
+    }
+
+    private static Sender readSender(ByteReader input) {
+        return Sender.fromBytes(input.readByteArray());
     }
 }

@@ -1,19 +1,32 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.disk.BlockFileWriter;
+import io.edgetopk.site.storage.disk.Blocks;
+import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.DiskFile;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.log.History;
+import io.edgetopk.site.storage.log.WriteAheadLog;
+import io.edgetopk.site.storage.run.RunSet;
+import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The state together with the files that make it durable: recovery, frame application and background work. */
 final class LoggedState implements ReplicaStore {
-    private static final List<String> FILE_PREFIXES =
-            List.of(Snapshot.PREFIX, WriteAheadLog.PREFIX, StoreState.COUNT_RUN_PREFIX, StoreState.SENDER_RUN_PREFIX);
+    private static final List<String> FILE_PREFIXES = List.of(
+            Snapshot.PREFIX,
+            WriteAheadLog.PREFIX,
+            RankingCounts.INITIAL_RUN_PREFIX,
+            RankingCounts.RUN_PREFIX,
+            StoreState.SENDER_RUN_PREFIX);
 
     /** Either limit makes a backlog. They keep a replica that always lags from creating many small files. */
     private static final int BACKLOG_FRAME_COUNT = 256;
@@ -24,7 +37,6 @@ final class LoggedState implements ReplicaStore {
     private record Frame(int start, int end, ByteReader payload, boolean isSpill) {}
 
     private final StoreDirectory directory;
-    private final StoreSettings settings;
     private final StoreState state;
     private final WriteAheadLog log;
     private final LogRecords records;
@@ -33,10 +45,9 @@ final class LoggedState implements ReplicaStore {
     private LoggedState(StoreDirectory directory, StoreSettings settings, StoreState state, long position)
             throws IOException {
         this.directory = directory;
-        this.settings = settings;
         this.state = state;
         log = new WriteAheadLog(directory, state.getLogId(), position, settings.minSnapshotLogBytes());
-        records = new LogRecords(state);
+        records = new LogRecords(directory, state);
         snapshotter = new Snapshotter(directory, settings, state, log);
     }
 
@@ -46,11 +57,14 @@ final class LoggedState implements ReplicaStore {
     }
 
     /** Creates a store, which is the snapshot of an empty state. */
-    static void create(StoreDirectory directory, long logId, long hashSeed) throws IOException {
-        new Snapshot(new StoreState(directory, logId, hashSeed), 0, 0).writeAndSync(directory);
+    static void create(StoreDirectory directory, PageMemory memory, long logId, long hashSeed) throws IOException {
+        try (var state = new StoreState(directory, memory, logId, hashSeed)) {
+            state.getCounts().applyCatalog(RankingCatalog.INITIAL, 1);
+            new Snapshot(state, 0, Blocks.FORMAT_VERSION, 0).writeAndSync(directory);
+        }
     }
 
-    static LoggedState recover(StoreDirectory directory, StoreSettings settings) throws IOException {
+    static LoggedState recover(StoreDirectory directory, PageMemory memory, StoreSettings settings) throws IOException {
         // A killed process can leave names that are not durable yet, and older files are deleted in their favour.
         directory.getDisk().syncDirectory();
         List<String> snapshotNames = directory.listFiles(Snapshot.PREFIX);
@@ -59,7 +73,7 @@ final class LoggedState implements ReplicaStore {
         }
         long position =
                 StoreDirectory.parseNumber(snapshotNames.get(snapshotNames.size() - 1), Snapshot.PREFIX.length());
-        StoreState state = Snapshot.read(directory, position);
+        StoreState state = Snapshot.read(directory, memory, position);
         LoggedState store = null;
         try {
             store = new LoggedState(directory, settings, state, position);
@@ -84,8 +98,8 @@ final class LoggedState implements ReplicaStore {
         return snapshotter;
     }
 
-    long getWrittenBytes() {
-        return directory.getWrittenBytes();
+    StoreDirectory getDirectory() {
+        return directory;
     }
 
     /** Applies the records of a synced frame. A spill must be the log's last frame. */
@@ -98,24 +112,19 @@ final class LoggedState implements ReplicaStore {
         if (isSpill) {
             snapshotter.startSnapshot();
         }
+        state.getCounts().mergeDeltas();
     }
 
     /** Installs finished background work, and starts the merges that it makes due. */
     void collectTasks() throws IOException {
-        boolean snapshotInstalled = snapshotter.collectTask();
-        for (RunSet runs : state.getRunSets()) {
-            if (runs.collectMerge() || snapshotInstalled) {
-                runs.startMergeIfDue();
-            }
-        }
+        mergeRuns(snapshotter.collectTask());
+        state.getCounts().mergeDeltas();
     }
 
     /** Starts the background work that has failed, or has been waiting for disk space. */
     void retryTasks() throws IOException {
         snapshotter.startTaskIfSpace();
-        for (RunSet runs : state.getRunSets()) {
-            runs.startMergeIfDue();
-        }
+        mergeRuns(true);
     }
 
     /** Returns where an incarnation ended, if the log holds it. */
@@ -145,23 +154,15 @@ final class LoggedState implements ReplicaStore {
             }
         }
         collectTasks();
-        if (snapshotter.isDue()) {
-            // A replica has no cut, so nothing else empties the overflow map. Sealing scans all counts.
-            state.getCounts().seal(getWatermark());
-            snapshotter.startSnapshot();
-        }
+        snapshotter.startSnapshotIfDue();
         return true;
-    }
-
-    @Override
-    public SiteStore promote(RandomGenerator random) throws IOException {
-        return DurableSiteStore.startIncarnation(this, settings, random);
     }
 
     @Override
     public void maintain() throws IOException {
         collectTasks();
         retryTasks();
+        snapshotter.startSnapshotIfDue();
     }
 
     @Override
@@ -206,6 +207,14 @@ final class LoggedState implements ReplicaStore {
         }
     }
 
+    private void mergeRuns(boolean startsAll) throws IOException {
+        state.getCounts().mergeRuns(startsAll);
+        RunSet senderRuns = state.getSenders().getRuns();
+        if (senderRuns.collectMerge() || startsAll) {
+            senderRuns.startMergeIfDue(RunSet.Retention.ALL);
+        }
+    }
+
     private List<Frame> parseFrames(byte[] frames) throws IOException {
         List<Frame> parsed = new ArrayList<>();
         for (int offset = 0; offset < frames.length; ) {
@@ -235,7 +244,8 @@ final class LoggedState implements ReplicaStore {
 
     private List<String> getUsedFileNames() {
         List<String> names = new ArrayList<>(log.getSegmentNames(snapshotter.getSavedPosition()));
-        state.getRunSets().forEach(runs -> runs.getRuns().forEach(run -> names.add(run.getName())));
+        state.getCounts().listRuns().forEach(run -> names.add(run.getName()));
+        state.getSenders().getRuns().getRuns().forEach(run -> names.add(run.getName()));
         names.add(Snapshot.getFileName(snapshotter.getSavedPosition()));
         return names;
     }

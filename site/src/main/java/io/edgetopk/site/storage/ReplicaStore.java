@@ -1,20 +1,24 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.log.CommitMark;
+import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Executor;
-import java.util.random.RandomGenerator;
 
 /** A copy of a site's store that follows its frames. It takes its own snapshots, and needs as much memory. */
-public interface ReplicaStore extends ReplicatedLog, Closeable {
+public sealed interface ReplicaStore extends ReplicatedLog, Closeable permits LoggedState {
     /**
      * Opens a copy of {@link ReplicatedLog#exportFiles()}, or a site's own directory, without starting an incarnation.
      *
+     * @param memory gets the pages back when the store is closed, so that the next store can reuse them
      * @throws IOException if {@code disk} holds no store, or a corrupt one
      */
-    static ReplicaStore open(Disk disk, StoreSettings settings, Executor backgroundExecutor) throws IOException {
-        return LoggedState.recover(new StoreDirectory(disk, backgroundExecutor), settings);
+    static ReplicaStore open(Disk disk, StoreSettings settings, PageMemory memory, Executor backgroundExecutor)
+            throws IOException {
+        return LoggedState.recover(new StoreDirectory(disk, backgroundExecutor), memory, settings);
     }
 
     /** Returns true if a store has been created on {@code disk}. */
@@ -26,9 +30,6 @@ public interface ReplicaStore extends ReplicatedLog, Closeable {
     static boolean isStoreFile(String name) {
         return LoggedState.isDataFile(name) || name.equals(CommitMark.FILE_NAME);
     }
-
-    /** Durably starts a new incarnation, like {@link SiteStore#open}. The result takes over this store's files. */
-    SiteStore promote(RandomGenerator random) throws IOException;
 
     /**
      * Saves and applies frames that {@link #readFrames} returned for the position of {@link #getEnd()}.

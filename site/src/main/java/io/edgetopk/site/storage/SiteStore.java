@@ -5,6 +5,8 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
@@ -13,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * A site's durable events and their exact counts. All calls, including those on a cut, come from one thread.
+ * A site's durable events and their exact counts. All calls come from one thread, except those on a cut.
  *
  * <p>Batches are saved in groups: {@link #append} any number of them, then {@link #commit()}. A caller that waits for
  * mirrors calls the three steps of {@code commit} itself. Between {@link #write()} and {@link #apply()} it may call
@@ -32,8 +34,21 @@ public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
      */
     static SiteStore open(Disk disk, StoreSettings settings, Executor backgroundExecutor, RandomGenerator random)
             throws IOException {
-        return DurableSiteStore.open(new StoreDirectory(disk, backgroundExecutor), settings, random);
+        var directory = new StoreDirectory(disk, backgroundExecutor);
+        var memory = new PageMemory();
+        if (LoggedState.isEmpty(directory)) {
+            LoggedState.create(directory, memory, DurableSiteStore.generateId(random), random.nextLong());
+        }
+        return promote(LoggedState.recover(directory, memory, settings), settings, random);
     }
+
+    /** Durably starts a new incarnation on the log of {@code replica}, whose files the result takes over. */
+    static SiteStore promote(ReplicaStore replica, StoreSettings settings, RandomGenerator random) throws IOException {
+        return DurableSiteStore.startIncarnation((LoggedState) replica, settings, random);
+    }
+
+    /** Returns what batches must supply. It is the same instance until a registration changes it. */
+    ActiveProjections getProjections();
 
     /**
      * Returns false while batches should wait for cold keys to move to disk. Only then can {@link #append} refuse with
@@ -80,9 +95,6 @@ public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
     default Cut sealCut() {
         return sealCut(RankingCatalog.BUILT_IN_ID, Coverage.NO_WINDOW);
     }
-
-    /** Returns how many queries have read all cold keys. Unlike {@link #getStatistics()}, it costs nothing. */
-    long getColdScanCount();
 
     StoreStatistics getStatistics();
 

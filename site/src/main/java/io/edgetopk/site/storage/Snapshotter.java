@@ -1,5 +1,9 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.disk.BackgroundTask;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +21,7 @@ final class Snapshotter {
     private final StoreState state;
     private final WriteAheadLog log;
     private long savedPosition;
+    private long savedFileBytes;
     /** The table's key bytes at the latest capture. */
     private long capturedKeyBytes;
 
@@ -57,21 +62,36 @@ final class Snapshotter {
     }
 
     /**
-     * Returns true if the events in the log take half as much as the keys, or if senders must move to disk. New keys
-     * do not count as log growth, because a snapshot would hold the same bytes.
+     * Returns true if the events in the log take half as much as a snapshot, if senders must move to disk, or if data
+     * waits to be deleted. New keys do not count as log growth, because a snapshot would hold the same bytes.
      */
-    boolean isDue() {
+    private boolean isDue() {
         long logBytes = log.getEndPosition() - savedPosition;
         long eventBytes = logBytes - (getKeyBytes() - capturedKeyBytes);
+        Counts counts = state.getCounts();
+        long snapshotBytes = Math.max(getKeyBytes(), savedFileBytes);
         return pending == null
                 && logBytes > 0
-                && (eventBytes >= Math.max(settings.minSnapshotLogBytes(), getKeyBytes() / 2)
+                && (eventBytes >= Math.max(settings.minSnapshotLogBytes(), snapshotBytes / 2)
+                        || counts.hasDeletedRankings()
+                        || counts.getExpiredRunBytes() > snapshotBytes
                         || state.getSenders().getUsedBytes() > settings.senderBytes());
+    }
+
+    /** The log must be applied. */
+    void startSnapshotIfDue() throws IOException {
+        if (isDue()) {
+            log.sync();
+            startSnapshot();
+        }
     }
 
     /** Captures the state at the end of the log, which must be synced and applied. */
     void startSnapshot() throws IOException {
-        pending = new Snapshot(state, log.getEndPosition(), settings.senderBytes());
+        pending = new Snapshot(state, log.getEndPosition(), directory.getFormatVersion(), settings.senderBytes());
+        if (pending.getSpillProgress().isPresent() || state.getCounts().hasDeletedRankings()) {
+            log.tryStartSegment(); // The last segment can hold expired and deleted keys.
+        }
         capturedKeyBytes = getKeyBytes();
         startTaskIfSpace();
     }
@@ -122,12 +142,13 @@ final class Snapshotter {
         obsoleteNames.add(Snapshot.getFileName(savedPosition));
         directory.deleteInBackground(obsoleteNames);
         savedPosition = saved.getPosition();
+        savedFileBytes = saved.getFileBytes();
         pending = null;
         task = null;
         snapshotCount++;
     }
 
     private long getKeyBytes() {
-        return state.getCounts().getTable().getArena().getKeyBytes();
+        return state.getCounts().getDictionary().getKeyBytes();
     }
 }

@@ -1,12 +1,17 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.dedup.SenderTable;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.log.History;
+import io.edgetopk.site.storage.run.RunSet;
+import io.edgetopk.site.storage.table.KeyHasher;
+import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
 
 /** The state that a snapshot and the log after it determine. {@link LogRecords} changes it. */
 final class StoreState implements Closeable {
-    static final String COUNT_RUN_PREFIX = "counts-";
     static final String SENDER_RUN_PREFIX = "senders-";
 
     private final long logId;
@@ -16,11 +21,11 @@ final class StoreState implements Closeable {
     private final SenderTable senders;
     private long watermark;
 
-    StoreState(StoreDirectory directory, long logId, long hashSeed) {
+    StoreState(StoreDirectory directory, PageMemory memory, long logId, long hashSeed) {
         this.logId = logId;
         this.hashSeed = hashSeed;
         var hasher = new KeyHasher(hashSeed);
-        counts = new Counts(new RunSet(directory, COUNT_RUN_PREFIX, ColdCount::addValues), hasher);
+        counts = new Counts(directory, memory, hasher);
         senders = new SenderTable(new RunSet(directory, SENDER_RUN_PREFIX, (older, newer) -> newer), hasher);
     }
 
@@ -44,10 +49,6 @@ final class StoreState implements Closeable {
         return senders;
     }
 
-    List<RunSet> getRunSets() {
-        return List.of(counts.getCold().getRuns(), senders.getRuns());
-    }
-
     long getWatermark() {
         return watermark;
     }
@@ -58,8 +59,8 @@ final class StoreState implements Closeable {
 
     @Override
     public void close() throws IOException {
-        for (RunSet runs : getRunSets()) {
-            runs.close();
+        try (counts) {
+            senders.getRuns().close();
         }
     }
 }

@@ -8,6 +8,7 @@ package io.edgetopk.site.storage;
  * @param diskFull true if the last write of the log or of a snapshot failed
  * @param coldLookupCount keys that were looked up on disk
  * @param coldScanCount queries that read all cold keys
+ * @param futureEventCount events whose time was after that of their acknowledgement
  */
 public record StoreStatistics(
         long watermark,
@@ -23,4 +24,5 @@ public record StoreStatistics(
         long snapshotCount,
         long spillCount,
         long coldLookupCount,
-        long coldScanCount) {}
+        long coldScanCount,
+        long futureEventCount) {}

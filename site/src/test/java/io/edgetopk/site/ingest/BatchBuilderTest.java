@@ -338,8 +338,11 @@ class BatchBuilderTest {
     private static List<String> getKeys(BatchBuilder parsed) {
         EventBatch batch = parsed.getBatch();
         return IntStream.range(0, batch.getEventCount())
-                .mapToObj(index ->
-                        new String(batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index), UTF_8))
+                .mapToObj(index -> new String(
+                        batch.getKeys().getBytes(),
+                        batch.getKeys().getOffset(index),
+                        batch.getKeys().getLength(index),
+                        UTF_8))
                 .toList();
     }
 }

@@ -23,7 +23,7 @@ final class ColdKeyTest {
         addSingleUseKeys(fixture, 20);
         fixture.commitKeys(Collections.nCopies(100, "returning"));
 
-        assertThat(fixture.store.sealCut().findLargest(100, 10))
+        assertThat(StoreFixture.findLargest(fixture.store.sealCut(), 100, 10))
                 .containsExactly(new KeyCount(Key.of("returning"), 101));
         StoreStatistics statistics = fixture.store.getStatistics();
         assertThat(statistics.coldEntryCount()).isEqualTo(20_001);
@@ -42,7 +42,8 @@ final class ColdKeyTest {
         fixture.restartAfterPowerLoss();
         for (int i = 0; i < 3; i++) {
             fixture.commitKeys("new" + i);
-            assertThat(fixture.store.sealCut().findLargest(5, 10)).containsExactly(new KeyCount(Key.of("steady"), 10));
+            assertThat(StoreFixture.findLargest(fixture.store.sealCut(), 5, 10))
+                    .containsExactly(new KeyCount(Key.of("steady"), 10));
         }
         assertThat(fixture.store.getStatistics().coldScanCount()).isEqualTo(1);
     }
@@ -54,7 +55,7 @@ final class ColdKeyTest {
         Cut held = fixture.store.sealCut();
         addSingleUseKeys(fixture, 20);
 
-        assertThat(held.findLargest(0, 10))
+        assertThat(StoreFixture.findLargest(held, 0, 10))
                 .containsExactly(new KeyCount(Key.of("5/1"), 2), new KeyCount(Key.of("0/1"), 1));
         assertThat(held.getCount(Key.of("7/1"))).isZero();
         assertThat(List.of(fixture.getCount("0/1"), fixture.getCount("5/1"), fixture.getCount("7/1")))
@@ -70,7 +71,7 @@ final class ColdKeyTest {
         fixture.commitKeys(createKeys("recent", 500));
         Cut held = fixture.store.sealCut();
         for (int limit = 500; limit <= 32_000; limit += 500) {
-            List<KeyCount> largest = held.findLargest(0, limit);
+            List<KeyCount> largest = StoreFixture.findLargest(held, 0, limit);
             assertThat(largest).hasSize(Math.min(limit, 30_500)).startsWith(new KeyCount(Key.of("17/17"), 2));
             assertThat(largest.stream().skip(1).allMatch(entry -> held.getCount(entry.key()) == 1))
                     .isTrue();

@@ -4,25 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Random ingest, retries, cuts, background work, full disks and crashes at any disk operation, checked against a list of
- * the saved events. Replay one seed with {@code -Dstorage.firstSeed=N -Dstorage.seedCount=1}.
+ * Random ingest, retries, rankings, cuts, expiry, background work, full disks and crashes at any disk operation, checked
+ * against a list of the saved events. Replay one seed with {@code -Dstorage.firstSeed=N -Dstorage.seedCount=1}.
  */
 final class CrashModelTest {
     private static final int STEP_COUNT = 250;
@@ -41,67 +46,8 @@ final class CrashModelTest {
                 });
     }
 
-    /** A batch that counts once by its producer sequence, once by its source offsets, or every time. */
-    private record Request(List<String> keys, String producerId, long sequence, String source, long firstOffset) {
-        EventBatch toBatch() {
-            EventBatch keyBatch = StoreFixture.createBatch(keys);
-            var batch = new EventBatch();
-            batch.reset(keyBatch.getBytes());
-            for (int i = 0; i < keys.size(); i++) {
-                batch.addKey(keyBatch.getKeyOffset(i), keyBatch.getKeyLength(i));
-                if (source != null) {
-                    batch.setLastEventSource(source, 10 * (firstOffset + i), 10 * (firstOffset + i + 1));
-                }
-            }
-            if (producerId != null) {
-                batch.setProducer(producerId, sequence, keys.hashCode());
-            }
-            return batch;
-        }
-    }
-
-    private static final class Model {
-        final List<String> events = new ArrayList<>();
-        final Map<String, Request> lastRequests = new HashMap<>();
-        final Map<String, AppendResult.Saved> lastResults = new HashMap<>();
-        final Set<String> countedOffsets = new HashSet<>();
-
-        Model copy() {
-            var copy = new Model();
-            copy.events.addAll(events);
-            copy.lastRequests.putAll(lastRequests);
-            copy.lastResults.putAll(lastResults);
-            copy.countedOffsets.addAll(countedOffsets);
-            return copy;
-        }
-
-        AppendResult.Saved save(Request request) {
-            if (request.equals(lastRequests.get(request.producerId()))) {
-                AppendResult.Saved original = lastResults.get(request.producerId());
-                return new AppendResult.Saved(original.first(), original.watermark(), true, 0, 0);
-            }
-            int before = events.size();
-            for (int i = 0; i < request.keys().size(); i++) {
-                if (request.source() == null
-                        || countedOffsets.add(request.source() + "@" + (request.firstOffset() + i))) {
-                    events.add(request.keys().get(i));
-                }
-            }
-            int repeatedCount = request.keys().size() - (events.size() - before);
-            var saved = new AppendResult.Saved(before + 1L, events.size(), false, repeatedCount, 0);
-            if (request.producerId() != null) {
-                lastRequests.put(request.producerId(), request);
-                lastResults.put(request.producerId(), saved);
-            }
-            return saved;
-        }
-
-        Map<Key, Long> countKeys(long watermark) {
-            Map<Key, Long> counts = new HashMap<>();
-            events.subList(0, (int) watermark).forEach(key -> counts.merge(Key.of(key), 1L, Long::sum));
-            return counts;
-        }
-    }
+    /** A cut, and the counts that it must keep. */
+    private record SealedCut(Cut cut, Map<Key, Long> counts) {}
 
     private static final class Scenario {
         private final SplittableRandom random;
@@ -112,14 +58,18 @@ final class CrashModelTest {
         /** Incarnation id to the highest watermark that it acknowledged. */
         private final Map<Long, Long> history = new HashMap<>();
 
-        private Model model = new Model();
+        private StoreModel model = new StoreModel();
         /** The model if the group in flight was saved. */
-        private Model candidate = model;
+        private StoreModel candidate = model;
 
         private Optional<Registration> registration = Optional.empty();
         private Optional<Registration> candidateRegistration = registration;
         private boolean diskLimited;
-        private Cut cut;
+        private final Map<Integer, SealedCut> cutsById = new HashMap<>();
+        private final Map<Integer, Long> firstsById = new HashMap<>(Map.of(RankingCatalog.BUILT_IN_ID, 1L));
+        private final Map<Integer, Long> startsById = new HashMap<>();
+        private int catalogVersion;
+        private long nowMs = 1_800_000_000_000L;
         private MemoryDisk replicaDisk;
         private ReplicaStore replica;
 
@@ -147,6 +97,7 @@ final class CrashModelTest {
             fixture.store.close();
             assertThat(fixture.disk.getOpenFileCount()).isZero();
             fixture.open(replicaDisk.losePower(random));
+            cutsById.clear();
             checkAllCounts();
         }
 
@@ -157,7 +108,10 @@ final class CrashModelTest {
 
         private void runStep() throws IOException {
             int choice = random.nextInt(100);
-            if (choice < 45) {
+            nowMs += random.nextInt(100) == 0 ? random.nextInt(-20_000, 40_000) : random.nextInt(300);
+            if (choice < 3 && !diskLimited) {
+                changeRegistration(model);
+            } else if (choice < 42) {
                 commitGroup();
             } else if (choice < 60) {
                 checkCut();
@@ -181,16 +135,16 @@ final class CrashModelTest {
         }
 
         private void commitGroup() {
-            Model next = model.copy();
+            StoreModel next = model.copy();
             List<AppendResult> expected = new ArrayList<>();
             List<AppendResult> actual = new ArrayList<>();
             boolean refusing = !fixture.store.hasCapacity()
                     || fixture.store.getStatistics().diskFull();
             // A store that refuses can accept again within a group, which the model does not follow.
             for (int i = refusing ? 0 : random.nextInt(4); i >= 0; i--) {
-                Request request = createRequest(next);
-                expected.add(next.save(request));
-                fixture.store.append(request.toBatch(), actual::add);
+                StoreModel.Request request = createRequest(next);
+                expected.add(next.save(request, nowMs, startsById));
+                fixture.store.append(request.toBatch(nowMs), actual::add);
             }
             if (random.nextInt(10) == 0) {
                 fixture.store.maintain();
@@ -200,11 +154,8 @@ final class CrashModelTest {
             if (random.nextInt(10) == 0) {
                 checkCut();
             }
-            if (!diskLimited && random.nextInt(20) == 0) {
-                candidateRegistration =
-                        Optional.of(new Registration(random.nextLong(), random.nextInt(9), random.nextBoolean()));
-                fixture.store.saveRegistrationAndSync(candidateRegistration.orElseThrow());
-                registration = candidateRegistration;
+            if (!diskLimited && !refusing && random.nextInt(20) == 0) {
+                changeRegistration(next);
             }
             fixture.store.sync();
             assertThat(actual).isEmpty();
@@ -228,64 +179,147 @@ final class CrashModelTest {
                 model = candidate;
             }
             candidate = model;
-            assertThat(fixture.store.getWatermark()).isEqualTo(model.events.size());
+            assertThat(fixture.store.getWatermark()).isEqualTo(model.getWatermark());
             history.put(fixture.store.getIncarnationId(), fixture.store.getWatermark());
         }
 
-        private Request createRequest(Model state) {
-            List<String> keys = new ArrayList<>();
+        private RankingCatalog getCatalog() {
+            return registration.map(Registration::catalog).orElse(RankingCatalog.INITIAL);
+        }
+
+        /** Creates or deletes a ranking, after the events of {@code written}. */
+        private void changeRegistration(StoreModel written) {
+            String name = List.of("default", "a", "b", "c", "d").get(random.nextInt(5));
+            RankingCatalog catalog = getCatalog().withoutRanking(++catalogVersion, name);
+            if (random.nextInt(4) > 0) {
+                catalog = catalog.withRanking(catalogVersion, name, createDefinition());
+                firstsById.put(catalog.findEntry(name).orElseThrow().id(), written.getWatermark() + 1);
+            }
+            candidateRegistration = Optional.of(
+                    new Registration(random.nextLong(), random.nextInt(9), random.nextBoolean(), 1, catalog));
+            fixture.store.saveRegistrationAndSync(candidateRegistration.orElseThrow());
+            registration = candidateRegistration;
+            startsById.keySet().removeIf(id -> !getCatalog().containsId(id));
+        }
+
+        private RankingDefinition createDefinition() {
+            List<RecordProjection> projections = List.of(RecordProjection.KEY, StoreModel.BYTES, StoreModel.CLIENT);
+            List<Window> windows = List.of(
+                    Window.ALL,
+                    new Window.Sliding(10_000, 1000),
+                    new Window.Sliding(40_000, 4000),
+                    new Window.Calendar(Window.Period.HOUR, ZoneId.of("UTC")));
+            return new RankingDefinition(
+                    projections.get(random.nextInt(3)), windows.get(random.nextInt(4)), 100, false);
+        }
+
+        private StoreModel.Request createRequest(StoreModel state) {
+            List<StoreModel.Event> events = new ArrayList<>();
             for (int i = random.nextInt(30); i >= 0; i--) {
-                keys.add(createKey());
+                events.add(new StoreModel.Event(
+                        createKey(),
+                        random.nextInt(5) == 0 ? null : createKey(),
+                        random.nextBoolean() ? random.nextLong(-2, 3) : 1L << random.nextInt(45),
+                        random.nextBoolean() ? EventBatch.NO_TIME : nowMs + random.nextInt(-15_000, 2000)));
             }
             int kind = random.nextInt(3);
             if (kind == 0) {
-                return new Request(keys, null, 0, null, 0);
+                return new StoreModel.Request(events, null, 0, null, 0);
             }
             if (kind == 1) {
-                return new Request(keys, null, 0, "file" + random.nextInt(10), random.nextInt(300));
+                return new StoreModel.Request(events, null, 0, "file" + random.nextInt(10), random.nextInt(300));
             }
             String producerId = "producer" + random.nextInt(20);
-            Request last = state.lastRequests.get(producerId);
+            StoreModel.Request last = state.getLastRequest(producerId);
             return last != null && random.nextInt(3) == 0
                     ? last
-                    : new Request(keys, producerId, last == null ? 1 : last.sequence() + 1, null, 0);
+                    : new StoreModel.Request(events, producerId, last == null ? 1 : last.sequence() + 1, null, 0);
         }
 
         /** Popularity rotates as events arrive, so that cold keys become hot. */
         private String createKey() {
             int rank = (int) (keyCount * Math.pow(random.nextDouble(), skew));
-            int index = (rank + model.events.size() / 800 * (keyCount / 3)) % keyCount;
+            int index = (rank + (int) model.getWatermark() / 800 * (keyCount / 3)) % keyCount;
             return index + "/".repeat(index % 101 == 100 ? 8000 : index % 19);
         }
 
         private void checkCut() {
-            if (cut == null || random.nextDouble() < sealProbability) {
-                cut = fixture.store.sealCut();
-                assertThat(cut.getWatermark()).isEqualTo(model.events.size());
+            for (RankingCatalog.Entry ranking : getCatalog().entries()) {
+                SealedCut previous = cutsById.get(ranking.id());
+                if (previous == null || random.nextDouble() < sealProbability) {
+                    SealedCut next =
+                            sealCut(ranking, ranking.definition().window().getStartMs(nowMs));
+                    if (previous != null && random.nextBoolean()) {
+                        checkGrown(previous, next, random.nextInt(4));
+                    }
+                }
+                if (random.nextInt(4) > 0) {
+                    checkQueries(cutsById.get(ranking.id()));
+                }
             }
-            Map<Key, Long> counts = model.countKeys(cut.getWatermark());
-            for (int i = 0; i < 5; i++) {
-                Key key = Key.of(createKey());
-                assertThat(cut.getCount(key)).isEqualTo(counts.getOrDefault(key, 0L));
-            }
-            checkLargest(counts, random.nextInt(1 << random.nextInt(8)), 1 + random.nextInt(1 << random.nextInt(8)));
         }
 
-        private void checkLargest(Map<Key, Long> counts, long threshold, int limit) {
-            List<KeyCount> largest = cut.findLargest(threshold, limit);
-            assertThat(largest.stream().map(KeyCount::count).toList())
-                    .isEqualTo(counts.values().stream()
-                            .filter(count -> count > threshold)
-                            .sorted(Comparator.reverseOrder())
-                            .limit(limit)
-                            .toList());
-            assertThat(largest).doesNotHaveDuplicates().allMatch(entry -> counts.get(entry.key()) == entry.count());
+        private SealedCut sealCut(RankingCatalog.Entry ranking, long startMs) {
+            Cut cut = fixture.store.sealCut(ranking.id(), startMs);
+            Coverage coverage = cut.getCoverage();
+            assertThat(coverage.watermark()).isEqualTo(model.getWatermark());
+            assertThat(coverage.first()).isEqualTo(Math.min(firstsById.get(ranking.id()), model.getWatermark() + 1));
+            if (coverage.hasWindow()) {
+                long previousStartMs = startsById.getOrDefault(ranking.id(), 0L);
+                assertThat(coverage.windowStartMs())
+                        .isIn(Math.max(startMs, previousStartMs), diskLimited ? previousStartMs : -1);
+                startsById.put(ranking.id(), coverage.windowStartMs());
+            }
+            var sealed = new SealedCut(cut, model.countKeys(ranking, cut));
+            cutsById.put(ranking.id(), sealed);
+            return sealed;
+        }
+
+        /** A start that was being saved at a crash may or may not have survived. */
+        private void restoreStarts() {
+            startsById.keySet().removeIf(id -> !getCatalog().containsId(id));
+            for (RankingCatalog.Entry ranking : getCatalog().entries()) {
+                Coverage coverage =
+                        fixture.store.sealCut(ranking.id(), Coverage.NO_WINDOW).getCoverage();
+                if (coverage.hasWindow()) {
+                    assertThat(coverage.windowStartMs())
+                            .isGreaterThanOrEqualTo(startsById.getOrDefault(ranking.id(), 0L));
+                    startsById.put(ranking.id(), coverage.windowStartMs());
+                }
+            }
+        }
+
+        private void checkQueries(SealedCut sealed) {
+            for (int i = 0; i < 5; i++) {
+                Key key = Key.of(createKey());
+                assertThat(sealed.cut().getCount(key)).isEqualTo(sealed.counts().getOrDefault(key, 0L));
+            }
+            StoreModel.checkLargest(
+                    sealed.cut(),
+                    sealed.counts(),
+                    random.nextLong(
+                            1L << random.nextInt(sealed.cut().getCoverage().weighted() ? 48 : 8)),
+                    1 + random.nextInt(1 << random.nextInt(8)),
+                    random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(1, 500));
+        }
+
+        private void checkGrown(SealedCut previous, SealedCut next, long threshold) {
+            List<KeyCount> expected = next.counts().entrySet().stream()
+                    .filter(entry -> entry.getValue()
+                            > Math.max(threshold, previous.counts().getOrDefault(entry.getKey(), 0L)))
+                    .map(entry -> new KeyCount(entry.getKey(), entry.getValue()))
+                    .toList();
+            next.cut()
+                    .findGrown(previous.cut().getCoverage().progress(), threshold, 1000)
+                    .ifPresent(grown -> assertThat(new HashSet<>(grown).containsAll(expected))
+                            .isTrue());
         }
 
         private void checkAllCounts() {
-            cut = fixture.store.sealCut();
-            assertThat(cut.getWatermark()).isEqualTo(model.events.size());
-            checkLargest(model.countKeys(cut.getWatermark()), 0, Integer.MAX_VALUE);
+            for (RankingCatalog.Entry ranking : getCatalog().entries()) {
+                SealedCut sealed = sealCut(ranking, Coverage.NO_WINDOW);
+                StoreModel.checkLargest(sealed.cut(), sealed.counts(), 0, Integer.MAX_VALUE, Long.MAX_VALUE);
+            }
         }
 
         private void updateReplica() throws IOException {
@@ -299,10 +333,10 @@ final class CrashModelTest {
                             .isTrue();
                 } else {
                     replicaDisk = StoreFixture.copyFiles(store);
-                    replica = ReplicaStore.open(replicaDisk, createSettings(), Runnable::run);
+                    replica = ReplicaStore.open(replicaDisk, createSettings(), new PageMemory(), Runnable::run);
                 }
             }
-            assertThat(replica.getWatermark()).isEqualTo(model.events.size());
+            assertThat(replica.getWatermark()).isEqualTo(model.getWatermark());
         }
 
         private void restart() throws IOException {
@@ -319,13 +353,14 @@ final class CrashModelTest {
                     assertThat(crashInRecovery).isTrue();
                 }
             }
-            cut = null;
-            assertThat(fixture.store.getWatermark()).isIn((long) model.events.size(), (long) candidate.events.size());
-            model = fixture.store.getWatermark() == model.events.size() ? model : candidate;
+            cutsById.clear();
+            assertThat(fixture.store.getWatermark()).isIn(model.getWatermark(), candidate.getWatermark());
+            model = fixture.store.getWatermark() == model.getWatermark() ? model : candidate;
             candidate = model;
             assertThat(fixture.store.getRegistration()).isIn(registration, candidateRegistration);
             registration = fixture.store.getRegistration();
             candidateRegistration = registration;
+            restoreStarts();
             history.forEach((id, watermark) ->
                     assertThat(fixture.store.containsHistory(id, watermark)).isTrue());
         }

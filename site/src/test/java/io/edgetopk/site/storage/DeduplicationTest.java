@@ -4,8 +4,16 @@ import static io.edgetopk.site.storage.StoreFixture.DEFAULT_SETTINGS;
 import static io.edgetopk.site.storage.StoreFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.AppendResult.Reason;
 import io.edgetopk.site.storage.AppendResult.Saved;
+import io.edgetopk.site.storage.dedup.CountedOffsets;
+import io.edgetopk.site.storage.dedup.ProducerState;
+import io.edgetopk.site.storage.dedup.Sender;
+import io.edgetopk.site.storage.dedup.SenderTable;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.run.RunSet;
+import io.edgetopk.site.storage.table.KeyHasher;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -75,33 +83,57 @@ final class DeduplicationTest {
     }
 
     @Test
-    void offsetsBelowTheRetainedRangesExpire() throws IOException {
-        var fixture = new StoreFixture(DEFAULT_SETTINGS);
-        int count = OffsetRanges.MAX_RANGE_COUNT + 2;
+    void lateOffsetCountsOnceHoweverManyGapsFollowIt() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1 << 20, 100_000));
+        int count = 5 * CountedOffsets.MAX_RANGES_PER_PAGE;
         fixture.commitGroup(createSourceBatch(
                 "a.log", LongStream.range(0, count).map(i -> 20 * i).toArray()));
+        fixture.finishTasks();
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.findFile("senders-")).isNotEmpty();
 
-        // The ranges at 0 and 20 were dropped, so the floor is 30.
-        assertThat(fixture.commitGroup(createSourceBatch("a.log", 0, 10, 20, 30, 40)))
-                .containsExactly(new Saved(count + 1, count + 1, false, 1, 3));
+        EventBatch all = createSourceBatch(
+                "a.log", LongStream.range(0, 2L * count).map(i -> 10 * i).toArray());
+        assertThat(fixture.commitGroup(all, all))
+                .containsExactly(
+                        new Saved(count + 1, 2L * count, false, count, 0),
+                        new Saved(2L * count + 1, 2L * count, false, 2 * count, 0));
     }
 
     @Test
-    void offsetRangesMatchABitSet() {
+    void duplicateRepeatsTheTimeOfItsFirstAcknowledgement() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        EventBatch batch = createBatch("p", 1, 10);
+        batch.setTimeMs(5000);
+        fixture.commitGroup(batch);
+        fixture.restartAfterPowerLoss();
+        batch.setTimeMs(9000);
+
+        assertThat(fixture.commitGroup(batch)).containsExactly(new Saved(1, 2, true, 0, 5000));
+    }
+
+    @Test
+    void countedOffsetsMatchABitSet() throws IOException {
         var random = new SplittableRandom(1);
-        for (int trial = 0; trial < 200; trial++) {
-            long[] state = {0};
+        for (int maxOffset : List.of(300, 200_000)) {
+            var states = new SenderTable(
+                    new RunSet(new StoreDirectory(new MemoryDisk(), Runnable::run), "", (older, newer) -> newer),
+                    new KeyHasher(1));
+            Sender source = Sender.forSource("a.log");
             var covered = new BitSet();
-            for (int batch = 0; batch < 10; batch++) {
-                var ranges = new OffsetRanges(state);
-                for (int i = 0; i < 10; i++) {
-                    int start = random.nextInt(300);
-                    int end = start + 1 + random.nextInt(12);
-                    assertThat(ranges.addIfNew(start, end))
-                            .isEqualTo(covered.get(start) ? OffsetRanges.Verdict.REPEATED : OffsetRanges.Verdict.NEW);
+            for (int batch = 0; batch < 100; batch++) {
+                var offsets = new CountedOffsets(states, source);
+                for (int i = 0; i <= maxOffset / 100; i++) {
+                    int start = random.nextInt(maxOffset);
+                    // Only the records of one page may overlap.
+                    int end = start + 1 + (maxOffset < CountedOffsets.MAX_RANGES_PER_PAGE ? random.nextInt(4) : 0);
+                    assertThat(offsets.addIfNew(start, end))
+                            .isEqualTo(covered.get(start) ? CountedOffsets.Result.REPEATED : CountedOffsets.Result.NEW);
                     covered.set(start, covered.get(start) ? start : end);
                 }
-                state = OffsetRanges.addRanges(state, ranges.getAddedRanges());
+                for (long[] ranges : offsets.getAddedRanges()) {
+                    CountedOffsets.addRanges(states, source, ranges);
+                }
             }
         }
     }

@@ -23,7 +23,7 @@ final class DiskFailureTest {
         assertThat(fixture.store.getStatistics().diskFull()).isTrue();
         assertThat(fixture.store.getWriteRefusal()).isPresent();
         assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(100_001);
-        assertThat(fixture.store.sealCut().findLargest(0, 10)).hasSize(1);
+        assertThat(StoreFixture.findLargest(fixture.store.sealCut(), 0, 10)).hasSize(1);
 
         fixture.disk.setCapacityBytes(Long.MAX_VALUE);
         fixture.store.maintain();
@@ -31,7 +31,8 @@ final class DiskFailureTest {
         assertThat(fixture.store.getWriteRefusal()).isEmpty();
         assertThat(fixture.commitKeys("0/7", "b")).isEqualTo(new AppendResult.Saved(2, 3, false, 0, 0));
         fixture.restartAfterPowerLoss();
-        assertThat(fixture.store.sealCut().findLargest(0, 10).stream().map(entry -> entry.key() + "=" + entry.count()))
+        assertThat(StoreFixture.findLargest(fixture.store.sealCut(), 0, 10).stream()
+                        .map(entry -> entry.key() + "=" + entry.count()))
                 .containsExactlyInAnyOrder("a=1", "0/7=1", "b=1");
     }
 
@@ -53,7 +54,8 @@ final class DiskFailureTest {
         fixture.finishTasks();
         assertThat(fixture.store.getStatistics().coldEntryCount()).isPositive();
         assertThat(fixture.commitKeys("a")).isInstanceOf(AppendResult.Saved.class);
-        assertThat(fixture.store.sealCut().findLargest(0, Integer.MAX_VALUE)).hasSize(100 * batchCount + 1);
+        assertThat(StoreFixture.findLargest(fixture.store.sealCut(), 0, Integer.MAX_VALUE))
+                .hasSize(100 * batchCount + 1);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.edgetopk.site.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.site.Cut;
@@ -59,7 +60,10 @@ final class FileDiskTest {
                 }
                 long[] actual = new long[expected.length];
                 Cut cut = store.sealCut();
-                cut.findLargest(0, Integer.MAX_VALUE)
+                await().until(
+                                () -> cut.findLargest(0, Integer.MAX_VALUE, Long.MAX_VALUE),
+                                largest -> largest.maxOmittedCount() == 0)
+                        .keys()
                         .forEach(entry ->
                                 actual[Integer.parseInt(entry.key().toString().substring(3))] = entry.count());
                 assertThat(actual).isEqualTo(expected);

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.DiskFile;
+import io.edgetopk.site.storage.log.CommitMark;
+import io.edgetopk.site.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -123,6 +126,8 @@ final class RecoveryTest {
         for (int seed = 0; seed < 600; seed++) {
             var fixture = new StoreFixture(createSettings(8, 1 << 10, 1 << 10), seed);
             fixture.commitKeys(createKeys("key", 10));
+            fixture.tasks.remove().run(); // Chooses the keys to retain.
+            fixture.store.maintain();
             fixture.disk.crashAfterOperations(seed % 20);
             fixture.tasks.remove().run();
             fixture.open(fixture.disk.killProcess());
@@ -190,7 +195,7 @@ final class RecoveryTest {
 
     private static void readEverything(StoreFixture fixture, MemoryDisk disk) throws IOException {
         fixture.open(disk);
-        fixture.store.sealCut().findLargest(0, 100);
+        StoreFixture.findLargest(fixture.store.sealCut(), 0, 100);
         EventBatch batch = StoreFixture.createBatch(List.of());
         batch.setProducer("producer", 2, 0);
         fixture.store.append(batch, result -> {});

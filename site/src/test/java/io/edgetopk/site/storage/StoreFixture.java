@@ -4,6 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.IOException;
@@ -61,6 +68,14 @@ public final class StoreFixture {
                         refused -> assertThat(refused.reason()).isEqualTo(expected));
     }
 
+    static byte[] readFile(MemoryDisk disk, String name) throws IOException {
+        try (DiskFile file = disk.openFile(name)) {
+            byte[] content = new byte[(int) file.getSize()];
+            file.read(0, content, 0, content.length);
+            return content;
+        }
+    }
+
     static MemoryDisk copyFiles(ReplicatedLog source) throws IOException {
         var target = new MemoryDisk();
         for (ReplicatedLog.ExportedFile exported : source.exportFiles()) {
@@ -109,6 +124,23 @@ public final class StoreFixture {
             tasks.remove().run();
             store.maintain();
         }
+    }
+
+    /** Replaces the catalog with one that has {@code definitions}, under the ids 0, 1... A null leaves its id out. */
+    void saveRankings(RankingDefinition... definitions) {
+        List<RankingCatalog.Entry> entries = IntStream.range(0, definitions.length)
+                .filter(id -> definitions[id] != null)
+                .mapToObj(id -> new RankingCatalog.Entry(id, "r" + id, definitions[id]))
+                .toList();
+        store.saveRegistrationAndSync(new Registration(1, 1, false, 1, new RankingCatalog(1, entries, false)));
+    }
+
+    static RankingDefinition createDefinition(RecordProjection projection, Window window) {
+        return new RankingDefinition(projection, window, 100, false);
+    }
+
+    static List<KeyCount> findLargest(Cut cut, long threshold, int limit) {
+        return cut.findLargest(threshold, limit, Long.MAX_VALUE).keys();
     }
 
     long getCount(String key) {

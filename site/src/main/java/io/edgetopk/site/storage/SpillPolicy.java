@@ -1,0 +1,102 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.count.SpillPlan;
+import io.edgetopk.site.storage.disk.BackgroundTask;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when the tables spill, and slows ingest while they do. */
+final class SpillPolicy {
+    /** The fractions of the free memory that the new table may take at the start and at the end of a spill. */
+    private static final double FIRST_SPILL_ALLOWANCE = 0.15;
+
+    private static final double LAST_SPILL_ALLOWANCE = 0.9;
+
+    /** The tables also spill when this fraction of the keys is in no ranking any more, which is how those leave. */
+    private static final double DEAD_KEY_FRACTION = 0.25;
+
+    /** Deltas are on the heap, and a spill needs room for those of two tables and for a transposed copy. */
+    private static final long MAX_DELTA_BYTES =
+            Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 6);
+
+    private final StoreSettings settings;
+    private final Counts counts;
+    private @Nullable BackgroundTask<SpillPlan> planTask;
+
+    /** How many dead keys make the running plan a spill. */
+    private double minDeadKeyCount;
+
+    private long droppedEntryCount;
+    private boolean hasDeletedRanking;
+
+    SpillPolicy(StoreSettings settings, Counts counts) {
+        this.settings = settings;
+        this.counts = counts;
+        hasDeletedRanking = counts.hasDeletedRankings();
+    }
+
+    /** Makes the keys of a deleted ranking leave with the next spill, however few they are. */
+    void handleRankingDeleted() {
+        hasDeletedRanking = true;
+    }
+
+    boolean isPlanning() {
+        return planTask != null;
+    }
+
+    /** Returns the ids to retain if the tables must spill now. Call it only while no spill is running. */
+    Optional<int[]> pollSpill() throws IOException {
+        if (planTask == null) {
+            startPlanIfDue();
+        }
+        if (planTask == null || !planTask.isDone()) {
+            return Optional.empty();
+        }
+        SpillPlan plan = planTask.getResult();
+        planTask = null;
+        if (!isFull() && plan.deadKeyCount() < minDeadKeyCount) {
+            return Optional.empty();
+        }
+        return Optional.of(plan.retainedIds());
+    }
+
+    boolean isAtMemoryLimit() {
+        return counts.getUsedBytes() >= settings.tableBytes() || counts.getHeapBytes() >= 2 * MAX_DELTA_BYTES;
+    }
+
+    /** Pacing the new table by the spill's progress turns one long wait at the memory limit into many short ones. */
+    boolean isAheadOfSpill(OptionalDouble progress) {
+        if (progress.isEmpty() && planTask == null) {
+            return false;
+        }
+        double allowance = FIRST_SPILL_ALLOWANCE + (LAST_SPILL_ALLOWANCE - FIRST_SPILL_ALLOWANCE) * progress.orElse(0);
+        long startBytes = progress.isPresent() ? counts.getUsedBytesAtSpill() : getSpillBytes();
+        return counts.getUsedBytes() - startBytes > allowance * (settings.tableBytes() - startBytes);
+    }
+
+    private void startPlanIfDue() {
+        droppedEntryCount += counts.takeDroppedEntryCount();
+        double deadKeyLimit =
+                Math.max(1, DEAD_KEY_FRACTION * counts.getDictionary().getKeyCount());
+        if (isFull() || hasDeletedRanking || droppedEntryCount >= deadKeyLimit) {
+            minDeadKeyCount = hasDeletedRanking ? 1 : deadKeyLimit;
+            hasDeletedRanking = false;
+            droppedEntryCount = 0;
+            planTask = counts.startSpillPlan();
+        }
+    }
+
+    /** The last quarter of the memory takes the new table until the frozen one is on disk. */
+    private long getSpillBytes() {
+        return settings.tableBytes() / 4 * 3;
+    }
+
+    private boolean isFull() {
+        return counts.getUsedBytes() >= getSpillBytes()
+                || counts.getHeapBytes() >= MAX_DELTA_BYTES
+                || counts.getDictionary().getKeyCount() >= settings.maxKeysInMemory();
+    }
+}

@@ -1,0 +1,66 @@
+package io.edgetopk.site.storage.count;
+
+import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.run.RunSet;
+import io.edgetopk.site.storage.table.Delta;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables and runs that hold a ranking's latest cut, kept from being freed until {@link #close()}. A spill moves
+ * counts between them, so a reader takes a new view for each step, and never delays the reuse of a table's memory.
+ *
+ * @param updates one for each table: the current one and, during a spill, the frozen one
+ * @param spillCount the number of runs that spills have written
+ * @param spilledMaxSum the sum of the largest count of each of those that this process wrote
+ * @param growthEpoch changes whenever a cut may have grown by counts that no update shows
+ * @param growth what the latest cut added, if that is known
+ */
+record CountView(
+        CutScope scope,
+        List<TableCounts.Update> updates,
+        List<Run> runs,
+        long spillCount,
+        long spilledMaxSum,
+        long growthEpoch,
+        @Nullable Growth growth)
+        implements Closeable {
+
+    /** The deltas that a cut has added to each table, since the cut with {@code previousProgress}. */
+    record Growth(long previousProgress, Map<TableCounts, List<Delta>> deltas) {}
+
+    List<TableCounts> getTables() {
+        return updates.stream().map(TableCounts.Update::table).toList();
+    }
+
+    /** Returns an upper bound on every key's count in the runs. */
+    long getRunBound() {
+        long bound = 0;
+        for (Run run : runs) {
+            bound += run.getMaxFirstValue();
+        }
+        return bound;
+    }
+
+    long getRunEntryCount() {
+        return runs.stream().mapToLong(Run::getEntryCount).sum();
+    }
+
+    long getTableCount(int hash, byte[] key) {
+        long count = 0;
+        for (TableCounts.Update update : updates) {
+            TableCounts table = update.table();
+            count += table.getSealedCounts().getCount(table.getDictionary().findId(hash, key));
+        }
+        return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+        updates.forEach(update -> update.table().release());
+        RunSet.releaseRuns(runs);
+    }
+}

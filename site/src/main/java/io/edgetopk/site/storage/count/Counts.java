@@ -1,0 +1,235 @@
+package io.edgetopk.site.storage.count;
+
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.site.storage.disk.BackgroundTask;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.run.RunSet;
+import io.edgetopk.site.storage.table.CountArray;
+import io.edgetopk.site.storage.table.KeyDictionary;
+import io.edgetopk.site.storage.table.KeyHasher;
+import io.edgetopk.site.storage.table.PageMemory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counts of all rankings. They share one dictionary, so a key is looked up, logged and kept in memory once.
+ *
+ * <p>When memory is full, a spill freezes the dictionary with all tables, and starts new ones. Only the hot keys are
+ * retained, so the counts in runs stay far below the border and queries rarely read them. Writer thread only.
+ */
+public final class Counts implements Closeable {
+    /** A byte of live heap takes about this much resident memory. */
+    private static final int HEAP_OVERHEAD_FACTOR = 2;
+
+    /** The dictionary and the tables that a running spill reads. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Spill(KeyDictionary keys, int[] retainedIds, List<RankingSpill> rankings) {}
+
+    private final CountContext context;
+    private final Map<Integer, RankingCounts> rankingsByNumber = new LinkedHashMap<>();
+    /** Their runs stay until a snapshot without them has been saved. */
+    private final List<RankingCounts> deletedRankings = new ArrayList<>();
+
+    private final Map<Integer, long[]> retainedTotalsByNumber = new HashMap<>();
+    private KeyDictionary dictionary;
+    private @Nullable Spill spill;
+    private int nextNumber;
+    private long usedBytesAtSpill;
+
+    /** Has no ranking. */
+    public Counts(StoreDirectory directory, PageMemory memory, KeyHasher hasher) {
+        context = new CountContext(directory, memory, hasher, new AtomicLong(), new AtomicLong());
+        dictionary = new KeyDictionary(memory, hasher);
+    }
+
+    public KeyDictionary getDictionary() {
+        return dictionary;
+    }
+
+    public Collection<RankingCounts> getRankings() {
+        return rankingsByNumber.values();
+    }
+
+    public @Nullable RankingCounts findByNumber(int number) {
+        return rankingsByNumber.get(number);
+    }
+
+    public Optional<RankingCounts> findById(int rankingId) {
+        return getRankings().stream()
+                .filter(ranking -> ranking.getRankingId() == rankingId)
+                .findAny();
+    }
+
+    /** Deletes the rankings that {@code catalog} lacks, and adopts its new ones from the position {@code first} on. */
+    public void applyCatalog(RankingCatalog catalog, long first) {
+        for (RankingCounts ranking : List.copyOf(getRankings())) {
+            if (catalog.entries().stream()
+                    .noneMatch(entry -> entry.id() == ranking.getRankingId()
+                            && entry.definition().countsSameEvents(ranking.getDefinition()))) {
+                ranking.closeTables();
+                rankingsByNumber.remove(ranking.getNumber());
+                retainedTotalsByNumber.remove(ranking.getNumber());
+                deletedRankings.add(ranking);
+            }
+        }
+        for (RankingCatalog.Entry entry : catalog.entries()) {
+            if (findById(entry.id()).isEmpty()) {
+                addRanking(nextNumber++, entry.id(), new RankingTotals(entry.definition(), first));
+            }
+        }
+    }
+
+    /** Returns the runs of all rankings, including deleted ones that the saved snapshot may name. */
+    public List<Run> listRuns() {
+        return Stream.concat(getRankings().stream(), deletedRankings.stream())
+                .flatMap(ranking -> ranking.getRuns().getRuns().stream())
+                .toList();
+    }
+
+    /** Returns the memory that the keys and counts take, without the least that each ranking needs. */
+    public long getUsedBytes() {
+        long minBytes = (long) CountArray.MIN_BYTES * Math.max(0, rankingsByNumber.size() - 1);
+        return Math.max(0, context.memory().getUsedBytes() - minBytes) + HEAP_OVERHEAD_FACTOR * getHeapBytes();
+    }
+
+    public long getHeapBytes() {
+        long bytes = 0;
+        for (RankingCounts ranking : getRankings()) {
+            bytes += ranking.getHeapBytes();
+        }
+        return bytes;
+    }
+
+    /** Returns {@link #getUsedBytes} as it was when the latest spill began. */
+    public long getUsedBytesAtSpill() {
+        return usedBytesAtSpill;
+    }
+
+    public long getLookupCount() {
+        return context.lookupCount().get();
+    }
+
+    public long getScanCount() {
+        return context.scanCount().get();
+    }
+
+    public boolean hasDeletedRankings() {
+        return !deletedRankings.isEmpty();
+    }
+
+    /** Returns the size of the runs that have expired, and that the next snapshot will delete. */
+    public long getExpiredRunBytes() {
+        long bytes = 0;
+        for (RankingCounts ranking : getRankings()) {
+            if (ranking.getWindowStartMs() > 0 && !ranking.getRuns().getRuns().isEmpty()) {
+                long firstSpill = ranking.getRuns().findFirstNeededSpill(ranking.getWindowStartMs());
+                for (Run run : ranking.getRuns().getRuns()) {
+                    bytes += run.getEndSpill() <= firstSpill ? run.getSize() : 0;
+                }
+            }
+        }
+        return bytes;
+    }
+
+    /** Returns how many entries of deltas have expired since the previous call. Each may have left a dead key. */
+    public long takeDroppedEntryCount() {
+        long count = 0;
+        for (RankingCounts ranking : getRankings()) {
+            count += ranking.takeDroppedEntryCount();
+        }
+        return count;
+    }
+
+    /** The result is valid until the next spill. */
+    public BackgroundTask<SpillPlan> startSpillPlan() {
+        List<SpillPlan.Input> inputs = getRankings().stream()
+                .map(ranking -> new SpillPlan.Input(
+                        ranking.listParts().stream()
+                                .flatMap(part -> part.deltas().stream())
+                                .toList(),
+                        retainedTotalsByNumber.getOrDefault(ranking.getNumber(), new long[0])))
+                .toList();
+        KeyDictionary keys = dictionary;
+        int keyCount = keys.getKeyCount();
+        long keyBytes = keys.getKeyBytes();
+        return context.directory().startTask(() -> SpillPlan.create(keys, keyCount, keyBytes, inputs));
+    }
+
+    /** Freezes the tables, and starts new ones with {@code retainedIds}. The previous spill must have finished. */
+    public void startSpill(int[] retainedIds) {
+        KeyDictionary next = dictionary.copyKeys(retainedIds);
+        spill = new Spill(
+                dictionary,
+                retainedIds,
+                getRankings().stream().map(ranking -> ranking.startSpill(next)).toList());
+        dictionary = next;
+        usedBytesAtSpill = getUsedBytes();
+    }
+
+    /** Captures the counts, and the spill if one has just been started. */
+    public CountSnapshot captureSnapshot() {
+        return new CountSnapshot(dictionary, nextNumber, getRankings(), spill, deletedRankings);
+    }
+
+    /** Frees the memory and deletes the files that {@code saved} has made unnecessary. */
+    public void installSnapshot(CountSnapshot saved) throws IOException {
+        if (spill != null) {
+            for (RankingSpill ranking : spill.rankings()) {
+                ranking.getRanking().finishSpill(ranking);
+                retainedTotalsByNumber.put(ranking.getRanking().getNumber(), ranking.getRetainedTotals());
+            }
+            retainedTotalsByNumber.keySet().retainAll(rankingsByNumber.keySet());
+            spill.keys().release();
+            spill = null;
+        }
+        deletedRankings.removeAll(saved.deleteObsoleteRuns());
+    }
+
+    /** Installs finished merges of deltas, and starts those that are due. */
+    public void mergeDeltas() throws IOException {
+        for (RankingCounts ranking : getRankings()) {
+            ranking.mergeDeltas();
+        }
+    }
+
+    /** Installs finished merges of runs. Starts those that this makes due or, with {@code startsAll}, all that are. */
+    public void mergeRuns(boolean startsAll) throws IOException {
+        for (RankingCounts ranking : getRankings()) {
+            if (ranking.getRuns().collectMerge() || startsAll) {
+                ranking.getRuns().startMergeIfDue(ranking.getTotals().createRetention());
+            }
+        }
+    }
+
+    /** The directory must be closed first, which ends the background tasks. */
+    @Override
+    public void close() throws IOException {
+        getRankings().forEach(RankingCounts::closeTables);
+        dictionary.release();
+        if (spill != null) {
+            spill.keys().release();
+        }
+        RunSet.releaseRuns(listRuns());
+    }
+
+    RankingCounts addRanking(int number, int rankingId, RankingTotals totals) {
+        var ranking = new RankingCounts(context, number, rankingId, totals, dictionary);
+        rankingsByNumber.put(number, ranking);
+        return ranking;
+    }
+
+    void setNextNumber(int number) {
+        nextNumber = number;
+    }
+}

@@ -1,0 +1,277 @@
+package io.edgetopk.site.storage.count;
+
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.site.storage.disk.BackgroundTask;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.run.RunSet;
+import io.edgetopk.site.storage.table.Delta;
+import io.edgetopk.site.storage.table.DeltaBuffer;
+import io.edgetopk.site.storage.table.DeltaMerger;
+import io.edgetopk.site.storage.table.KeyDictionary;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exact counts of one ranking. A key's count is its count in the table, in the frozen table if a spill is running,
+ * and in the runs.
+ *
+ * <p>The writer thread changes it. Readers only call {@link #openView()}, so the monitor is never held for long.
+ */
+public final class RankingCounts {
+    /** The runs of the ranking with number 0, which every log starts with. */
+    public static final String INITIAL_RUN_PREFIX = "counts-";
+
+    public static final String RUN_PREFIX = "ranking-";
+
+    private record DeltaMerge(TableCounts table, List<TableCounts.Part> inputs, BackgroundTask<List<Delta>> task) {}
+
+    private final CountContext context;
+    private final int number;
+    private final int rankingId;
+    private final RankingTotals totals;
+    private final RunSet runs;
+    private final CountReader reader;
+    private final DeltaBuffer buffer = new DeltaBuffer();
+    private TableCounts table;
+    private @Nullable TableCounts frozenTable;
+
+    /** The log position of the latest batch with an event in {@link #buffer}. */
+    private long bufferWatermark;
+
+    private @Nullable DeltaMerge deltaMerge;
+    private boolean hasNewDeltas;
+    private long droppedEntryCount;
+    private boolean closed;
+
+    // The latest cut, and what readers need to follow it. See CountView.
+    private @Nullable CutScope scope;
+    private long cutProgress;
+    private CountView.@Nullable Growth growth;
+    private long growthEpoch;
+    private long spilledMaxSum;
+    private boolean hasSpilledSinceCut;
+
+    /**
+     * @param number names the ranking in this log. Unlike {@code rankingId}, it is never reused, even in another cluster.
+     */
+    RankingCounts(CountContext context, int number, int rankingId, RankingTotals totals, KeyDictionary dictionary) {
+        this.context = context;
+        this.number = number;
+        this.rankingId = rankingId;
+        this.totals = totals;
+        String prefix = number == 0 ? INITIAL_RUN_PREFIX : RUN_PREFIX + StoreDirectory.formatNumber(number) + "-";
+        runs = new RunSet(context.directory(), prefix, ColdCount::addValues);
+        reader = new CountReader(context, this::openView, runs);
+        table = new TableCounts(dictionary, context.memory());
+    }
+
+    public int getNumber() {
+        return number;
+    }
+
+    public RankingDefinition getDefinition() {
+        return totals.getDefinition();
+    }
+
+    public long getProgress() {
+        return totals.getProgress();
+    }
+
+    /** Returns the time before which events are too old, or 0. */
+    public long getWindowStartMs() {
+        return totals.getFirstPane();
+    }
+
+    public boolean isStopped() {
+        return totals.isStopped();
+    }
+
+    public void addEventCounts(EventCounts added) {
+        totals.addEventCounts(added);
+    }
+
+    /** Counts the events from {@code start} to before {@code end}, of the batch that ends at {@code watermark}. */
+    public void addEvents(long watermark, long pane, int[] ids, long @Nullable [] weights, int start, int end) {
+        totals.addWeight(
+                pane,
+                weights == null
+                        ? end - start
+                        : Arrays.stream(weights, start, end).sum());
+        bufferWatermark = watermark;
+        // The pane can have expired while its group waited for a mirror.
+        for (int index = start; index < end && pane >= totals.getFirstPane(); ) {
+            int count = Math.min(end - index, buffer.getFreeCount());
+            buffer.addEvents(pane, ids, weights, index, count);
+            index += count;
+            if (buffer.getFreeCount() == 0) {
+                flushBuffer();
+            }
+        }
+    }
+
+    /** Makes the ranking count no event after {@code watermark}. */
+    public void stopAt(long watermark) {
+        totals.stopAt(watermark);
+    }
+
+    /** Drops the counts before {@code windowStartMs}. The latest cut must not be read afterwards. */
+    public synchronized void expirePanes(long windowStartMs) {
+        flushBuffer();
+        totals.expirePanes(windowStartMs);
+        for (TableCounts counts : listTables()) {
+            droppedEntryCount += counts.removePanes(0, windowStartMs, scope);
+        }
+    }
+
+    /** Replaces the latest cut. It only lists the new deltas: the cut's first query sums them. */
+    public synchronized Cut sealCut(long watermark) {
+        flushBuffer();
+        CutScope next = totals.createScope(watermark);
+        if (!next.equals(scope)) {
+            Map<TableCounts, List<Delta>> added = new LinkedHashMap<>();
+            listTables().forEach(counts -> added.put(counts, counts.advanceScope(scope, next)));
+            growth = scope == null || hasSpilledSinceCut ? null : new CountView.Growth(cutProgress, added);
+            growthEpoch += growth == null ? 1 : 0;
+            hasSpilledSinceCut = false;
+            hasNewDeltas = true;
+            scope = next;
+            cutProgress = totals.getProgress();
+        }
+        return new StoreCut(reader, next, totals.createCoverage(next), totals.getEventCounts());
+    }
+
+    int getRankingId() {
+        return rankingId;
+    }
+
+    RankingTotals getTotals() {
+        return totals;
+    }
+
+    RunSet getRuns() {
+        return runs;
+    }
+
+    long getHeapBytes() {
+        return table.getHeapBytes() + (frozenTable == null ? 0 : frozenTable.getHeapBytes());
+    }
+
+    /** Returns how many entries of deltas have expired since the previous call. */
+    long takeDroppedEntryCount() {
+        long count = droppedEntryCount;
+        droppedEntryCount = 0;
+        return count;
+    }
+
+    /** Returns the deltas of the table, after those of all counted events have been added. */
+    synchronized List<TableCounts.Part> listParts() {
+        flushBuffer();
+        return table.listParts(getCutWatermark());
+    }
+
+    synchronized void addDelta(long pane, Delta delta) {
+        if (pane >= totals.getFirstPane()) {
+            table.addDelta(pane, delta, scope);
+            hasNewDeltas = true;
+        }
+    }
+
+    /** Freezes the table, and starts an empty one on {@code nextDictionary}. The previous spill must have finished. */
+    synchronized RankingSpill startSpill(KeyDictionary nextDictionary) {
+        var spill = new RankingSpill(this, runs.getNextSpillName(), listParts(), getCutWatermark());
+        frozenTable = table;
+        table = new TableCounts(nextDictionary, context.memory());
+        return spill;
+    }
+
+    /** Replaces the frozen table with the run and the deltas that {@code spill} has made of it. */
+    synchronized void finishSpill(RankingSpill spill) throws IOException {
+        if (spill.hasRun()) {
+            runs.addNextSpill();
+            spilledMaxSum += spill.getMaxSpilledCount();
+        }
+        if (frozenTable != null) {
+            frozenTable.release();
+            frozenTable = null;
+            spill.getRetainedParts().forEach(part -> part.deltas().forEach(delta -> addDelta(part.pane(), delta)));
+        }
+        growth = null;
+        growthEpoch++;
+        hasSpilledSinceCut = true;
+    }
+
+    /** Installs the finished merge of deltas, and starts the next one if it is due. */
+    void mergeDeltas() throws IOException {
+        DeltaMerge finished = deltaMerge;
+        if (finished != null && finished.task().isDone()) {
+            List<Delta> sums = finished.task().getResult();
+            synchronized (this) {
+                for (int index = 0; index < sums.size(); index++) {
+                    finished.table().replaceDeltas(finished.inputs().get(index), sums.get(index));
+                }
+            }
+            deltaMerge = null;
+        }
+        if (deltaMerge == null && hasNewDeltas) {
+            hasNewDeltas = false;
+            List<TableCounts.Part> inputs = table.listDueMerges(getCutWatermark());
+            if (!inputs.isEmpty()) {
+                deltaMerge = new DeltaMerge(table, inputs, context.directory().startTask(() -> {
+                    var merger = new DeltaMerger();
+                    return inputs.stream()
+                            .map(part -> merger.mergeDeltas(part.deltas()))
+                            .toList();
+                }));
+            }
+        }
+    }
+
+    /** Frees the memory, as soon as no reader uses it. The runs stay open. */
+    synchronized void closeTables() {
+        if (!closed) {
+            closed = true;
+            listTables().forEach(TableCounts::release);
+            frozenTable = null;
+        }
+    }
+
+    private synchronized CountView openView() {
+        CutScope current = scope;
+        if (closed || current == null) {
+            throw new IllegalStateException("the ranking with id=" + rankingId + " was deleted, or its store closed");
+        }
+        List<TableCounts.Update> updates = new ArrayList<>(2);
+        for (TableCounts counts : listTables()) {
+            counts.retain();
+            updates.add(counts.takeUpdate(current));
+        }
+        return new CountView(
+                current,
+                updates,
+                runs.retainRuns(current.firstPane()),
+                runs.getSpillCount(),
+                spilledMaxSum,
+                growthEpoch,
+                growth);
+    }
+
+    private synchronized void flushBuffer() {
+        buffer.flush(bufferWatermark, this::addDelta);
+    }
+
+    /** Before the first cut every delta counts as sealed, because that cut will include them all. */
+    private long getCutWatermark() {
+        return scope == null ? Long.MAX_VALUE : scope.watermark();
+    }
+
+    private List<TableCounts> listTables() {
+        return frozenTable == null ? List.of(table) : List.of(table, frozenTable);
+    }
+}

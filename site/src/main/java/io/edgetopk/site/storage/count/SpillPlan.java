@@ -1,0 +1,63 @@
+package io.edgetopk.site.storage.count;
+
+import io.edgetopk.site.storage.table.Delta;
+import io.edgetopk.site.storage.table.DeltaMerger;
+import io.edgetopk.site.storage.table.KeyDictionary;
+import io.edgetopk.site.storage.table.LargestIds;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Which keys a spill would retain, chosen in the background from the deltas at one moment. Any choice is correct.
+ *
+ * @param retainedIds ascending: in each ranking, the largest keys and those that grew the most since the last spill.
+ *     Without the latter, a newly hot key would move to disk at every spill, until it raised the bound on the runs.
+ * @param deadKeyCount how many keys no ranking counts any more
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record SpillPlan(int[] retainedIds, int deadKeyCount) {
+    /** The size of each retained set. The counts on disk then stay below the border for every allowed k. */
+    private static final int MAX_HOT_KEY_COUNT = 16_384;
+
+    /** Each kind of retained set takes at most this fraction of the table, in all rankings together. */
+    private static final int RETAINED_DIVISOR = 16;
+
+    /** One ranking's deltas, and the totals that its first ids had when they were retained. */
+    record Input(List<Delta> deltas, long[] retainedTotals) {}
+
+    /** Looks at the first {@code keyCount} keys, which have {@code keyBytes}. */
+    static SpillPlan create(KeyDictionary keys, int keyCount, long keyBytes, List<Input> rankings) {
+        int divisor = RETAINED_DIVISOR * Math.max(1, rankings.size());
+        int capacity = Math.max(1, Math.min(MAX_HOT_KEY_COUNT, keyCount / divisor));
+        var liveIds = new BitSet(keyCount);
+        var retainedIds = new BitSet();
+        var merger = new DeltaMerger();
+        for (Input ranking : rankings) {
+            // A single event shows nothing about a key.
+            var byTotal = new LargestIds(capacity, 1);
+            var byGrowth = new LargestIds(capacity, 1);
+            long[] retainedTotals = ranking.retainedTotals();
+            merger.visitSums(ranking.deltas(), (id, total) -> {
+                liveIds.set(id);
+                byTotal.offerId(id, total);
+                byGrowth.offerId(id, total - (id < retainedTotals.length ? retainedTotals[id] : 0));
+            });
+            retainIds(keys, byTotal.selectIds(), keyBytes / divisor, retainedIds);
+            retainIds(keys, byGrowth.selectIds(), keyBytes / divisor, retainedIds);
+        }
+        int liveCount = liveIds.cardinality();
+        // A table that is mostly dead keeps its few live keys, and so writes no run.
+        if (liveCount <= Math.min(MAX_HOT_KEY_COUNT, keyCount / 2)) {
+            retainIds(keys, liveIds.stream().toArray(), keyBytes / 2, retainedIds);
+        }
+        return new SpillPlan(retainedIds.stream().toArray(), keyCount - liveCount);
+    }
+
+    /** Stops at {@code maxKeyBytes}, so that long keys cannot fill the next table. */
+    private static void retainIds(KeyDictionary keys, int[] ids, long maxKeyBytes, BitSet retainedIds) {
+        long remainingBytes = maxKeyBytes;
+        for (int index = 0; index < ids.length && (remainingBytes -= keys.getKey(ids[index]).length) >= 0; index++) {
+            retainedIds.set(ids[index]);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.edgetopk.site.storage.log;
+
+import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.disk.Blocks;
+import io.edgetopk.site.storage.disk.ByteReader;
+import io.edgetopk.site.storage.disk.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What identifies a log's content: every start of the site, and the latest registration with a coordinator. */
+public final class History {
+    /** One start of the site, with the watermark and the log position at which it began. */
+    public record Incarnation(long id, long watermark, long position) {
+        public static Incarnation readFrom(ByteReader input) {
+            return new Incarnation(input.readLong(), input.readVarint(), input.readVarint());
+        }
+
+        public void writeTo(ByteWriter output) {
+            output.writeLong(id);
+            output.writeVarint(watermark);
+            output.writeVarint(position);
+        }
+    }
+
+    private final List<Incarnation> incarnations = new ArrayList<>();
+    private @Nullable Registration registration;
+
+    public void addIncarnation(Incarnation incarnation) {
+        incarnations.add(incarnation);
+    }
+
+    /** Returns the id of the latest incarnation, or 0 if there is none. */
+    public long getIncarnationId() {
+        return incarnations.isEmpty()
+                ? 0
+                : incarnations.get(incarnations.size() - 1).id();
+    }
+
+    /** Returns where an incarnation ended: the next incarnation or, for the latest, {@code logEnd}. */
+    public Optional<Incarnation> findEnd(long incarnationId, Incarnation logEnd) {
+        for (int i = incarnations.size() - 1; i >= 0; i--) {
+            if (incarnations.get(i).id() == incarnationId) {
+                return Optional.of(i + 1 < incarnations.size() ? incarnations.get(i + 1) : logEnd);
+            }
+        }
+        return Optional.empty();
+    }
+
+    public Optional<Registration> getRegistration() {
+        return Optional.ofNullable(registration);
+    }
+
+    public void setRegistration(Registration saved) {
+        registration = saved;
+    }
+
+    public static Registration readRegistration(ByteReader input, int formatVersion) {
+        return formatVersion == Blocks.FIRST_FORMAT_VERSION
+                ? new Registration(input.readLong(), input.readInt(), input.readVarint() != 0)
+                : Registration.fromBytes(input.readByteArray());
+    }
+
+    public void writeTo(ByteWriter output, int formatVersion) {
+        output.writeVarint(incarnations.size());
+        incarnations.forEach(incarnation -> incarnation.writeTo(output));
+        output.writeVarint(registration == null ? 0 : 1);
+        if (registration != null && formatVersion == Blocks.FIRST_FORMAT_VERSION) {
+            output.writeLong(registration.clusterId());
+            output.writeInt(registration.generation());
+            output.writeVarint(registration.diverged() ? 1 : 0);
+        } else if (registration != null) {
+            output.writeByteArray(registration.toBytes());
+        }
+    }
+
+    public void readFrom(ByteReader input, int formatVersion) {
+        for (int count = input.readVarintAsInt(); count > 0; count--) {
+            addIncarnation(Incarnation.readFrom(input));
+        }
+        if (input.readVarint() != 0) {
+            registration = readRegistration(input, formatVersion);
+        }
+    }
+}

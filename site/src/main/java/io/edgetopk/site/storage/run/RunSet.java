@@ -1,0 +1,250 @@
+package io.edgetopk.site.storage.run;
+
+import io.edgetopk.site.storage.disk.BackgroundTask;
+import io.edgetopk.site.storage.disk.CorruptDataException;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A map on disk: a log-structured merge tree with size-tiered merging.
+ *
+ * <p>Spills are numbered from 0. A run is named by the half-open range of the spills that it holds, so a merge needs no
+ * manifest: recovery takes the widest runs that cover the spills which the snapshot names.
+ *
+ * <p>Only the writer thread changes the set, but any thread may call {@link #retainRuns}.
+ */
+public final class RunSet implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RunSet.class);
+    /** A run is merged with all newer ones when they are together this many times its size. */
+    private static final double MERGE_SIZE_RATIO = 2.5;
+
+    /**
+     * Which data is still needed.
+     *
+     * @param firstPane a run whose newest pane is before it has expired
+     * @param maxPaneSpan runs are merged only if their newest panes are this close, so that they still expire soon
+     * @param filter removes the values that are not needed, and returns null if none is left
+     */
+    public record Retention(long firstPane, long maxPaneSpan, Function<long[], long @Nullable []> filter) {
+        public static final Retention ALL = new Retention(0, 0, values -> values);
+    }
+
+    private record Merge(List<Run> inputs, BackgroundTask<String> task) {}
+
+    private final StoreDirectory directory;
+    private final String prefix;
+    private final BinaryOperator<long[]> combiner;
+    /** Oldest first. The list is replaced, never changed. */
+    private List<Run> runs = List.of();
+
+    private long spillCount;
+    private @Nullable Merge merge;
+    private volatile boolean closed;
+
+    /** The {@code combiner} takes the older and the newer values of one key. */
+    public RunSet(StoreDirectory directory, String prefix, BinaryOperator<long[]> combiner) {
+        this.directory = directory;
+        this.prefix = prefix;
+        this.combiner = combiner;
+    }
+
+    /** Opens the runs of the spills from {@code firstSpill} to before {@code endSpill}. */
+    public void openRuns(long firstSpill, long endSpill) throws IOException {
+        List<String> names = directory.listFiles(prefix);
+        for (spillCount = firstSpill; spillCount < endSpill; ) {
+            addRun(names.stream()
+                    .filter(name -> Run.parseFirstSpill(name) == spillCount && Run.parseEndSpill(name) <= endSpill)
+                    .reduce((narrower, wider) -> wider)
+                    .orElseThrow(() -> new CorruptDataException(
+                            "file " + prefix + StoreDirectory.formatNumber(spillCount) + "-* is missing")));
+        }
+    }
+
+    /** Returns the runs that have not expired at {@code firstPane}. The caller releases each. */
+    public synchronized List<Run> retainRuns(long firstPane) {
+        List<Run> retained = new ArrayList<>(runs.size());
+        for (Run run : runs) {
+            if (run.getNewestPane() >= firstPane) {
+                run.retain();
+                retained.add(run);
+            }
+        }
+        return retained;
+    }
+
+    public List<Run> getRuns() {
+        return runs;
+    }
+
+    public long getSpillCount() {
+        return spillCount;
+    }
+
+    public String getNextSpillName() {
+        return formatName(spillCount, spillCount + 1);
+    }
+
+    /** Adds the file that was written under {@link #getNextSpillName()}. */
+    public void addNextSpill() throws IOException {
+        addRun(getNextSpillName());
+    }
+
+    /** Returns the number of the first spill that is needed from {@code firstPane} on, or that a merge reads. */
+    public long findFirstNeededSpill(long firstPane) {
+        return runs.stream()
+                .filter(run -> run.getNewestPane() >= firstPane
+                        || (merge != null && merge.inputs().contains(run)))
+                .mapToLong(Run::getFirstSpill)
+                .findFirst()
+                .orElse(spillCount);
+    }
+
+    /** Deletes the runs before {@code firstSpill}, after a snapshot that does not name them has been saved. */
+    public void deleteRunsBefore(long firstSpill) throws IOException {
+        replaceRuns(runs.stream().filter(run -> run.getEndSpill() <= firstSpill).toList(), List.of());
+    }
+
+    /** Combines the values of {@code key} in {@code oldestFirst}. Returns null if no run has it. */
+    public long @Nullable [] findValues(List<Run> oldestFirst, int hash, byte[] key) throws IOException {
+        long[] combined = null;
+        for (Run run : oldestFirst) {
+            long[] values = run.findValues(hash, key);
+            if (values != null) {
+                combined = combined == null ? values : combiner.apply(combined, values);
+            }
+        }
+        return combined;
+    }
+
+    /** Installs a finished merge. Returns true if the runs have changed. */
+    public boolean collectMerge() throws IOException {
+        Merge finished = merge;
+        if (finished == null || !finished.task().isDone()) {
+            return false;
+        }
+        merge = null;
+        String name;
+        try {
+            name = finished.task().getResult();
+        } catch (CorruptDataException e) {
+            throw e;
+        } catch (IOException e) {
+            LOGGER.warn("cannot merge {} files, will retry: {}", prefix, e.getMessage());
+            return false;
+        }
+        replaceRuns(finished.inputs(), List.of(Run.open(directory.getDisk(), name)));
+        return true;
+    }
+
+    public void startMergeIfDue(Retention retention) throws IOException {
+        List<Run> inputs = List.of();
+        long inputBytes = 0;
+        long newerBytes = 0;
+        long minPane = Long.MAX_VALUE;
+        long maxPane = 0;
+        for (int index = runs.size() - 1; merge == null && index >= 0; index--) {
+            Run run = runs.get(index);
+            minPane = Math.min(minPane, run.getNewestPane());
+            maxPane = Math.max(maxPane, run.getNewestPane());
+            if (minPane < retention.firstPane() || maxPane - minPane > retention.maxPaneSpan()) {
+                break;
+            }
+            if (newerBytes >= MERGE_SIZE_RATIO * (double) run.getSize()
+                    && directory.hasSpaceFor(newerBytes + run.getSize())) {
+                inputs = runs.subList(index, runs.size());
+                inputBytes = newerBytes + run.getSize();
+            }
+            newerBytes += run.getSize();
+        }
+        if (!inputs.isEmpty()) {
+            startMerge(inputs, inputBytes, retention);
+        }
+    }
+
+    /** Aborts a merge, and deletes all files in the background. */
+    public void closeAndDelete() {
+        closed = true;
+        Merge aborted = merge;
+        List<Run> deleted = runs;
+        runs = List.of();
+        directory.startTask(() -> {
+            if (aborted != null) {
+                aborted.task().waitUntilDone();
+            }
+            releaseRuns(deleted);
+            for (String name : directory.listFiles(prefix)) {
+                directory.getDisk().deleteFile(name);
+            }
+            return deleted;
+        });
+    }
+
+    /** The directory must be closed first, which ends a merge. */
+    @Override
+    public void close() throws IOException {
+        releaseRuns(runs);
+    }
+
+    public static void releaseRuns(List<Run> released) throws IOException {
+        for (Run run : released) {
+            run.release();
+        }
+    }
+
+    private void startMerge(List<Run> inputs, long inputBytes, Retention retention) {
+        String name = formatName(inputs.get(0).getFirstSpill(), spillCount);
+        long newestPane = inputs.stream().mapToLong(Run::getNewestPane).max().orElseThrow();
+        merge = new Merge(inputs, directory.startTask(() -> {
+            var merged = new MergingCursor(
+                    inputs.stream()
+                            .map(run -> run.openCursor(Integer.MIN_VALUE, Integer.MAX_VALUE))
+                            .toList(),
+                    combiner);
+            Run.writeAndSync(directory, name, () -> readNextNeeded(merged, retention), inputBytes, newestPane);
+            return name;
+        }));
+    }
+
+    private @Nullable RunEntry readNextNeeded(RunCursor entries, Retention retention) throws IOException {
+        for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
+            if (closed) {
+                throw new IOException("the runs are deleted");
+            }
+            long[] values = retention.filter().apply(entry.values());
+            if (values != null) {
+                return new RunEntry(entry.hash(), entry.key(), values);
+            }
+        }
+        return null;
+    }
+
+    private void addRun(String name) throws IOException {
+        replaceRuns(List.of(), List.of(Run.open(directory.getDisk(), name)));
+        spillCount = Run.parseEndSpill(name);
+    }
+
+    private void replaceRuns(List<Run> removed, List<Run> added) throws IOException {
+        synchronized (this) {
+            runs = Stream.concat(runs.stream().filter(run -> !removed.contains(run)), added.stream())
+                    .sorted(Comparator.comparingLong(Run::getFirstSpill))
+                    .toList();
+        }
+        // Closing the last descriptor of a deleted file can take seconds, so the files are closed first.
+        releaseRuns(removed);
+        directory.deleteInBackground(removed.stream().map(Run::getName).toList());
+    }
+
+    private String formatName(long firstSpill, long endSpill) {
+        return prefix + StoreDirectory.formatNumber(firstSpill) + "-" + StoreDirectory.formatNumber(endSpill);
+    }
+}

@@ -1,0 +1,113 @@
+package io.edgetopk.site.storage.table;
+
+import io.edgetopk.site.storage.disk.ByteWriter;
+
+/**
+ * An immutable, sparse list of amounts by key id: what some events have added to the counts of one pane.
+ *
+ * <p>Each entry is two varints: the distance from the previous id, and the amount, which is positive. Ids ascend.
+ */
+public final class Delta {
+    /** An estimate of the heap that a delta and the collections that hold it take besides the entries. */
+    private static final long OVERHEAD_BYTES = 128;
+
+    private final byte[] bytes;
+    private final int entryCount;
+    private final long watermark;
+
+    public Delta(byte[] bytes, int entryCount, long watermark) {
+        this.bytes = bytes;
+        this.entryCount = entryCount;
+        this.watermark = watermark;
+    }
+
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    public int getEntryCount() {
+        return entryCount;
+    }
+
+    /** Returns the watermark from which on a cut includes the delta. No cut includes only a part of it. */
+    public long getWatermark() {
+        return watermark;
+    }
+
+    public long getHeapBytes() {
+        return bytes.length + OVERHEAD_BYTES;
+    }
+
+    public Cursor openCursor() {
+        return new Cursor(bytes);
+    }
+
+    /** Reads the entries. It starts at the first one. */
+    public static final class Cursor {
+        /** The id after the last entry. */
+        public static final int END = Integer.MAX_VALUE;
+
+        private final byte[] bytes;
+        private int offset;
+        private int id;
+        private long amount;
+
+        private Cursor(byte[] bytes) {
+            this.bytes = bytes;
+            advance();
+        }
+
+        public int getId() {
+            return id;
+        }
+
+        public long getAmount() {
+            return amount;
+        }
+
+        public void advance() {
+            if (offset == bytes.length) {
+                id = END;
+            } else {
+                id += (int) readVarint();
+                amount = readVarint();
+            }
+        }
+
+        private long readVarint() {
+            byte next = bytes[offset++];
+            long value = next & 0x7F;
+            for (int shift = 7; next < 0; shift += 7) {
+                next = bytes[offset++];
+                value |= (next & 0x7FL) << shift;
+            }
+            return value;
+        }
+    }
+
+    /** Reusable after {@link #build}. */
+    public static final class Builder {
+        private final ByteWriter output = new ByteWriter();
+        private int entryCount;
+        private int previousId;
+
+        public boolean isEmpty() {
+            return entryCount == 0;
+        }
+
+        public void addEntry(int id, long amount) {
+            output.writeVarint(id - previousId);
+            output.writeVarint(amount);
+            previousId = id;
+            entryCount++;
+        }
+
+        public Delta build(long watermark) {
+            var delta = new Delta(output.toByteArray(), entryCount, watermark);
+            output.clear();
+            entryCount = 0;
+            previousId = 0;
+            return delta;
+        }
+    }
+}

@@ -1,0 +1,271 @@
+package io.edgetopk.site.storage.table;
+
+import io.edgetopk.site.storage.disk.ByteReader;
+import io.edgetopk.site.storage.disk.ReferenceCount;
+import java.util.Arrays;
+
+/**
+ * Assigns the ids 0, 1, 2... to keys in the order of their first use.
+ *
+ * <p>The index uses extendible hashing (Fagin et al., 1979): the hash's high bits select a page through a directory,
+ * and its low bits select a slot for linear probing within the page. A full page splits alone, so growth never pauses
+ * for longer than one page takes. A slot is {@code hash << 32 | record reference}, or 0 if it is empty.
+ *
+ * <p>One thread adds keys, and any thread may read them. The monitor guards changes, so that thread reads without it.
+ */
+public final class KeyDictionary {
+    public static final int NO_ID = -1;
+
+    private static final int SLOTS_PER_PAGE = PageMemory.PAGE_BYTES / Long.BYTES;
+    private static final int MAX_KEYS_PER_PAGE = SLOTS_PER_PAGE / 5 * 4;
+    private static final int GROUP_SIZE = 256;
+
+    /** The slots of the keys whose hashes share {@code depth} high bits. */
+    private static final class IndexPage {
+        final long address;
+        int depth;
+        int keyCount;
+
+        IndexPage(long address, int depth) {
+            this.address = address;
+            this.depth = depth;
+        }
+    }
+
+    private final PageMemory memory;
+    private final KeyHasher hasher;
+    private final KeyArena arena;
+    private final int[] groupHashes = new int[GROUP_SIZE];
+    private final long[] groupSlots = new long[GROUP_SIZE];
+    private final long[] slotAddresses = new long[GROUP_SIZE];
+    private final long[] recordAddresses = new long[GROUP_SIZE];
+    private final long[] recordEndAddresses = new long[GROUP_SIZE];
+    private final ReferenceCount references = new ReferenceCount();
+    private IndexPage[] directory;
+
+    /** The address of each page of {@link #directory}. Reading it from the page's object is one more cache miss. */
+    private long[] pageAddresses;
+
+    public KeyDictionary(PageMemory memory, KeyHasher hasher) {
+        this.memory = memory;
+        this.hasher = hasher;
+        this.arena = new KeyArena(memory);
+        this.directory = new IndexPage[] {new IndexPage(memory.allocatePage(), 0)};
+        this.pageAddresses = new long[] {directory[0].address};
+    }
+
+    public int getKeyCount() {
+        return arena.getKeyCount();
+    }
+
+    /** Returns the sum of the key lengths. */
+    public long getKeyBytes() {
+        return arena.getKeyBytes();
+    }
+
+    /** Returns the id of {@code key}, or {@link #NO_ID}. */
+    public synchronized int findId(int hash, byte[] key) {
+        long slot = memory.getLong(findSlotAddress(hash, key, 0, key.length));
+        return slot == 0 ? NO_ID : arena.getId(getRecordAddress(slot));
+    }
+
+    public synchronized byte[] getKey(int id) {
+        return arena.copyKey(arena.findAddress(id));
+    }
+
+    /** Returns a cursor over the ids from {@code startId} on. Another thread may use it while keys are added. */
+    public synchronized KeyArena.Cursor openCursor(int startId) {
+        return arena.openCursor(startId, getKeyCount());
+    }
+
+    /** Adds {@code keyCount} new keys that {@link KeyArena.Cursor#writeNextKey} wrote, or fewer if the input ends. */
+    public void readKeys(ByteReader input, int keyCount) {
+        var keys = new KeyColumn();
+        keys.reset(input.getBytes());
+        while (keys.getSize() < keyCount && input.hasRemaining()) {
+            int length = input.readVarintAsInt();
+            keys.addKey(input.skip(length), length);
+        }
+        int expectedKeyCount = getKeyCount() + keys.getSize();
+        resolveIds(keys, new int[keys.getSize()]);
+        if (getKeyCount() != expectedKeyCount) {
+            throw new IllegalStateException("keyCount=" + getKeyCount() + " after reading keys, expected "
+                    + expectedKeyCount + ": a key is defined twice");
+        }
+    }
+
+    /** Returns a new dictionary in which the key of {@code ids[i]} has the id {@code i}. */
+    public KeyDictionary copyKeys(int[] ids) {
+        var copy = new KeyDictionary(memory, hasher);
+        for (int id : ids) {
+            byte[] key = getKey(id);
+            copy.resolveId(hasher.computeHash(key), key, 0, key.length);
+        }
+        return copy;
+    }
+
+    /**
+     * Stores the id of each of {@code keys}, none of which may be absent, in {@code ids}. New keys get the next ids.
+     *
+     * <p>A lookup is two dependent cache misses: the slot, then the record. For a group of keys it prefetches all
+     * slots, then all records, so that the misses overlap.
+     */
+    public void resolveIds(KeyColumn keys, int[] ids) {
+        for (int start = 0; start < keys.getSize(); start += GROUP_SIZE) {
+            int count = Math.min(GROUP_SIZE, keys.getSize() - start);
+            prefetchSlots(keys, start, count);
+            prefetchRecords(keys, start, count);
+            compareKeys(keys, start, count, ids);
+        }
+    }
+
+    private int resolveId(int hash, byte[] bytes, int offset, int length) {
+        long slotAddress = findSlotAddress(hash, bytes, offset, length);
+        long slot = memory.getLong(slotAddress);
+        if (slot != 0) {
+            return arena.getId(getRecordAddress(slot));
+        }
+        long reference = arena.addKey(bytes, offset, length) / KeyArena.ALIGNMENT + 1;
+        memory.putLong(slotAddress, (long) hash << Integer.SIZE | reference);
+        IndexPage page = directory[getDirectoryIndex(hash)];
+        if (++page.keyCount >= MAX_KEYS_PER_PAGE) {
+            splitPage(page, hash);
+        }
+        return arena.getKeyCount() - 1;
+    }
+
+    static int getHash(long slot) {
+        return (int) (slot >> Integer.SIZE);
+    }
+
+    static long getRecordAddress(long slot) {
+        return ((slot & 0xFFFF_FFFFL) - 1) * KeyArena.ALIGNMENT;
+    }
+
+    /** Keeps the memory from being freed until a matching {@link #release()}. */
+    public void retain() {
+        references.retain();
+    }
+
+    /** Frees the memory when the creator and everyone who called {@link #retain()} have called this. */
+    public void release() {
+        if (references.release()) {
+            Arrays.stream(directory).distinct().forEach(page -> memory.freePage(page.address));
+            arena.free();
+        }
+    }
+
+    KeyArena getArena() {
+        return arena;
+    }
+
+    /** The used slots of one index page, which holds the hashes up to {@code lastHash}. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record PageSlots(long[] slots, int lastHash) {}
+
+    /** Copies the index page that holds {@code hash}. */
+    synchronized PageSlots copyPage(int hash) {
+        IndexPage page = directory[getDirectoryIndex(hash)];
+        int lowBits = (int) (0xFFFF_FFFFL >>> page.depth);
+        return new PageSlots(copySlots(page), ((hash ^ Integer.MIN_VALUE) | lowBits) ^ Integer.MIN_VALUE);
+    }
+
+    private void prefetchSlots(KeyColumn keys, int start, int count) {
+        for (int i = 0; i < count; i++) {
+            groupHashes[i] = hasher.computeHash(keys.getBytes(), keys.getOffset(start + i), keys.getLength(start + i));
+        }
+        for (int i = 0; i < count; i++) {
+            slotAddresses[i] = getFirstSlotAddress(groupHashes[i]);
+        }
+        memory.prefetch(slotAddresses, count);
+    }
+
+    /** Finds each key's first slot with an equal hash, and prefetches both ends of its record. */
+    private void prefetchRecords(KeyColumn keys, int start, int count) {
+        for (int i = 0; i < count; i++) {
+            long address = slotAddresses[i];
+            long slot = memory.getLong(address);
+            while (getHash(slot) != groupHashes[i] && slot != 0) {
+                address = getNextSlotAddress(address);
+                slot = memory.getLong(address);
+            }
+            groupSlots[i] = slot;
+            long recordAddress = slot == 0 ? address : getRecordAddress(slot);
+            recordAddresses[i] = recordAddress;
+            recordEndAddresses[i] = KeyArena.getLastByteAddress(recordAddress, keys.getLength(start + i));
+        }
+        memory.prefetchRanges(recordAddresses, recordEndAddresses, count);
+    }
+
+    private synchronized void compareKeys(KeyColumn keys, int start, int count, int[] ids) {
+        byte[] bytes = keys.getBytes();
+        for (int i = 0; i < count; i++) {
+            int offset = keys.getOffset(start + i);
+            int length = keys.getLength(start + i);
+            long address = getRecordAddress(groupSlots[i]);
+            ids[start + i] = groupSlots[i] != 0 && arena.hasKey(address, bytes, offset, length)
+                    ? arena.getId(address)
+                    : resolveId(groupHashes[i], bytes, offset, length);
+        }
+    }
+
+    /** Returns the address of the slot that holds the key, or of the empty slot that would hold it. */
+    private long findSlotAddress(int hash, byte[] bytes, int offset, int length) {
+        for (long slotAddress = getFirstSlotAddress(hash); ; slotAddress = getNextSlotAddress(slotAddress)) {
+            long slot = memory.getLong(slotAddress);
+            if (slot == 0 || (getHash(slot) == hash && arena.hasKey(getRecordAddress(slot), bytes, offset, length))) {
+                return slotAddress;
+            }
+        }
+    }
+
+    private long getFirstSlotAddress(int hash) {
+        return pageAddresses[getDirectoryIndex(hash)] + (long) (hash & (SLOTS_PER_PAGE - 1)) * Long.BYTES;
+    }
+
+    /** Wraps around at the end of the page. */
+    private static long getNextSlotAddress(long address) {
+        return (address & -PageMemory.PAGE_BYTES) | ((address + Long.BYTES) & (PageMemory.PAGE_BYTES - 1));
+    }
+
+    /** Flipping the sign bit makes the directory's order the signed order of hashes. */
+    private int getDirectoryIndex(int hash) {
+        return (int) ((Integer.toUnsignedLong(hash ^ Integer.MIN_VALUE) * directory.length) >>> Integer.SIZE);
+    }
+
+    private void splitPage(IndexPage page, int hashInPage) {
+        if (1 << page.depth == directory.length) {
+            IndexPage[] previous = directory;
+            directory = new IndexPage[2 * previous.length];
+            Arrays.setAll(directory, index -> previous[index / 2]);
+            pageAddresses =
+                    Arrays.stream(directory).mapToLong(entry -> entry.address).toArray();
+        }
+        int span = directory.length >> page.depth;
+        int start = getDirectoryIndex(hashInPage) & -span;
+        long[] slots = copySlots(page);
+        page.depth++;
+        page.keyCount = 0;
+        memory.clearPage(page.address);
+        var upperPage = new IndexPage(memory.allocatePage(), page.depth);
+        Arrays.fill(directory, start + span / 2, start + span, upperPage);
+        Arrays.fill(pageAddresses, start + span / 2, start + span, upperPage.address);
+        for (long slot : slots) {
+            long slotAddress = getFirstSlotAddress(getHash(slot));
+            while (memory.getLong(slotAddress) != 0) {
+                slotAddress = getNextSlotAddress(slotAddress);
+            }
+            memory.putLong(slotAddress, slot);
+            directory[getDirectoryIndex(getHash(slot))].keyCount++;
+        }
+    }
+
+    private long[] copySlots(IndexPage page) {
+        long[] slots = new long[page.keyCount];
+        for (int slotIndex = 0, count = 0; count < slots.length; slotIndex++) {
+            slots[count] = memory.getLong(page.address + (long) slotIndex * Long.BYTES);
+            count += slots[count] == 0 ? 0 : 1;
+        }
+        return slots;
+    }
+}

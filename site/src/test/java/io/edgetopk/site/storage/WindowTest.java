@@ -1,0 +1,155 @@
+package io.edgetopk.site.storage;
+
+import static io.edgetopk.site.storage.StoreFixture.createDefinition;
+import static io.edgetopk.site.storage.StoreFixture.createKeys;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.table.PageMemory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class WindowTest {
+    private static final long START_MS = 1_800_000_000_000L;
+    private static final Window MINUTE = new Window.Sliding(60_000, 2000);
+    private static final RankingDefinition ALL_KEYS = createDefinition(RecordProjection.KEY, Window.ALL);
+
+    @Test
+    void memoryAndDiskStayFlatOverThreeDaysOfADayWindow() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(2000, 1 << 16, 1 << 16));
+        Window day = Window.Sliding.withDefaultStep(24 * 3_600_000L);
+        fixture.saveRankings(null, createDefinition(RecordProjection.KEY, day));
+        long[] maxDiskBytes = new long[3];
+        for (int step = 0; step < 3 * 288; step++) {
+            long nowMs = START_MS + step * 300_000L;
+            commitAt(fixture, nowMs, createKeys(10_000 + step + "/", 200));
+            commitAt(fixture, nowMs, List.of("hot", "hot"));
+            Cut cut = fixture.store.sealCut(1, day.getStartMs(nowMs));
+            long stepCount = (nowMs - Math.max(START_MS, day.getStartMs(nowMs))) / 300_000 + 1;
+            assertThat(cut.getCount(Key.of("hot"))).isEqualTo(2 * stepCount);
+            fixture.finishTasks();
+            assertThat(fixture.store.getStatistics().tableBytes()).isLessThan(1 << 20);
+            maxDiskBytes[step / 288] = Math.max(maxDiskBytes[step / 288], fixture.disk.getUsedBytes());
+        }
+        assertThat(maxDiskBytes[2]).isLessThan(maxDiskBytes[1] * 11 / 10).isLessThan(maxDiskBytes[0] * 13 / 10);
+    }
+
+    @Test
+    void expiredKeysLeaveAnIdleSiteAndItsMirror() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1 << 20, 1 << 20));
+        fixture.saveRankings(null, createDefinition(RecordProjection.KEY, MINUTE));
+        MemoryDisk mirrorDisk = StoreFixture.copyFiles(fixture.store);
+        ReplicaStore mirror = ReplicaStore.open(mirrorDisk, fixture.settings, new PageMemory(), Runnable::run);
+        fixture.store.retainFrames(0);
+        for (int index = 0; index < 5; index++) {
+            commitAt(fixture, START_MS, createKeys("secret" + index + "/", 700));
+            fixture.finishTasks();
+        }
+        fixture.store.sealCut(1, START_MS + 2000);
+        while (!mirror.getEnd().equals(fixture.store.getEnd())) {
+            mirror.appendFramesAndSync(
+                    fixture.store
+                            .readFrames(mirror.getEnd().position(), 1 << 20)
+                            .orElseThrow(),
+                    () -> {});
+        }
+        assertThat(readFiles(mirrorDisk)).contains("secret0", "secret4");
+
+        fixture.store.maintain();
+        fixture.tasks.remove().run();
+        fixture.store.maintain();
+        mirror.appendFramesAndSync(
+                fixture.store.readFrames(mirror.getEnd().position(), 1 << 20).orElseThrow(), () -> {});
+        mirror.maintain();
+        fixture.store.retainFrames(Long.MAX_VALUE);
+        fixture.finishTasks();
+
+        assertThat(fixture.store.getStatistics().memoryKeyCount()).isZero();
+        assertThat(readFiles(fixture.disk) + readFiles(mirrorDisk)).doesNotContain("secret");
+    }
+
+    @Test
+    void deletedRankingLeavesMemoryAndDisk() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1 << 20, 1 << 20));
+        fixture.saveRankings(ALL_KEYS, createDefinition(StoreModel.CLIENT, Window.ALL));
+        for (int index = 0; index < 5; index++) {
+            fixture.commitGroup(createBatch(createKeys("secret" + index + "/", 700).stream()
+                    .map(client -> new StoreModel.Event("kept", client, 1, START_MS))
+                    .toList()));
+            fixture.finishTasks();
+        }
+        assertThat(readFiles(fixture.disk)).contains("secret0", "secret4");
+
+        fixture.saveRankings(ALL_KEYS);
+        fixture.finishTasks();
+
+        assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(1);
+        assertThat(readFiles(fixture.disk)).doesNotContain("secret");
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.getCount("kept")).isEqualTo(3500);
+    }
+
+    @Test
+    void batchThatWasParsedBeforeAnAdoptionIsRefusedWithoutUsingItsSequence() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.DEFAULT_SETTINGS);
+        EventBatch batch = StoreFixture.createBatch(List.of("a"));
+        batch.setProducer("p", 1, 7);
+        batch.markEventTimesOmitted();
+        fixture.saveRankings(ALL_KEYS, createDefinition(RecordProjection.KEY, MINUTE));
+        StoreFixture.assertRefused(fixture.commitGroup(batch).get(0), AppendResult.Reason.STALE_PROJECTIONS);
+        fixture.saveRankings(ALL_KEYS, createDefinition(StoreModel.BYTES, Window.ALL));
+        StoreFixture.assertRefused(fixture.commitGroup(batch).get(0), AppendResult.Reason.STALE_PROJECTIONS);
+        assertThat(fixture.store.getProjections())
+                .isEqualTo(new ActiveProjections(Set.of(RecordProjection.KEY, StoreModel.BYTES), false));
+
+        batch.addProjection(StoreModel.BYTES, batch.getKeys(), new long[] {5});
+
+        assertThat(fixture.commitGroup(batch)).containsExactly(new AppendResult.Saved(1, 1, false, 0, 0));
+        assertThat(fixture.store.sealCut(1, Coverage.NO_WINDOW).getCount(Key.of("a")))
+                .isEqualTo(5);
+    }
+
+    @Test
+    void limitOfTheTotalStopsOnlyThatRanking() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.DEFAULT_SETTINGS);
+        fixture.saveRankings(ALL_KEYS, createDefinition(StoreModel.BYTES, Window.ALL));
+        fixture.commitGroup(LongStream.of(Coverage.MAX_PROGRESS - 1, 1, Long.MAX_VALUE, 0, 1)
+                .mapToObj(bytes -> createBatch(List.of(new StoreModel.Event("a", null, bytes, START_MS))))
+                .toArray(EventBatch[]::new));
+        fixture.restartAfterPowerLoss();
+
+        Cut stopped = fixture.store.sealCut(1, Coverage.NO_WINDOW);
+        assertThat(stopped.getCoverage().stopped()).isTrue();
+        assertThat(stopped.getWatermark()).isEqualTo(2);
+        assertThat(stopped.getCount(Key.of("a"))).isEqualTo(Coverage.MAX_PROGRESS);
+        assertThat(fixture.getCount("a")).isEqualTo(5);
+    }
+
+    private static EventBatch createBatch(List<StoreModel.Event> events) {
+        return new StoreModel.Request(events, null, 0, null, 0).toBatch(START_MS);
+    }
+
+    private static void commitAt(StoreFixture fixture, long timeMs, List<String> keys) {
+        EventBatch batch = StoreFixture.createBatch(keys);
+        batch.setTimeMs(timeMs);
+        assertThat(fixture.commitGroup(batch).get(0)).isInstanceOf(AppendResult.Saved.class);
+    }
+
+    private static String readFiles(MemoryDisk disk) throws IOException {
+        var text = new StringBuilder();
+        for (String name : disk.listFiles()) {
+            text.append(new String(StoreFixture.readFile(disk, name), UTF_8));
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,161 @@
+package io.edgetopk.site.storage.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.StoreFixture;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.run.Run;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class CountTableTest {
+    private final PageMemory memory = new PageMemory();
+    private final KeyHasher hasher = new KeyHasher(1);
+    private final KeyDictionary dictionary = new KeyDictionary(memory, hasher);
+
+    @Test
+    void idsSurviveIndexSplitsAndAllPagesAreFreed() {
+        KeyColumn keys = StoreFixture.createBatch(StoreFixture.createKeys("key", 200_000))
+                .getKeys();
+        for (int pass = 0; pass < 2; pass++) {
+            int[] ids = new int[keys.getSize()];
+            dictionary.resolveIds(keys, ids);
+            assertThat(ids).isEqualTo(IntStream.range(0, ids.length).toArray());
+        }
+        assertThat(IntStream.range(0, 200_000)
+                        .allMatch(id -> new String(dictionary.getKey(id), UTF_8).equals("key" + id)))
+                .isTrue();
+        dictionary.release();
+        assertThat(memory.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void keyComparisonCoversEveryByte() {
+        var arena = new KeyArena(memory);
+        for (int length = 1; length <= 40; length++) {
+            byte[] key = new byte[length + 1];
+            long address = arena.addKey(key, 0, length);
+            assertThat(arena.hasKey(address, key, 0, length)).isTrue();
+            assertThat(arena.hasKey(address, key, 0, length + 1)).isFalse();
+            for (int index = 0; index < length; index++) {
+                key[index] = -1;
+                assertThat(arena.hasKey(address, key, 0, length)).isFalse();
+                key[index] = 0;
+            }
+        }
+    }
+
+    @Test
+    void keysWithEqualHashesStayDistinctInMemoryAndOnDisk() throws IOException {
+        Map<Integer, String> keysByHash = new HashMap<>();
+        List<String> keys = new ArrayList<>();
+        for (int i = 0; keys.size() < 10; i++) {
+            String key = i + "/".repeat(50);
+            String other = keysByHash.put(hasher.computeHash(key.getBytes(UTF_8)), key);
+            if (other != null) {
+                keys.addAll(List.of(key, other));
+            }
+        }
+        int[] ids = new int[keys.size()];
+        for (int pass = 0; pass < 2; pass++) {
+            dictionary.resolveIds(StoreFixture.createBatch(keys).getKeys(), ids);
+            assertThat(ids).isEqualTo(IntStream.range(0, ids.length).toArray());
+        }
+        var directory = new StoreDirectory(new MemoryDisk(), Runnable::run);
+        var entries = new HashOrderCursor(dictionary, Integer.MIN_VALUE, Integer.MAX_VALUE, id -> new long[] {id + 1});
+        Run.writeAndSync(directory, "run", entries, 0, 0);
+        Run run = Run.open(directory.getDisk(), "run");
+        for (int id : ids) {
+            byte[] key = keys.get(id).getBytes(UTF_8);
+            assertThat(run.findValues(hasher.computeHash(key), key)).containsExactly(id + 1);
+        }
+    }
+
+    @Test
+    void deltasKeepTheSumOfEachPaneAndId() {
+        var random = new SplittableRandom(1);
+        var buffer = new DeltaBuffer();
+        Map<List<Long>, Long> expected = new HashMap<>();
+        Map<Long, List<Delta>> deltasByPane = new HashMap<>();
+        for (int flushCount = 0; flushCount < 8; flushCount++) {
+            while (buffer.getFreeCount() > 0) {
+                int count = Math.min(buffer.getFreeCount(), random.nextInt(1, 20));
+                long pane = 1000L * random.nextInt(1 << flushCount);
+                int[] ids = random.ints(count, 0, 1 << random.nextInt(1, 29)).toArray();
+                long[] weights = flushCount > 2 && random.nextBoolean()
+                        ? random.longs(count, 1, 1L << 40).toArray()
+                        : null;
+                buffer.addEvents(pane, ids, weights, 0, count);
+                for (int i = 0; i < count; i++) {
+                    expected.merge(List.of(pane, (long) ids[i]), weights == null ? 1 : weights[i], Long::sum);
+                }
+            }
+            buffer.flush(
+                    0,
+                    (pane, delta) -> deltasByPane
+                            .computeIfAbsent(pane, unused -> new ArrayList<>())
+                            .add(delta));
+        }
+
+        Map<List<Long>, Long> actual = new HashMap<>();
+        deltasByPane.forEach((pane, deltas) ->
+                new DeltaMerger().visitSums(deltas, (id, amount) -> actual.put(List.of(pane, (long) id), amount)));
+        assertThat(actual.equals(expected)).isTrue();
+    }
+
+    @Test
+    void findLargestFollowsRisingAndFallingCountsAndAChangingThreshold() {
+        var random = new SplittableRandom(1);
+        var counts = new CountArray(memory);
+        long[] expected = new long[40_000];
+        Queue<Delta> window = new ArrayDeque<>();
+        for (int tick = 0; tick < 300; tick++) {
+            int shift = tick / 50 * 7000;
+            var builder = new Delta.Builder();
+            random.doubles(5000)
+                    .mapToInt(x -> (shift + (int) (Math.pow(x, 3) * expected.length)) % expected.length)
+                    .sorted()
+                    .distinct()
+                    .forEach(id ->
+                            builder.addEntry(id, random.nextInt(100_000) == 0 ? 1L << 40 : 1 + random.nextInt(3)));
+            Delta added = builder.build(0);
+            window.add(added);
+            addDelta(counts, expected, added, 1);
+            while (window.size() > (tick % 100 == 99 ? 5 : 30)) {
+                addDelta(counts, expected, window.remove(), -1);
+            }
+            long threshold = random.nextInt(70);
+            int limit = 1 + random.nextInt(tick % 10 == 0 ? 5000 : 300);
+            long[] largest = Arrays.stream(expected)
+                    .filter(count -> count > threshold)
+                    .map(count -> -count)
+                    .sorted()
+                    .limit(limit)
+                    .toArray();
+            assertThat(IntStream.of(counts.findLargest(threshold, limit))
+                            .mapToLong(id -> -expected[id])
+                            .toArray())
+                    .isEqualTo(largest);
+        }
+        assertThat(IntStream.range(0, expected.length)
+                        .mapToLong(counts::getCount)
+                        .toArray())
+                .isEqualTo(expected);
+    }
+
+    private static void addDelta(CountArray counts, long[] expected, Delta delta, int sign) {
+        counts.addDelta(delta, sign);
+        new DeltaMerger().visitSums(List.of(delta), (id, amount) -> expected[id] += sign * amount);
+    }
+}
