@@ -31,3 +31,26 @@ parser therefore extends the previous event's range over it.
 
 What remains: lines that a shipper reads again after its own crash count twice. The script's cost in the shippers was not
 measured, as neither shipper was run.
+
+## Revision: the examples lost lines
+
+Reading both shippers' sources showed that the examples broke the rule above. Neither program is packaged by Debian or
+conda-forge, so they were still not run.
+
+| Shipper | Fault | Change |
+|---|---|---|
+| Vector | `LogEvent::into_lua` discards the event's metadata, and with it the finalizer. The file source then takes the line as delivered, and a crash before the disk buffer loses it | No Lua transform |
+| Vector | The default retry strategy drops a batch on 401 and 403 | A custom `retry_strategy` |
+| Fluent Bit | Without `read_from_head`, a file that is not in its database at start-up is read from the end | On |
+| Fluent Bit | A retry waits for a random time of up to 2,000 s. A backlog then arrives in random order, which left more than 4,096 gaps, and the site skipped uncounted records with 200 | `scheduler.cap 3`. The site no longer forgets a range |
+| Fluent Bit | Any 4xx status but 408 and 429 drops the chunk | Cannot be configured; the example says so |
+
+Vector's `remap` keeps the finalizer but has no state, so it cannot number records. The stateless stamps all fail:
+
+| Stamp | Why not |
+|---|---|
+| Path and `offset_key` | Drops lines after a rotation, as above. It is exact if file names are never reused |
+| The same, with the second of reading in the source | Still collides when a small file rotates, and adds 86,400 sources a day |
+| A UUID, or the time in nanoseconds, for each record | No two ranges merge, so the site would store one for every event |
+
+So the Vector example loses nothing, and counts a batch twice if its reply is lost.

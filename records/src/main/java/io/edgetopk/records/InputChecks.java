@@ -46,7 +46,7 @@ public final class InputChecks {
         if (ByteArrays.findNonAscii(bytes, start, start + length) < start + length && isBinary(bytes, start, length)) {
             throw new InvalidInputException("the body is compressed or binary data; send UTF-8 text");
         }
-        var lines = new LineScanner(bytes, start, end, false);
+        var lines = new LineScanner(bytes, start, end, LineScanner.Mode.RECORDS);
         if (!lines.findNextLine() || (bytes[lines.start] == '/' && !hasSpace(bytes, lines))) {
             return;
         }

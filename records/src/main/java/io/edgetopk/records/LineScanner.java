@@ -8,9 +8,23 @@ final class LineScanner {
 
     private static final int BYTE_ORDER_MARK_LENGTH = 3;
 
+    /** How much of a line is content. */
+    enum Mode {
+        /** Any byte but LF. */
+        EXACT_KEYS,
+        /**
+         * A line loses its leading byte-order marks, which concatenation leaves, and NULs, which a truncation under a
+         * writer leaves. A CR or a NUL inside it is a rejection.
+         */
+        FILE_KEYS,
+        /** As for {@link #FILE_KEYS}, and a line of only spaces is empty. */
+        RECORDS
+    }
+
     private final byte[] text;
     private final int textEnd;
     private final boolean isExact;
+    private final boolean skipsBlankLines;
     private int nextStart;
 
     // The current line.
@@ -22,14 +36,11 @@ final class LineScanner {
     @Nullable
     Rejection rejection;
 
-    /**
-     * With {@code isExact}, a line may have any byte but LF. Otherwise a line loses its leading byte-order marks, which
-     * concatenation leaves, and NULs, which a truncation under a writer leaves. A CR or a NUL inside it is a rejection.
-     */
-    LineScanner(byte[] text, int textStart, int textEnd, boolean isExact) {
+    LineScanner(byte[] text, int textStart, int textEnd, Mode mode) {
         this.text = text;
         this.textEnd = textEnd;
-        this.isExact = isExact;
+        isExact = mode == Mode.EXACT_KEYS;
+        skipsBlankLines = mode == Mode.RECORDS;
         nextStart = skipByteOrderMark(text, textStart, textEnd);
     }
 
@@ -48,7 +59,7 @@ final class LineScanner {
             if (end - start > MAX_LINE_LENGTH && rejection == null) {
                 rejection = Rejection.LINE_TOO_LONG;
             }
-            if (end > start) {
+            if (end > start && !(skipsBlankLines && isBlank())) {
                 return true;
             }
         }
@@ -69,6 +80,14 @@ final class LineScanner {
             return end;
         }
         return end - 1 > start && bytes[end - 2] == '\r' ? end - 2 : end - 1;
+    }
+
+    private boolean isBlank() {
+        int index = start;
+        while (index < end && text[index] == ' ') {
+            index++;
+        }
+        return index == end;
     }
 
     /** Continues at {@code end}, which is a control byte other than LF, or a non-ASCII byte. */

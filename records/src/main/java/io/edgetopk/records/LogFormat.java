@@ -81,7 +81,7 @@ public record LogFormat(Map<String, String> parameters) {
             return this;
         }
         String header = null;
-        var lines = new LineScanner(bytes, start, end, false);
+        var lines = new LineScanner(bytes, start, end, LineScanner.Mode.RECORDS);
         while ((header == null || type == FormatType.W3C) && lines.findNextLine()) {
             if (lines.rejection == null
                     && (type != FormatType.W3C || W3cLineParser.isFieldsDirective(bytes, lines.start, lines.end))) {

@@ -94,7 +94,8 @@ public final class RecordReader {
         if (format.getParameter("format") == null && format.isPlainKeys()) {
             InputChecks.checkIsKeys(bytes, start, end);
         }
-        var lines = new LineScanner(bytes, start, end, format.isPlainKeys() && !isFile);
+        LineScanner.Mode keysMode = isFile ? LineScanner.Mode.FILE_KEYS : LineScanner.Mode.EXACT_KEYS;
+        var lines = new LineScanner(bytes, start, end, format.isPlainKeys() ? keysMode : LineScanner.Mode.RECORDS);
         while (lines.findNextLine()) {
             envelope.clear(lines.isAscii);
             if (lines.rejection != null) {

@@ -41,6 +41,11 @@ final class TableLineParser implements LineParser {
                 throw new InvalidInputException("the header has an unclosed quote in column " + (names.size() + 1));
             }
             String name = new String(line, valueStart, valueEnd - valueStart, StandardCharsets.UTF_8);
+            if (name.startsWith(" ")) {
+                throw new InvalidInputException(
+                        "the header has a space before '" + name.strip()
+                                + "', so the values probably have one too, which would be part of the keys; remove the padding");
+            }
             boolean isQuoted = isQuoted(line, valueStart, end);
             names.add((isQuoted ? name.substring(1, name.length() - 1).replace("\"\"", "\"") : name).strip());
             valueStart = valueEnd + 1;
