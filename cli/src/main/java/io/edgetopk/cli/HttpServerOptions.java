@@ -1,11 +1,11 @@
 package io.edgetopk.cli;
 
 import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.AccessTokens;
 import io.edgetopk.transport.http.HttpLimits;
 import io.edgetopk.transport.http.HttpSettings;
 import io.edgetopk.transport.http.HttpSettings.HttpsFiles;
-import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.tls.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,10 +67,10 @@ final class HttpServerOptions {
     }
 
     HttpSettings createSettings(Path tlsDirectory) throws IOException {
-        Map<Scope, List<String>> tokens = new EnumMap<>(Scope.class);
-        tokens.put(Scope.INGEST, readTokens(Scope.INGEST, ingestTokenFile));
-        tokens.put(Scope.READ, readTokens(Scope.READ, readTokenFile));
-        tokens.put(Scope.ADMIN, readTokens(Scope.ADMIN, adminTokenFile));
+        Map<AccessScope, List<String>> tokens = new EnumMap<>(AccessScope.class);
+        tokens.put(AccessScope.INGEST, readTokens(AccessScope.INGEST, ingestTokenFile));
+        tokens.put(AccessScope.READ, readTokens(AccessScope.READ, readTokenFile));
+        tokens.put(AccessScope.ADMIN, readTokens(AccessScope.ADMIN, adminTokenFile));
         return new HttpSettings(
                 Addresses.parse(listenAddress),
                 getHttpsFiles(tlsDirectory),
@@ -93,7 +93,7 @@ final class HttpServerOptions {
                 : Optional.empty();
     }
 
-    private static List<String> readTokens(Scope scope, @Nullable Path file) throws IOException {
+    private static List<String> readTokens(AccessScope scope, @Nullable Path file) throws IOException {
         String variable = "EDGETOPK_" + scope.name() + "_TOKEN";
         String text = file != null ? TextFiles.readText(file) : System.getenv(variable);
         if (text == null) {

@@ -10,11 +10,11 @@ import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
@@ -44,11 +44,11 @@ final class AdminApi {
     }
 
     void addRoutes(Router router) {
-        router.addAsyncRoute("POST", "/v1/admin/init", Scope.ADMIN, this::initializeCluster)
-                .addAsyncRoute("POST", "/v1/admin/sites/{id}/retire", Scope.ADMIN, this::retireSite)
-                .addAsyncRoute("POST", "/v1/admin/sites/{id}/reset", Scope.ADMIN, this::resetSite)
-                .addAsyncRoute("POST", "/v1/admin/replicas", Scope.ADMIN, this::setReplicas)
-                .addRoute("POST", "/v1/admin/force-recovery", Scope.ADMIN, request -> forceRecovery());
+        router.addAsyncRoute("POST", "/v1/admin/init", AccessScope.ADMIN, this::initializeCluster)
+                .addAsyncRoute("POST", "/v1/admin/sites/{id}/retire", AccessScope.ADMIN, this::retireSite)
+                .addAsyncRoute("POST", "/v1/admin/sites/{id}/reset", AccessScope.ADMIN, this::resetSite)
+                .addAsyncRoute("POST", "/v1/admin/replicas", AccessScope.ADMIN, this::setReplicas)
+                .addRoute("POST", "/v1/admin/force-recovery", AccessScope.ADMIN, request -> forceRecovery());
     }
 
     private CompletableFuture<Response> initializeCluster(Request request) {
@@ -137,7 +137,7 @@ final class AdminApi {
     }
 
     private static Response createResponse(String message) {
-        return Response.json(200, Json.toBytes(new Admin.Result(message)));
+        return Response.ofJson(200, Json.toBytes(new Admin.Result(message)));
     }
 
     /** A misspelled field is an error here: ignoring it could turn a rebuild into a new cluster. */

@@ -3,7 +3,7 @@ package io.edgetopk.coordinator;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.RankingChange;
 import io.edgetopk.client.api.TopK;
-import io.edgetopk.transport.http.Event;
+import io.edgetopk.transport.http.ServerEvent;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,7 @@ final class ChangeTracker {
     }
 
     /** Returns the change since the previous call, or empty if the same keys are ranked. */
-    Optional<Event> createEvent(PublishedAnswer answer) {
+    Optional<ServerEvent> createEvent(PublishedAnswer answer) {
         List<TopK.Entry> ranking =
                 answer.getTopK().ranking().stream().limit(limit).toList();
         boolean isInitial = rankedKeys == null;
@@ -40,6 +40,6 @@ final class ChangeTracker {
                         .filter(entry -> !previous.contains(entry.key()))
                         .toList(),
                 previous.stream().filter(key -> !current.contains(key)).toList());
-        return Optional.of(Event.of(answer.getVersion(), Json.toBytes(change)));
+        return Optional.of(ServerEvent.of(answer.getVersion(), Json.toBytes(change)));
     }
 }

@@ -12,10 +12,10 @@ import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.link.LinkCounters;
 import io.edgetopk.transport.link.LinkServer;
 import io.edgetopk.transport.tls.NodeCredentials;
@@ -122,8 +122,8 @@ public final class CoordinatorServer implements Closeable {
         router.addRoute(
                         "GET",
                         "/v1/status",
-                        Scope.READ,
-                        request -> Response.json(200, Json.toBytes(status.getStatus())))
+                        AccessScope.READ,
+                        request -> Response.ofJson(200, Json.toBytes(status.getStatus())))
                 .addMonitoringRoutes(metrics, status::getNotReadyReason);
         new AdminApi(replica).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);

@@ -1,9 +1,9 @@
 package io.edgetopk.coordinator;
 
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Map;
@@ -32,9 +32,12 @@ final class Dashboard {
 
     void addRoutes(Router router) {
         router.allowCrossOriginReads(this::isReplicaOrigin);
-        router.addRoute("GET", "/", Scope.PUBLIC, request -> getFile("index.html"))
+        router.addRoute("GET", "/", AccessScope.PUBLIC, request -> getFile("index.html"))
                 .addRoute(
-                        "GET", "/dashboard/{name}", Scope.PUBLIC, request -> getFile(request.getPathParameter("name")));
+                        "GET",
+                        "/dashboard/{name}",
+                        AccessScope.PUBLIC,
+                        request -> getFile(request.getPathParameter("name")));
     }
 
     /** A page whose own replica is down reads from this one. */

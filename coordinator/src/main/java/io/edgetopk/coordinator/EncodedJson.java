@@ -1,9 +1,9 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.Json;
-import io.edgetopk.transport.http.Event;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.ServerEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,11 +15,11 @@ final class EncodedJson {
     private final byte[] json;
     private final Response plainResponse;
     private @Nullable Response gzipResponse;
-    private @Nullable Event event;
+    private @Nullable ServerEvent event;
 
     EncodedJson(Object value) {
         json = Json.toBytes(value);
-        plainResponse = Response.json(200, json);
+        plainResponse = Response.ofJson(200, json);
     }
 
     Response getResponse(Request request) {
@@ -27,9 +27,9 @@ final class EncodedJson {
     }
 
     /** {@code version} is the event's id, and must be the same in each call. */
-    synchronized Event getEvent(long version) {
+    synchronized ServerEvent getEvent(long version) {
         if (event == null) {
-            event = Event.of(version, json);
+            event = ServerEvent.of(version, json);
         }
         return event;
     }
@@ -42,7 +42,7 @@ final class EncodedJson {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            gzipResponse = Response.json(200, compressed.toByteArray()).withGzipEncoding();
+            gzipResponse = Response.ofJson(200, compressed.toByteArray()).withGzipEncoding();
         }
         return gzipResponse;
     }

@@ -1,11 +1,11 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,7 +41,7 @@ final class RankingRouter {
     }
 
     void addRoute(String path, List<String> parameters, Router.Handler handler) {
-        router.addAsyncRoute("GET", path, Scope.READ, handler).acceptParameters(parameters);
+        router.addAsyncRoute("GET", path, AccessScope.READ, handler).acceptParameters(parameters);
     }
 
     /** The read may complete on the thread that applies log entries, so the result continues on the request's thread. */

@@ -75,7 +75,7 @@ final class ReadApi {
                             ranking.name(),
                             answer -> Optional.of(answer.getEncoding(limit).getEvent(answer.getVersion())),
                             lastSeenVersion);
-            Response response = Response.eventStream(stream -> streams.addStream(stream, subscription));
+            Response response = Response.ofEventStream(stream -> streams.addStream(stream, subscription));
             return CompletableFuture.completedFuture(request.acceptsGzip() ? response.withGzipEncoding() : response);
         };
     }

@@ -2,8 +2,8 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.MonotonicClock;
-import io.edgetopk.transport.http.Event;
-import io.edgetopk.transport.http.EventStream;
+import io.edgetopk.transport.http.ServerEvent;
+import io.edgetopk.transport.http.ServerEventStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +35,14 @@ final class StreamHub implements AutoCloseable {
      *
      * @param encoder runs on the stream's I/O thread, only for the answers that the stream does not skip
      */
-    record Subscription(String rankingName, Function<PublishedAnswer, Optional<Event>> encoder, long sentVersion) {}
+    record Subscription(
+            String rankingName, Function<PublishedAnswer, Optional<ServerEvent>> encoder, long sentVersion) {}
 
     private final Supplier<CompletableFuture<AppliedState>> readState;
     private final long maxReadAgeMs;
     private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
             1, task -> new Thread(task, "streams"), new ThreadPoolExecutor.DiscardPolicy());
-    private final Map<EventStream, Subscription> subscriptions = new HashMap<>();
+    private final Map<ServerEventStream, Subscription> subscriptions = new HashMap<>();
     private long announcedIndex = Long.MIN_VALUE;
     private boolean isBroadcasting;
     private boolean isBroadcastRequested;
@@ -60,7 +61,7 @@ final class StreamHub implements AutoCloseable {
     }
 
     /** Sends {@code stream} the current version and later ones, as far as they are above the sent one. */
-    void addStream(EventStream stream, Subscription subscription) {
+    void addStream(ServerEventStream stream, Subscription subscription) {
         thread.execute(() -> {
             subscriptions.put(stream, subscription);
             streamCount = subscriptions.size();
@@ -101,7 +102,7 @@ final class StreamHub implements AutoCloseable {
     /** A stream that is added during the read waits for the next one. */
     private void confirmAndSend(boolean mayRepeat) {
         isBroadcastRequested = false;
-        List<EventStream> recipients = List.copyOf(subscriptions.keySet());
+        List<ServerEventStream> recipients = List.copyOf(subscriptions.keySet());
         long startMs = MonotonicClock.getNowMs();
         Futures.onCompletion(
                 readState.get(),
@@ -119,7 +120,7 @@ final class StreamHub implements AutoCloseable {
                 }));
     }
 
-    private void sendAnswer(AppliedState state, EventStream stream) {
+    private void sendAnswer(AppliedState state, ServerEventStream stream) {
         Subscription subscription = subscriptions.get(stream);
         if (subscription == null) {
             return;
@@ -145,7 +146,7 @@ final class StreamHub implements AutoCloseable {
     }
 
     private void removeStreams() {
-        subscriptions.keySet().forEach(EventStream::close);
+        subscriptions.keySet().forEach(ServerEventStream::close);
         subscriptions.clear();
     }
 }

@@ -11,11 +11,11 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.HttpSettings;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -103,8 +103,8 @@ class StreamHubTest {
                 .addRoute(
                         "GET",
                         "/",
-                        Scope.PUBLIC,
-                        request -> Response.eventStream(stream -> hub.addStream(
+                        AccessScope.PUBLIC,
+                        request -> Response.ofEventStream(stream -> hub.addStream(
                                 stream,
                                 new StreamHub.Subscription(
                                         "r",

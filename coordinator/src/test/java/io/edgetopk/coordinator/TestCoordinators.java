@@ -8,10 +8,10 @@ import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.transport.Addresses;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.AccessTokens;
 import io.edgetopk.transport.http.HttpLimits;
 import io.edgetopk.transport.http.HttpSettings;
-import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
@@ -51,7 +51,8 @@ final class TestCoordinators implements AutoCloseable {
         authority = CertificateAuthority.openOrCreate(root.resolve("ca"));
         var peers = new TreeMap<String, InetSocketAddress>();
         List.of(ids).forEach(id -> peers.put(id, findAddress()));
-        var tokens = new AccessTokens(Map.of(Scope.READ, List.of(READ_TOKEN), Scope.ADMIN, List.of(ADMIN_TOKEN)));
+        var tokens = new AccessTokens(
+                Map.of(AccessScope.READ, List.of(READ_TOKEN), AccessScope.ADMIN, List.of(ADMIN_TOKEN)));
         for (String id : ids) {
             settings.put(
                     id,

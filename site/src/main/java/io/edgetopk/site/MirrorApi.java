@@ -7,9 +7,9 @@ import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -34,8 +34,8 @@ final class MirrorApi {
     }
 
     void register(Router router, Metrics metrics) {
-        router.addRoute("GET", "/v1/mirrors", Scope.READ, request -> Response.json(200, Json.toBytes(status)))
-                .addAsyncRoute("POST", "/v1/admin/mirrors/skip", Scope.ADMIN, request -> requestSkip());
+        router.addRoute("GET", "/v1/mirrors", AccessScope.READ, request -> Response.ofJson(200, Json.toBytes(status)))
+                .addAsyncRoute("POST", "/v1/admin/mirrors/skip", AccessScope.ADMIN, request -> requestSkip());
         metrics.addGauge(
                 "edgetopk_site_mirror_in_sync",
                 "1 if the mirror is connected and at most 2 s behind.",
@@ -57,7 +57,7 @@ final class MirrorApi {
         for (CompletableFuture<Response> result = skipRequests.poll(); result != null; result = skipRequests.poll()) {
             try {
                 var body = new Admin.Result(protocol.skipBlockingMirrors());
-                result.complete(Response.json(200, Json.toBytes(body)));
+                result.complete(Response.ofJson(200, Json.toBytes(body)));
             } catch (IllegalStateException e) {
                 result.complete(refuseSkip(String.valueOf(e.getMessage())));
             }
@@ -75,7 +75,7 @@ final class MirrorApi {
     }
 
     private static Response refuseSkip(String reason) {
-        return Response.error(409, "cannot_skip", reason);
+        return Response.ofError(409, "cannot_skip", reason);
     }
 
     private Map<String, Number> mapByAddress(Function<MirrorList.Mirror, Number> value) {

@@ -11,10 +11,10 @@ import io.edgetopk.site.storage.disk.FileDisk;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkCounters;
 import io.edgetopk.transport.link.LinkListener;
@@ -102,7 +102,7 @@ public final class MirrorServer {
         metrics.addGauge(
                 "edgetopk_mirror_connected", "1 if the site is connected.", () -> status.isConnected() ? 1 : 0);
         Router router = new Router()
-                .addRoute("GET", "/v1/status", Scope.ANY, request -> createStatusResponse())
+                .addRoute("GET", "/v1/status", AccessScope.ANY, request -> createStatusResponse())
                 .addMonitoringRoutes(metrics, this::getNotReadyReason);
         HttpServer.start(loop, settings.http(), router, metrics);
     }
@@ -119,7 +119,7 @@ public final class MirrorServer {
 
     private Response createStatusResponse() {
         MirrorProtocol.Status current = status;
-        return Response.json(200, json -> {
+        return Response.ofJson(200, json -> {
             json.writeStartObject();
             json.writeStringField("mirror", settings.mirrorId());
             json.writeStringField("site", siteId);

@@ -16,7 +16,7 @@ record SiteMonitor(
     Response getStatus() {
         ProtocolDriver.Status coordinator = driver.getStatus();
         Optional<String> notReadyReason = queue.getNotReadyReason();
-        return Response.json(200, json -> {
+        return Response.ofJson(200, json -> {
             json.writeStartObject();
             json.writeStringField("site", siteId);
             json.writeStringField("log_id", getLogIdText());

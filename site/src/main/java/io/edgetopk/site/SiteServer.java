@@ -10,11 +10,11 @@ import io.edgetopk.site.storage.disk.FileDisk;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.HttpLimits;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import io.edgetopk.transport.link.LinkClient;
 import io.edgetopk.transport.link.LinkCounters;
 import io.edgetopk.transport.tls.NodeCredentials;
@@ -106,7 +106,10 @@ public final class SiteServer {
                 () -> queue.getNotReadyReason().isEmpty() ? 1 : 0);
         Router router = new Router()
                 .addRoute(
-                        "GET", "/v1/status", Scope.ANY, request -> getMonitor().getStatus())
+                        "GET",
+                        "/v1/status",
+                        AccessScope.ANY,
+                        request -> getMonitor().getStatus())
                 .addMonitoringRoutes(metrics, queue::getNotReadyReason);
         new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, metrics).register(router);
         mirrorApi.register(router, metrics);

@@ -7,11 +7,11 @@ import io.edgetopk.site.ingest.BatchSubmitter.Outcome;
 import io.edgetopk.site.ingest.otlp.OtlpLogs;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import io.edgetopk.transport.http.Scope;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletionStage;
 import java.util.function.IntConsumer;
@@ -34,9 +34,9 @@ public final class IngestApi {
     }
 
     public void register(Router router) {
-        router.addAsyncRoute("POST", "/v1/events", Scope.INGEST, this::saveEvents)
+        router.addAsyncRoute("POST", "/v1/events", AccessScope.INGEST, this::saveEvents)
                 .acceptParameters(IngestOptions.PARAMETER_NAMES)
-                .addAsyncRoute("POST", "/v1/logs", Scope.INGEST, this::saveOtlpLogs)
+                .addAsyncRoute("POST", "/v1/logs", AccessScope.INGEST, this::saveOtlpLogs)
                 .acceptParameters(IngestOptions.PARAMETER_NAMES);
     }
 
@@ -69,7 +69,7 @@ public final class IngestApi {
 
     private Response createAck(Outcome outcome) {
         AppendResult.Saved saved = outcome.saved();
-        return Response.json(saved == null ? 400 : 200, json -> {
+        return Response.ofJson(saved == null ? 400 : 200, json -> {
             json.writeStartObject();
             if (saved == null) {
                 json.writeStringField("code", "invalid_records");
@@ -94,7 +94,7 @@ public final class IngestApi {
         String message = rejectedCount == 0 ? "" : "record " + describeFirstError(outcome);
         int status = outcome.saved() == null ? 400 : 200;
         if (isJson) {
-            return Response.json(status, json -> {
+            return Response.ofJson(status, json -> {
                 json.writeStartObject();
                 if (status != 200) {
                     json.writeStringField("message", message);

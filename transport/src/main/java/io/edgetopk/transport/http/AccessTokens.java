@@ -18,10 +18,10 @@ public final class AccessTokens {
     private final List<Token> tokens = new ArrayList<>();
 
     @SuppressWarnings("ArrayRecordComponent") // Compared only with MessageDigest.isEqual.
-    private record Token(Scope scope, byte[] secret) {}
+    private record Token(AccessScope scope, byte[] secret) {}
 
     /** Accepts several tokens a scope, so that they can be rotated. */
-    public AccessTokens(Map<Scope, List<String>> secrets) {
+    public AccessTokens(Map<AccessScope, List<String>> secrets) {
         secrets.forEach((scope, values) -> {
             for (String value : values) {
                 if (value.length() < MIN_LENGTH || !Pattern.matches("[!-~]+", value)) {
@@ -38,8 +38,8 @@ public final class AccessTokens {
     }
 
     /** Throws 401 for a missing or unknown token and 403 for a token of another scope. */
-    void checkAccess(Scope required, @Nullable String authorization) {
-        if (required == Scope.PUBLIC || tokens.isEmpty()) {
+    void checkAccess(AccessScope required, @Nullable String authorization) {
+        if (required == AccessScope.PUBLIC || tokens.isEmpty()) {
             return;
         }
         boolean isKnown = false;
@@ -47,7 +47,9 @@ public final class AccessTokens {
             byte[] presented = authorization.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8);
             for (Token token : tokens) {
                 if (MessageDigest.isEqual(presented, token.secret())) {
-                    if (required == Scope.ANY || token.scope() == required || token.scope() == Scope.ADMIN) {
+                    if (required == AccessScope.ANY
+                            || token.scope() == required
+                            || token.scope() == AccessScope.ADMIN) {
                         return;
                     }
                     isKnown = true;

@@ -22,7 +22,7 @@ final class GzipEventEncoder {
         return Unpooled.wrappedBuffer(HEADER);
     }
 
-    ByteBuf encodeEvent(Event event) {
+    ByteBuf encodeEvent(ServerEvent event) {
         plainByteCount += event.updateChecksum(checksum);
         return event.getDeflateBlocks();
     }

@@ -268,7 +268,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             current.isRequestRead = true;
             sendResponse(
                     current,
-                    Response.error(
+                    Response.ofError(
                             408,
                             "upload_stalled",
                             "the body has stopped arriving, and other requests need its memory"));
@@ -285,7 +285,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         current.releaseBody();
         phaseStartNanos = System.nanoTime();
         server.countResponse(response.getStatus());
-        Consumer<EventStream> streamConsumer = response.getStreamConsumer();
+        Consumer<ServerEventStream> streamConsumer = response.getStreamConsumer();
         current.keepsAlive &= streamConsumer == null;
         HttpResponse message = response.toMessage(current.head.protocolVersion());
         HttpUtil.setKeepAlive(message.headers(), current.head.protocolVersion(), current.keepsAlive);
@@ -293,7 +293,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (streamConsumer != null && !current.head.method().equals(HttpMethod.HEAD)) {
             timer.cancel(false);
             current.isStreaming = true;
-            streamConsumer.accept(new EventStream(channel, response.isGzip(), timeoutNanos));
+            streamConsumer.accept(new ServerEventStream(channel, response.isGzip(), timeoutNanos));
             return;
         }
         written.addListener(result -> {
@@ -343,6 +343,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return refusal.toResponse();
         }
         LOG.error("HTTP handler failed", cause);
-        return Response.error(500, "internal_error", "unexpected failure; see the server's log");
+        return Response.ofError(500, "internal_error", "unexpected failure; see the server's log");
     }
 }

@@ -1,6 +1,6 @@
 package io.edgetopk.transport.http;
 
-/** Thrown by a handler, or used to fail its result, to answer with {@link Response#error}. */
+/** Thrown by a handler, or used to fail its result, to answer with {@link Response#ofError}. */
 public final class HttpException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -18,6 +18,6 @@ public final class HttpException extends RuntimeException {
     }
 
     public Response toResponse() {
-        return Response.error(status, code, String.valueOf(getMessage()));
+        return Response.ofError(status, code, String.valueOf(getMessage()));
     }
 }

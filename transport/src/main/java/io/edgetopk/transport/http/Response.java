@@ -23,14 +23,14 @@ public final class Response {
     private final String contentType;
     private final byte[] body;
     private final Map<String, String> headers;
-    private final @Nullable Consumer<EventStream> streamConsumer;
+    private final @Nullable Consumer<ServerEventStream> streamConsumer;
 
     private Response(
             int status,
             String contentType,
             byte[] body,
             Map<String, String> headers,
-            @Nullable Consumer<EventStream> streamConsumer) {
+            @Nullable Consumer<ServerEventStream> streamConsumer) {
         this.status = status;
         this.contentType = contentType;
         this.body = body;
@@ -42,21 +42,21 @@ public final class Response {
         return new Response(status, contentType, body, Map.of(), null);
     }
 
-    public static Response json(int status, byte[] body) {
+    public static Response ofJson(int status, byte[] body) {
         return of(status, "application/json", body);
     }
 
-    public static Response json(int status, JsonWriter body) {
-        return json(status, body.toBytes());
+    public static Response ofJson(int status, JsonWriter body) {
+        return ofJson(status, body.toBytes());
     }
 
-    public static Response text(int status, String body) {
+    public static Response ofText(int status, String body) {
         return of(status, "text/plain; charset=utf-8", body.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns {@code {"code": ..., "message": ...}}, with {@code Retry-After} on 429 and 503. */
-    public static Response error(int status, String code, String message) {
-        Response response = json(status, json -> {
+    public static Response ofError(int status, String code, String message) {
+        Response response = ofJson(status, json -> {
             json.writeStartObject();
             json.writeStringField("code", code);
             json.writeStringField("message", message);
@@ -70,7 +70,7 @@ public final class Response {
     }
 
     /** Starts server-sent events. {@code consumer} receives the open stream on an I/O thread. */
-    public static Response eventStream(Consumer<EventStream> consumer) {
+    public static Response ofEventStream(Consumer<ServerEventStream> consumer) {
         return new Response(200, "text/event-stream", new byte[0], Map.of("X-Accel-Buffering", "no"), consumer);
     }
 
@@ -94,7 +94,7 @@ public final class Response {
     }
 
     @Nullable
-    Consumer<EventStream> getStreamConsumer() {
+    Consumer<ServerEventStream> getStreamConsumer() {
         return streamConsumer;
     }
 

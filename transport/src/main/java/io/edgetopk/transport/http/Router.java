@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; img-src 'self' data:; connect-src http: https:; frame-ancestors 'none'";
-    private static final Response PREFLIGHT_RESPONSE = Response.text(200, "")
+    private static final Response PREFLIGHT_RESPONSE = Response.ofText(200, "")
             .withHeader("Access-Control-Allow-Headers", "Authorization")
             .withHeader("Access-Control-Max-Age", "600");
 
@@ -38,16 +38,16 @@ public final class Router {
         CompletionStage<Response> handleRequest(Request request);
     }
 
-    record Match(Scope scope, Handler handler, Map<String, String> pathParameters) {}
+    record Match(AccessScope scope, Handler handler, Map<String, String> pathParameters) {}
 
-    private record Route(String method, String path, Scope scope, Handler handler, List<String> parameterNames) {}
+    private record Route(String method, String path, AccessScope scope, Handler handler, List<String> parameterNames) {}
 
-    public Router addAsyncRoute(String method, String path, Scope scope, Handler handler) {
+    public Router addAsyncRoute(String method, String path, AccessScope scope, Handler handler) {
         routes.add(new Route(method, path, scope, handler, new ArrayList<>()));
         return this;
     }
 
-    public Router addRoute(String method, String path, Scope scope, Function<Request, Response> handler) {
+    public Router addRoute(String method, String path, AccessScope scope, Function<Request, Response> handler) {
         return addAsyncRoute(method, path, scope, request -> CompletableFuture.completedFuture(handler.apply(request)));
     }
 
@@ -73,18 +73,18 @@ public final class Router {
 
     /** Adds {@code /healthz}, {@code /metrics}, and {@code /readyz}, which is 503 while there is a reason. */
     public Router addMonitoringRoutes(Metrics metrics, Supplier<Optional<String>> notReadyReason) {
-        Response ok = Response.text(200, "ok\n");
-        addRoute("GET", "/healthz", Scope.PUBLIC, request -> ok);
+        Response ok = Response.ofText(200, "ok\n");
+        addRoute("GET", "/healthz", AccessScope.PUBLIC, request -> ok);
         addRoute(
                 "GET",
                 "/readyz",
-                Scope.PUBLIC,
+                AccessScope.PUBLIC,
                 request -> notReadyReason
                         .get()
                         .or(request::getMemoryRefusal)
-                        .map(reason -> Response.error(503, "not_ready", reason))
+                        .map(reason -> Response.ofError(503, "not_ready", reason))
                         .orElse(ok));
-        return addRoute("GET", "/metrics", Scope.READ, request -> createScrapeResponse(metrics));
+        return addRoute("GET", "/metrics", AccessScope.READ, request -> createScrapeResponse(metrics));
     }
 
     public static Response createScrapeResponse(Metrics metrics) {
@@ -121,10 +121,10 @@ public final class Router {
         }
         String allowed = String.join(", ", allowedMethods);
         Response refusal = allowedMethods.isEmpty()
-                ? Response.error(404, "not_found", "no resource at path=" + path)
-                : Response.error(405, "method_not_allowed", "method=" + method + " is not allowed; use " + allowed)
+                ? Response.ofError(404, "not_found", "no resource at path=" + path)
+                : Response.ofError(405, "method_not_allowed", "method=" + method + " is not allowed; use " + allowed)
                         .withHeader("Allow", allowed);
-        return new Match(Scope.PUBLIC, request -> CompletableFuture.completedFuture(refusal), Map.of());
+        return new Match(AccessScope.PUBLIC, request -> CompletableFuture.completedFuture(refusal), Map.of());
     }
 
     private static Handler selectHandler(Route route, Set<String> queryNames) {
@@ -134,7 +134,7 @@ public final class Router {
                 String hint =
                         accepted.isEmpty() ? "this resource takes none" : "expected " + String.join(", ", accepted);
                 Response refusal =
-                        Response.error(400, "invalid_parameter", "unknown query parameter '" + name + "'; " + hint);
+                        Response.ofError(400, "invalid_parameter", "unknown query parameter '" + name + "'; " + hint);
                 return request -> CompletableFuture.completedFuture(refusal);
             }
         }

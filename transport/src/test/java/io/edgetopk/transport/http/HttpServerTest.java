@@ -55,9 +55,14 @@ class HttpServerTest {
     private volatile Optional<String> notReadyReason = Optional.of("starting");
     private final Router router = new Router()
             .addMonitoringRoutes(metrics, () -> notReadyReason)
-            .addRoute("POST", "/echo", Scope.INGEST, request -> Response.of(200, "text/plain", request.copyBody()))
-            .addRoute("GET", "/items/{id}", Scope.READ, request -> Response.text(200, request.getPathParameter("id")))
-            .addAsyncRoute("POST", "/pending", Scope.ADMIN, request -> {
+            .addRoute(
+                    "POST", "/echo", AccessScope.INGEST, request -> Response.of(200, "text/plain", request.copyBody()))
+            .addRoute(
+                    "GET",
+                    "/items/{id}",
+                    AccessScope.READ,
+                    request -> Response.ofText(200, request.getPathParameter("id")))
+            .addAsyncRoute("POST", "/pending", AccessScope.ADMIN, request -> {
                 var response = new CompletableFuture<Response>();
                 pendingResponses.add(response);
                 return response;
@@ -116,7 +121,7 @@ class HttpServerTest {
         try (Socket socket = openSocket("POST /pending HTTP/1.1\r\nContent-Length: 900\r\n\r\n" + "x".repeat(900))) {
             CompletableFuture<Response> pending = pendingResponses.take();
             assertThat(sendPost(new byte[900]).statusCode()).isEqualTo(429);
-            pending.complete(Response.text(200, ""));
+            pending.complete(Response.ofText(200, ""));
             assertThat(socket.getInputStream().read()).isEqualTo('H');
             assertThat(sendPost(new byte[900]).statusCode()).isEqualTo(200);
         }
@@ -136,7 +141,7 @@ class HttpServerTest {
         startServer(PLAIN);
         try (Socket socket =
                 openSocket("POST /pending HTTP/1.1\r\n\r\nGET /items/second HTTP/1.1\r\n\r\n" + CLOSING_GET)) {
-            pendingResponses.take().complete(Response.text(200, "first"));
+            pendingResponses.take().complete(Response.ofText(200, "first"));
             assertThat(readAll(socket)).containsSubsequence("first", "second", "ok\n");
         }
     }
@@ -180,9 +185,9 @@ class HttpServerTest {
         client = HttpClient.newBuilder().sslContext(tls).build();
         scheme = "https";
         var tokens = new AccessTokens(Map.of(
-                Scope.INGEST, List.of("ingest-0123456789"),
-                Scope.READ, List.of("read-0123456789ab"),
-                Scope.ADMIN, List.of("admin-0123456789a")));
+                AccessScope.INGEST, List.of("ingest-0123456789"),
+                AccessScope.READ, List.of("read-0123456789ab"),
+                AccessScope.ADMIN, List.of("admin-0123456789a")));
         var files = new HttpSettings.HttpsFiles(directory.resolve("node.crt"), directory.resolve("node.key"));
         startServer(new HttpSettings(PLAIN.address(), Optional.of(files), tokens, false, HttpLimits.DEFAULT));
         Map.of("ingest-0123456789", 200, "admin-0123456789a", 200, "read-0123456789ab", 403, "unknown", 401)
@@ -198,8 +203,8 @@ class HttpServerTest {
         router.addRoute(
                         "GET",
                         "/search",
-                        Scope.READ,
-                        request -> Response.text(
+                        AccessScope.READ,
+                        request -> Response.ofText(
                                 200, request.getQueryParameter("key").orElse("")))
                 .acceptParameters(List.of("key", "limit"));
         startServer(PLAIN);
@@ -237,7 +242,7 @@ class HttpServerTest {
         }
         assertThat(sendPost(new byte[20]).statusCode()).isEqualTo(429);
         assertThat(sendGet("/readyz").body()).contains("not_ready", "memory limit");
-        pending.forEach(response -> response.complete(Response.text(200, "")));
+        pending.forEach(response -> response.complete(Response.ofText(200, "")));
         await().until(() -> sendGet("/readyz").statusCode() == 200);
     }
 
@@ -246,10 +251,10 @@ class HttpServerTest {
     void answersSmallRequestsWhileALargeBodyIsHandled(String encoding) throws Exception {
         var started = new CompletableFuture<Void>();
         var released = new CompletableFuture<Void>().completeOnTimeout(null, 5, TimeUnit.SECONDS);
-        router.addRoute("POST", "/slow", Scope.INGEST, request -> {
+        router.addRoute("POST", "/slow", AccessScope.INGEST, request -> {
             started.complete(null);
             released.join();
-            return Response.text(200, "length=" + request.getBody().remaining());
+            return Response.ofText(200, "length=" + request.getBody().remaining());
         });
         startServer(PLAIN.withLimits(HttpLimits.DEFAULT.withBodyLimits(8 << 20, 64 << 20)));
         var body = new ByteArrayOutputStream();
@@ -278,7 +283,7 @@ class HttpServerTest {
             socket.shutdownOutput();
             incomplete.shutdownOutput();
             assertThat(readAll(incomplete)).doesNotContain(" 200 ");
-            pendingResponses.take().complete(Response.text(200, "saved"));
+            pendingResponses.take().complete(Response.ofText(200, "saved"));
             assertThat(readAll(socket)).endsWith("saved");
         }
     }
@@ -288,9 +293,9 @@ class HttpServerTest {
         router.addRoute(
                 "GET",
                 "/stream",
-                Scope.READ,
-                request -> Response.eventStream(stream -> {
-                    stream.sendEvent(Event.of(1, "a".getBytes(UTF_8)));
+                AccessScope.READ,
+                request -> Response.ofEventStream(stream -> {
+                    stream.sendEvent(ServerEvent.of(1, "a".getBytes(UTF_8)));
                     stream.close();
                 }));
         startServer(PLAIN);
@@ -303,7 +308,8 @@ class HttpServerTest {
 
     @Test
     void combinesRepeatedAcceptEncodingHeaders() throws Exception {
-        router.addRoute("GET", "/gzip", Scope.READ, request -> Response.text(200, "gzip=" + request.acceptsGzip()));
+        router.addRoute(
+                "GET", "/gzip", AccessScope.READ, request -> Response.ofText(200, "gzip=" + request.acceptsGzip()));
         startServer(PLAIN);
         String head = "GET /gzip HTTP/1.0\r\nAccept-Encoding: br\r\nAccept-Encoding: ";
         assertThat(exchangeRaw(head + "gzip;q=0.5\r\n\r\n")).endsWith("gzip=true");

@@ -29,13 +29,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class EventStreamTest {
+class ServerEventStreamTest {
     /** More than the socket buffers of both ends hold. */
     private static final String LARGE_DATA = "x".repeat(48 << 20);
 
     private final EventLoops loops = new EventLoops("test", 1);
-    private final BlockingQueue<EventStream> streams = new LinkedBlockingQueue<>();
-    private final Response response = Response.eventStream(streams::add);
+    private final BlockingQueue<ServerEventStream> streams = new LinkedBlockingQueue<>();
+    private final Response response = Response.ofEventStream(streams::add);
 
     @AfterEach
     void closeLoops() {
@@ -44,7 +44,7 @@ class EventStreamTest {
 
     @Test
     void gzipStreamDeliversEachEventBeforeTheNextAndHasAValidTrailer() throws Exception {
-        Event shared = createEvent(7, "abcabcabc");
+        ServerEvent shared = createEvent(7, "abcabcabc");
         for (String firstData : List.of("abc", "other")) {
             InputStream body = openStream(response.withGzipEncoding(), Duration.ofMinutes(1));
             var reader = createReader(new GZIPInputStream(body) {
@@ -54,7 +54,7 @@ class EventStreamTest {
                     return 0;
                 }
             });
-            EventStream stream = streams.take();
+            ServerEventStream stream = streams.take();
             stream.sendEvent(createEvent(6, firstData));
             assertThat(readFields(reader, 2)).containsExactly("id: 6", "data: " + firstData);
             assertThat(reader.lines().filter(":"::equals).findFirst()).isPresent();
@@ -67,7 +67,7 @@ class EventStreamTest {
     @Test
     void slowReaderSkipsToTheLatestEvent() throws Exception {
         var reader = createReader(openStream(response, Duration.ofMinutes(1)));
-        EventStream stream = streams.take();
+        ServerEventStream stream = streams.take();
         stream.sendEvent(createEvent(1, LARGE_DATA));
         stream.sendEvent(createEvent(2, "superseded"));
         stream.sendEvent(createEvent(3, "latest"));
@@ -93,7 +93,7 @@ class EventStreamTest {
     @Test
     void stalledReaderIsDisconnected() throws Exception {
         InputStream body = openStream(response, Duration.ofSeconds(3));
-        EventStream stream = streams.take();
+        ServerEventStream stream = streams.take();
         var closed = new CountDownLatch(1);
         stream.addCloseListener(closed::countDown);
         stream.sendEvent(createEvent(1, LARGE_DATA));
@@ -102,7 +102,7 @@ class EventStreamTest {
     }
 
     private InputStream openStream(Response streamResponse, Duration idleTimeout) throws Exception {
-        var router = new Router().addRoute("GET", "/", Scope.PUBLIC, request -> streamResponse);
+        var router = new Router().addRoute("GET", "/", AccessScope.PUBLIC, request -> streamResponse);
         HttpSettings settings = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"))
                 .withLimits(new HttpLimits(1000, 1000, 10, idleTimeout));
         String address = Addresses.format(
@@ -112,8 +112,8 @@ class EventStreamTest {
                 .body();
     }
 
-    private static Event createEvent(long id, String data) {
-        return Event.of(id, data.getBytes(US_ASCII));
+    private static ServerEvent createEvent(long id, String data) {
+        return ServerEvent.of(id, data.getBytes(US_ASCII));
     }
 
     private static BufferedReader createReader(InputStream body) {

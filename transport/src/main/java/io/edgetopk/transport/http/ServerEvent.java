@@ -12,9 +12,9 @@ import java.util.zip.DeflaterOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One server-sent event. Any number of streams share it, and it is compressed at most once. Thread-safe. */
-public final class Event {
+public final class ServerEvent {
     /** A comment line, so that either end can tell a quiet stream from a dead peer. */
-    static final Event HEARTBEAT = new Event(new byte[] {':', '\n', '\n'});
+    static final ServerEvent HEARTBEAT = new ServerEvent(new byte[] {':', '\n', '\n'});
 
     private static final byte[] TERMINATOR = {'\n', '\n'};
     private static final int DEFLATER_BUFFER_BYTES = 8192;
@@ -22,13 +22,13 @@ public final class Event {
     private final byte[][] parts;
     private byte @Nullable [] deflateBlocks;
 
-    private Event(byte[]... parts) {
+    private ServerEvent(byte[]... parts) {
         this.parts = parts;
     }
 
     /** {@code data} is one line without a terminator. It is not copied. */
-    public static Event of(long id, byte[] data) {
-        return new Event(("id: " + id + "\ndata: ").getBytes(StandardCharsets.US_ASCII), data, TERMINATOR);
+    public static ServerEvent of(long id, byte[] data) {
+        return new ServerEvent(("id: " + id + "\ndata: ").getBytes(StandardCharsets.US_ASCII), data, TERMINATOR);
     }
 
     ByteBuf getPlainBytes() {

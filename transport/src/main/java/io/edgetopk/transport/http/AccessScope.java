@@ -3,7 +3,7 @@ package io.edgetopk.transport.http;
 import java.util.Locale;
 
 /** The permission that a route requires. A token with {@link #ADMIN} has every scope. */
-public enum Scope {
+public enum AccessScope {
     PUBLIC,
     /** Satisfied by a token of any scope. */
     ANY,

@@ -19,17 +19,17 @@ import org.jspecify.annotations.Nullable;
  * <p>One event is being written and at most one waits, so a slow reader skips events and its memory is bounded.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, which close listeners observe.
-public final class EventStream {
+public final class ServerEventStream {
     private final Channel channel;
     private final long writeTimeoutNanos;
     private final @Nullable GzipEventEncoder gzipEncoder;
-    private @Nullable Supplier<Optional<Event>> waitingEvent;
+    private @Nullable Supplier<Optional<ServerEvent>> waitingEvent;
     private boolean isWriting;
     private long writeStartNanos;
     private boolean isEnded;
 
     /** @param writeTimeoutNanos a reader that takes longer to accept one event is disconnected */
-    EventStream(Channel channel, boolean usesGzip, long writeTimeoutNanos) {
+    ServerEventStream(Channel channel, boolean usesGzip, long writeTimeoutNanos) {
         this.channel = channel;
         this.writeTimeoutNanos = writeTimeoutNanos;
         gzipEncoder = usesGzip ? new GzipEventEncoder() : null;
@@ -40,12 +40,12 @@ public final class EventStream {
         addCloseListener(() -> timer.cancel(false));
     }
 
-    public void sendEvent(Event event) {
+    public void sendEvent(ServerEvent event) {
         sendEventLazily(() -> Optional.of(event));
     }
 
     /** Calls {@code event} on the I/O thread when its turn comes, unless a later event has superseded it. */
-    public void sendEventLazily(Supplier<Optional<Event>> event) {
+    public void sendEventLazily(Supplier<Optional<ServerEvent>> event) {
         channel.eventLoop().execute(() -> {
             if (!isEnded) {
                 waitingEvent = event;
@@ -69,7 +69,7 @@ public final class EventStream {
 
     private void handleTimer() {
         if (!isWriting) {
-            writeEvent(Event.HEARTBEAT);
+            writeEvent(ServerEvent.HEARTBEAT);
         } else if (System.nanoTime() - writeStartNanos > writeTimeoutNanos) {
             channel.close();
         }
@@ -79,7 +79,7 @@ public final class EventStream {
         if (isWriting) {
             return;
         }
-        Event event = waitingEvent == null ? null : waitingEvent.get().orElse(null);
+        ServerEvent event = waitingEvent == null ? null : waitingEvent.get().orElse(null);
         waitingEvent = null;
         if (event != null) {
             writeEvent(event);
@@ -90,7 +90,7 @@ public final class EventStream {
         }
     }
 
-    private void writeEvent(Event event) {
+    private void writeEvent(ServerEvent event) {
         startWrite();
         ByteBuf bytes = gzipEncoder == null ? event.getPlainBytes() : gzipEncoder.encodeEvent(event);
         channel.writeAndFlush(new DefaultHttpContent(bytes)).addListener(written -> {
