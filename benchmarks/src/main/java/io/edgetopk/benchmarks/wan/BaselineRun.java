@@ -35,6 +35,7 @@ final class BaselineRun {
                     throw new IllegalStateException(
                             baseline.getName() + " at second=" + seconds + ": " + e.getMessage(), e);
                 }
+                baseline.addUpkeep(tickSeconds);
                 if (seconds + tickSeconds > scenario.warmUpSeconds) {
                     recorders
                             .computeIfAbsent(baseline.getName(), name -> new CostRecorder(siteCount))

@@ -19,12 +19,19 @@ abstract class AbstractBaseline implements Baseline {
     /** A share of a site's events, or a bound derived from one, to a precision of 0.1%. */
     static final int SHARE_BITS = 14;
 
+    /** The leader sends a datagram to a site that has had none for this long. */
+    private static final double HEARTBEAT_INTERVAL_SECONDS = 10;
+
+    /** Of each site: the probes of the links to the followers, and the TCP keepalives. */
+    private static final double IDLE_BYTES_PER_SECOND = 4.3;
+
     final Traffic traffic;
     final Catalogue catalogue;
     final int siteCount;
     final int keyCount;
     final int k;
     private CostTotals totals = CostTotals.ZERO;
+    private double silentSeconds;
 
     AbstractBaseline(Traffic traffic) {
         this.traffic = traffic;
@@ -39,9 +46,21 @@ abstract class AbstractBaseline implements Baseline {
         return totals;
     }
 
+    /** A message to any site counts as a heartbeat to all, which can only favor the baseline. */
+    @Override
+    public final void addUpkeep(double seconds) {
+        silentSeconds += seconds;
+        double wireBytes = IDLE_BYTES_PER_SECOND * seconds;
+        if (silentSeconds >= HEARTBEAT_INTERVAL_SECONDS) {
+            silentSeconds -= HEARTBEAT_INTERVAL_SECONDS;
+            wireBytes += WireCost.getDatagramLinkBytes(0);
+        }
+        totals = totals.add(new CostTotals(0, Math.round(wireBytes * siteCount), 0, 0));
+    }
+
     final void sendUp(long bodyBytes) {
         long length = UP_HEADER_BYTES + bodyBytes;
-        totals = totals.add(new CostTotals(1, getWireBytes(length), length, 0));
+        totals = totals.add(new CostTotals(1, WireCost.getDatagramLinkBytes(length), length, 0));
     }
 
     final void sendUp(BitWriter body) {
@@ -50,7 +69,8 @@ abstract class AbstractBaseline implements Baseline {
 
     final void sendDown(BitWriter body) {
         long length = (long) DOWN_HEADER_BYTES + body.getByteCount();
-        totals = totals.add(new CostTotals(1, getWireBytes(length), 0, length));
+        silentSeconds = 0;
+        totals = totals.add(new CostTotals(1, WireCost.getDatagramLinkBytes(length), 0, length));
     }
 
     /** Returns an empty message for each site. */
@@ -90,9 +110,5 @@ abstract class AbstractBaseline implements Baseline {
 
     final long sumWatermarks() {
         return IntStream.range(0, siteCount).mapToLong(traffic::getWatermark).sum();
-    }
-
-    private static long getWireBytes(long length) {
-        return WireCost.getSenderBytes(length) + WireCost.getAckBytes(length);
     }
 }

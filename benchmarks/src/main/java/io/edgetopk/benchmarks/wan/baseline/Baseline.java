@@ -22,5 +22,8 @@ public interface Baseline {
     /** Exchanges the messages of one tick on the current counts, and returns the ranking as key indexes. */
     int[] runTick();
 
+    /** Adds what the product's links cost for {@code seconds}, whatever the method: heartbeats and idle connections. */
+    void addUpkeep(double seconds);
+
     CostTotals getCostTotals();
 }
