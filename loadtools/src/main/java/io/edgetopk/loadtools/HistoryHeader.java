@@ -9,5 +9,5 @@ import org.jspecify.annotations.Nullable;
  * @param run null in the file of a process that only reads answers
  */
 record HistoryHeader(int formatVersion, @Nullable RunDescription run) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 }

@@ -1,8 +1,8 @@
 package io.edgetopk.loadtools;
 
 import io.edgetopk.workload.load.AnswerReaders;
-import io.edgetopk.workload.load.ClusterSurvey;
 import io.edgetopk.workload.load.Feeders;
+import io.edgetopk.workload.load.InitialClusterState;
 import io.edgetopk.workload.load.LoadSettings;
 import io.edgetopk.workload.load.RunClock;
 import io.edgetopk.workload.load.Workers;
@@ -49,17 +49,17 @@ public final class RecordedRun {
         InterfaceCounters counters = feed.interfaceName() == null
                 ? null
                 : new InterfaceCounters(INTERFACES_DIRECTORY.resolve(feed.interfaceName()));
-        ClusterSurvey survey = ClusterSurvey.fetch(settings, feed.siteCount());
-        checkSurvey(survey, feed);
-        try (HistoryWriter history = new HistoryWriter(feed.historyFile(), survey.run())) {
+        InitialClusterState initialState = InitialClusterState.fetch(settings, feed.siteCount());
+        checkInitialState(initialState, feed);
+        try (HistoryWriter history = new HistoryWriter(feed.historyFile(), initialState.run())) {
             Workers workers = new Workers(history);
-            new Feeders(settings, survey, history)
+            new Feeders(settings, initialState, history)
                     .startFeeding(workers, feed.start().toEpochMilli());
             if (counters != null) {
                 workers.startTask(
                         "interface counters",
                         () -> counters.sampleUntilStopped(
-                                workers, survey.sites().size(), history));
+                                workers, initialState.sites().size(), history));
             }
             return runUntil(workers, endMs, settings.recoveryTimeout());
         }
@@ -76,12 +76,12 @@ public final class RecordedRun {
         }
     }
 
-    private static void checkSurvey(ClusterSurvey survey, FeedSettings feed) throws IOException {
-        if (survey.run().logs().size() != feed.siteCount()) {
+    private static void checkInitialState(InitialClusterState initialState, FeedSettings feed) throws IOException {
+        if (initialState.run().logs().size() != feed.siteCount()) {
             throw new IOException(
-                    "the cluster has " + survey.run().logs().size() + " sites, but --sites=" + feed.siteCount());
+                    "the cluster has " + initialState.run().logs().size() + " sites, but --sites=" + feed.siteCount());
         }
-        for (ClusterSurvey.Site site : survey.sites()) {
+        for (InitialClusterState.Site site : initialState.sites()) {
             if (site.status().watermark() > 0 && !feed.isResuming()) {
                 throw new IOException("site " + site.status().site() + " already holds "
                         + site.status().watermark()

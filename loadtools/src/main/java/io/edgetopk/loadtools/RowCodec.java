@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
  * Shortens a feeder's frequent entries to rows of numbers, which are relative to earlier entries of the file. Each end
  * of a file has one instance, and passes it every entry through {@link #advance}.
  *
- * <p>An acknowledgement is {@code [time difference, site, difference from the site's last event count, latency]}, with
+ * <p>An acknowledgement is {@code [time difference, site, difference from the site's last event count, latency, age of the
+ * events]}, with
  * the latency rounded up to 0.1 ms. One with unexpected positions has no row, and is written in full. WAN traffic is
- * the time difference and its other four fields.
+ * the time difference and its other four fields, and a 0, so that the length tells the two apart.
  */
 final class RowCodec {
-    private static final int ACK_ROW_LENGTH = 4;
-    private static final int TRAFFIC_ROW_LENGTH = 5;
+    private static final int ACK_ROW_LENGTH = 5;
+    private static final int TRAFFIC_ROW_LENGTH = 6;
     private static final long LATENCY_UNIT_US = 100;
 
     private final Map<Integer, HistoryEntry.Acknowledgement> lastAcks = new HashMap<>();
@@ -27,7 +28,7 @@ final class RowCodec {
         long elapsedMs = entry.timeMs() - lastTimeMs;
         if (entry instanceof HistoryEntry.WanTraffic traffic) {
             return new long[] {
-                elapsedMs, traffic.durationMs(), traffic.messageCount(), traffic.byteCount(), traffic.eventBytes()
+                elapsedMs, traffic.durationMs(), traffic.messageCount(), traffic.byteCount(), traffic.eventBytes(), 0
             };
         }
         if (entry instanceof HistoryEntry.Acknowledgement ack) {
@@ -36,7 +37,13 @@ final class RowCodec {
                     && ack.first() == last.watermark() + 1
                     && ack.watermark() == last.watermark() + ack.eventCount()) {
                 long latency = (ack.latencyUs() + LATENCY_UNIT_US - 1) / LATENCY_UNIT_US;
-                return new long[] {elapsedMs, ack.site(), ack.eventCount() - last.eventCount(), latency};
+                return new long[] {
+                    elapsedMs,
+                    ack.site(),
+                    ack.eventCount() - last.eventCount(),
+                    latency,
+                    ack.timeMs() - ack.eventTimeMs()
+                };
             }
         }
         return null;
@@ -57,7 +64,8 @@ final class RowCodec {
                 last.watermark() + 1,
                 last.watermark() + eventCount,
                 eventCount,
-                row[3] * LATENCY_UNIT_US);
+                row[3] * LATENCY_UNIT_US,
+                lastTimeMs + row[0] - row[4]);
     }
 
     void advance(HistoryEntry entry) {

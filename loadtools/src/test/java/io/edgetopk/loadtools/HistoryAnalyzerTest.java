@@ -7,11 +7,12 @@ import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.check.LogId;
 import io.edgetopk.workload.check.Oracle;
 import io.edgetopk.workload.check.Promise;
+import io.edgetopk.workload.check.RankingModel;
 import io.edgetopk.workload.check.ReplayedEvents;
 import io.edgetopk.workload.check.Violation;
 import io.edgetopk.workload.history.AnalysisSettings;
-import io.edgetopk.workload.history.Figures;
 import io.edgetopk.workload.history.HistoryEntry;
+import io.edgetopk.workload.history.IntervalStatistics;
 import io.edgetopk.workload.history.LoadReport;
 import io.edgetopk.workload.history.ReportText;
 import io.edgetopk.workload.history.RunDescription;
@@ -46,6 +47,7 @@ class HistoryAnalyzerTest {
 
     @BeforeEach
     void recordCorrectRun() {
+        reader.add(new HistoryEntry.Definition(-1, "default", RankingModel.DEFAULT_SPEC));
         for (int batch = 0; batch < BATCH_COUNT; batch++) {
             long timeMs = batch * 1000L;
             for (int site = 0; site < LOGS.size(); site++) {
@@ -53,13 +55,13 @@ class HistoryAnalyzerTest {
                 feeders.get(site).add(new HistoryEntry.WanTraffic(timeMs, 1000, 2, 100, 65 * BATCH_SIZE));
             }
             TopK answer = createAnswer(batch, (batch + 1L) * BATCH_SIZE, RUN);
-            reader.add(new HistoryEntry.Answer(timeMs + 700, "stream", 0, batch, answer));
-            reader.add(new HistoryEntry.Answer(timeMs + 900, "poller", timeMs + 800, batch, answer));
+            reader.add(new HistoryEntry.Answer(timeMs + 700, "default", "stream", 0, batch, answer));
+            reader.add(new HistoryEntry.Answer(timeMs + 900, "default", "poller", timeMs + 800, batch, answer));
         }
     }
 
     @Test
-    void reportsFiguresOfTheMergedFiles() throws IOException {
+    void reportsStatisticsOfTheMergedFiles() throws IOException {
         feeders.get(0).add(new HistoryEntry.IpTraffic(5000, 2000, 2, 800));
 
         LoadReport report = analyze(new AnalysisSettings(
@@ -68,7 +70,7 @@ class HistoryAnalyzerTest {
         assertThat(report.violations()).isEmpty();
         assertThat(report.isPassed()).isTrue();
         assertThat(report.checkedVersionCount()).isEqualTo(BATCH_COUNT);
-        Figures summary = report.summary();
+        IntervalStatistics summary = report.summary();
         assertThat(summary.eventCount()).isEqualTo(9 * 2 * BATCH_SIZE);
         assertThat(summary.eventBytes()).isEqualTo(65 * summary.eventCount());
         assertThat(summary.delay().maxMs()).isEqualTo(700);
@@ -76,7 +78,9 @@ class HistoryAnalyzerTest {
         assertThat(summary.wanMessagesPerSiteSecond()).isEqualTo(2);
         assertThat(summary.wanBytesPerSiteSecond()).isEqualTo(100);
         assertThat(summary.ipBytesPerSiteSecond()).isEqualTo(200);
-        assertThat(report.intervals()).extracting(Figures::eventsPerSecond).containsExactly(4000.0, 4000.0);
+        assertThat(report.intervals())
+                .extracting(IntervalStatistics::eventsPerSecond)
+                .containsExactly(4000.0, 4000.0);
         assertThat(ReportText.formatSummary(report)).last().asString().startsWith("PASSED");
     }
 
@@ -84,7 +88,7 @@ class HistoryAnalyzerTest {
     void reportsOneWrongVersionAmongRightOnes() throws IOException {
         TopK wrong = createAnswer(5, 6L * BATCH_SIZE, createRun(2));
         reader.replaceAll(entry -> entry instanceof HistoryEntry.Answer read && read.version() == 5
-                ? new HistoryEntry.Answer(read.timeMs(), read.readerId(), read.startedAtMs(), 5, wrong)
+                ? new HistoryEntry.Answer(read.timeMs(), "default", read.readerId(), read.startedAtMs(), 5, wrong)
                 : entry);
 
         assertViolations(AnalysisSettings.DEFAULT, Promise.P2);
@@ -92,7 +96,8 @@ class HistoryAnalyzerTest {
 
     @Test
     void keepsChangedContentOfARepeatedVersion() throws IOException {
-        reader.add(new HistoryEntry.Answer(5950, "poller", 5940, 5, createAnswer(5, 6L * BATCH_SIZE, createRun(2))));
+        reader.add(new HistoryEntry.Answer(
+                5950, "default", "poller", 5940, 5, createAnswer(5, 6L * BATCH_SIZE, createRun(2))));
 
         assertViolations(AnalysisSettings.DEFAULT, Promise.P3);
     }
@@ -141,8 +146,8 @@ class HistoryAnalyzerTest {
     @Test
     void readsCompleteEntriesOfAFileTruncatedAtAnyByte() throws IOException {
         List<HistoryEntry> written = feeders.get(0);
-        written.add(new HistoryEntry.Acknowledgement(11_000, 0, 11L * BATCH_SIZE + 1, 11L * BATCH_SIZE + 5, 5, 700));
-        written.add(new HistoryEntry.Acknowledgement(11_100, 0, 11L * BATCH_SIZE + 6, 11L * BATCH_SIZE + 9, 5, 700));
+        written.add(new HistoryEntry.Acknowledgement(11_000, 0, 11L * BATCH_SIZE + 1, 11L * BATCH_SIZE + 5, 5, 700, 0));
+        written.add(new HistoryEntry.Acknowledgement(11_100, 0, 11L * BATCH_SIZE + 6, 11L * BATCH_SIZE + 9, 5, 700, 0));
         written.add(new HistoryEntry.Failure(12_000, "watermark"));
         Path file = writeFile("feeder", RUN, written);
         byte[] content = Files.readAllBytes(file);
@@ -209,7 +214,7 @@ class HistoryAnalyzerTest {
 
     private static HistoryEntry createAck(long timeMs, int site, long batch) {
         return new HistoryEntry.Acknowledgement(
-                timeMs, site, batch * BATCH_SIZE + 1, (batch + 1) * BATCH_SIZE, BATCH_SIZE, 3000);
+                timeMs, site, batch * BATCH_SIZE + 1, (batch + 1) * BATCH_SIZE, BATCH_SIZE, 3000, timeMs);
     }
 
     private static TopK createAnswer(long version, long watermark, RunDescription run) {

@@ -35,7 +35,7 @@ public final class IngestBenchmark implements Callable<Integer> {
                     + "gzip:4000:8,ndjson:4000:8,json:4000:8,combined:4000:8,shipper:4000:8",
             split = ",",
             description = "Scenarios, run in order. RATE is in events/s; without it the site is saturated.")
-    private List<Scenario> scenarios;
+    private List<IngestScenario> scenarios;
 
     @Mixin
     private LaunchOptions launchOptions;
@@ -67,7 +67,7 @@ public final class IngestBenchmark implements Callable<Integer> {
 
     public static void main(String[] args) {
         System.exit(new CommandLine(new IngestBenchmark())
-                .registerConverter(Scenario.class, Scenario::parse)
+                .registerConverter(IngestScenario.class, IngestScenario::parse)
                 .execute(args));
     }
 
@@ -85,7 +85,7 @@ public final class IngestBenchmark implements Callable<Integer> {
             System.out.println(
                     "| scenario | events/s | events/CPU-s | cores | HTTP ns/event | GC ns/event | p50 ms | p99 ms | p99.9 ms | max ms"
                             + " | disk B/event | peak RSS MB | 429s |\n" + "|---".repeat(13) + "|");
-            for (Scenario scenario : scenarios) {
+            for (IngestScenario scenario : scenarios) {
                 load.runPhase(scenario, warmupSeconds);
                 measureScenario(site, load, scenario);
             }
@@ -111,7 +111,7 @@ public final class IngestBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private void runUntilColdKeys(SiteProcess site, IngestLoad load, Scenario scenario)
+    private void runUntilColdKeys(SiteProcess site, IngestLoad load, IngestScenario scenario)
             throws IOException, InterruptedException, ExecutionException {
         while (load.getDistinctKeyCount() < targetKeyCount) {
             measureScenario(site, load, scenario);
@@ -133,7 +133,7 @@ public final class IngestBenchmark implements Callable<Integer> {
                 fileBytes / 1_000_000);
     }
 
-    private void measureScenario(SiteProcess site, IngestLoad load, Scenario scenario)
+    private void measureScenario(SiteProcess site, IngestLoad load, IngestScenario scenario)
             throws IOException, InterruptedException, ExecutionException {
         ProcessUsage usage = site.getUsage();
         double startCpuSeconds = usage.getCpuSeconds();

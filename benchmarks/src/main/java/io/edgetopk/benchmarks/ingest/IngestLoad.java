@@ -72,7 +72,7 @@ final class IngestLoad {
 
     void sendEveryKey() throws IOException, InterruptedException, ExecutionException {
         // Without skewed counts first, the ranking would be a tie of all keys, which no real stream has.
-        runPhase(new Scenario(BodyForm.KEYS, 4000, 4, 0), 2);
+        runPhase(new IngestScenario(BodyForm.KEYS, 4000, 4, 0), 2);
         int[] keyIds = new int[CHUNK_SIZE];
         try (var producer = new ProducerConnection(site, BodyForm.KEYS, workload.getKeyFormat())) {
             for (int start = 0; start < workload.getKeyIdLimit(); start += CHUNK_SIZE) {
@@ -118,7 +118,7 @@ final class IngestLoad {
         extraCounts.putAll(Map.of(coldId, extraEventCount / 2 + 1, newId, extraEventCount / 2));
     }
 
-    Totals runPhase(Scenario scenario, double seconds) throws InterruptedException, ExecutionException {
+    Totals runPhase(IngestScenario scenario, double seconds) throws InterruptedException, ExecutionException {
         List<SiteStream> streams = Stream.generate(() -> workload.openStream(0))
                 .limit(scenario.connectionCount())
                 .toList();
@@ -212,14 +212,14 @@ final class IngestLoad {
     }
 
     private final class Phase {
-        final Scenario scenario;
+        final IngestScenario scenario;
         final long startNanos;
         final long endNanos;
         final AtomicLong batchCount = new AtomicLong();
         final LongAdder retryCount = new LongAdder();
         final Histogram latencyMicros = new ConcurrentHistogram(TimeUnit.MINUTES.toMicros(10), 3);
 
-        Phase(Scenario scenario, double seconds) {
+        Phase(IngestScenario scenario, double seconds) {
             this.scenario = scenario;
             startNanos = System.nanoTime();
             endNanos = startNanos + (long) (seconds * 1e9);

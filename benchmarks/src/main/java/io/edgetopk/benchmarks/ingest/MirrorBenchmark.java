@@ -34,7 +34,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
             defaultValue = "keys:4000:8,keys:1000:16:200000",
             split = ",",
             description = "Scenarios, as for benchmarks/ingest. The last is repeated with a paused mirror.")
-    private List<Scenario> scenarios;
+    private List<IngestScenario> scenarios;
 
     @Option(names = "--mirrors", defaultValue = "0,1,2", split = ",", description = "Mirror counts, run in order.")
     private List<Integer> mirrorCounts;
@@ -50,7 +50,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
 
     public static void main(String[] args) {
         System.exit(new CommandLine(new MirrorBenchmark())
-                .registerConverter(Scenario.class, Scenario::parse)
+                .registerConverter(IngestScenario.class, IngestScenario::parse)
                 .execute(args));
     }
 
@@ -63,7 +63,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
             try (var site = launchOptions.startSite(workload.getK(), mirrorCount)) {
                 var load = new IngestLoad(site.getSiteUrl(), workload, 0);
                 load.sendEveryKey();
-                for (Scenario scenario : scenarios) {
+                for (IngestScenario scenario : scenarios) {
                     load.runPhase(scenario, WARMUP_SECONDS);
                     measureScenario(Integer.toString(mirrorCount), site, load, scenario);
                 }
@@ -77,7 +77,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private void measureScenario(String label, SiteProcess site, IngestLoad load, Scenario scenario)
+    private void measureScenario(String label, SiteProcess site, IngestLoad load, IngestScenario scenario)
             throws InterruptedException, ExecutionException {
         double startSiteSeconds = site.getUsage().getCpuSeconds();
         double startMirrorSeconds = getMirrorCpuSeconds(site);
@@ -97,7 +97,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
                 totals.retryCount());
     }
 
-    private void measureMirrorFaults(SiteProcess site, IngestLoad load, Scenario scenario)
+    private void measureMirrorFaults(SiteProcess site, IngestLoad load, IngestScenario scenario)
             throws IOException, InterruptedException, ExecutionException {
         ProcessHandle mirror = site.listMirrors().get(0);
         sendSignal(mirror, "STOP");
@@ -112,7 +112,7 @@ public final class MirrorBenchmark implements Callable<Integer> {
         measureCatchUp("emptied", site, load, scenario);
     }
 
-    private static void measureCatchUp(String label, SiteProcess site, IngestLoad load, Scenario scenario)
+    private static void measureCatchUp(String label, SiteProcess site, IngestLoad load, IngestScenario scenario)
             throws IOException, InterruptedException, ExecutionException {
         var client = new AdminClient(List.of(site.getSiteUrl()), ClientOptions.createDefault());
         long startNanos = System.nanoTime();

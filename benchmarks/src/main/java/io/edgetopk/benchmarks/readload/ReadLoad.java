@@ -66,8 +66,8 @@ public final class ReadLoad {
         List<StreamReader> subscribers = IntStream.range(0, settings.streamCount())
                 .mapToObj(index -> new StreamReader(this, loops, index, streamMeter))
                 .toList();
-        requesters.forEach(Reader::connect);
-        subscribers.forEach(Reader::connect);
+        requesters.forEach(ReadConnection::connect);
+        subscribers.forEach(ReadConnection::connect);
 
         TimeUnit.NANOSECONDS.sleep(endNs - System.nanoTime());
         long lastVersion = Math.max(1, highestVersion.get());

@@ -15,7 +15,7 @@ import java.util.zip.GZIPInputStream;
  * Sends every {@code connectionCount}-th request of the schedule, one at a time. Latency runs from the scheduled time,
  * so a stall counts in full for each request that it delays. A failed request is not repeated.
  */
-final class RequestReader extends Reader {
+final class RequestReader extends ReadConnection {
     private static final Pattern VERSION = Pattern.compile("\"version\":(\\d{1,18})\\D");
     private static final int VERSION_PREFIX_BYTES = 40;
 

@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 
 /** Follows {@code /v1/topk/stream}. Its first event must be as new as any earlier read, and versions must increase. */
-final class StreamReader extends Reader {
+final class StreamReader extends ReadConnection {
     private static final String ID_FIELD = "id:";
     private static final int LINE_PREFIX_BYTES = 32;
     private static final long NO_VERSION = -1;

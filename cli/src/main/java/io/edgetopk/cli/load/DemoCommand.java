@@ -10,7 +10,7 @@ import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.history.AnalysisSettings;
-import io.edgetopk.workload.history.Figures;
+import io.edgetopk.workload.history.IntervalStatistics;
 import io.edgetopk.workload.history.LoadReport;
 import io.edgetopk.workload.history.ReportText;
 import io.edgetopk.workload.load.LoadRun;
@@ -79,7 +79,10 @@ public final class DemoCommand implements Callable<Integer> {
                 KEY_COUNT,
                 KEY_BYTES,
                 WorkloadSettings.DEFAULT_ZIPF_EXPONENT,
-                Math.toIntExact(duration.toSeconds() / 4));
+                Math.toIntExact(duration.toSeconds() / 4),
+                WorkloadSettings.DEFAULT_SEGMENTS_PER_SECOND,
+                /* singleUseShare= */ 0,
+                /* hasRecords= */ false);
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Starting %d coordinators and %d sites, each in its own process...%n", COORDINATOR_COUNT, siteCount);
         out.flush();
@@ -138,7 +141,7 @@ public final class DemoCommand implements Callable<Integer> {
         String phase = secondsToFlashCrowd > 0
                 ? "regional traffic; flash crowd in " + secondsToFlashCrowd + " s"
                 : "flash crowd: 300 new keys climb, and then tie around rank 100";
-        Figures figures = run.getSummary();
+        IntervalStatistics statistics = run.getSummary();
         return List.of(
                 "Dashboard  " + dashboardUrl + "/",
                 "Load       " + elapsed.toSeconds() + " of " + duration.toSeconds() + " s, " + phase,
@@ -147,7 +150,7 @@ public final class DemoCommand implements Callable<Integer> {
                 String.format(
                         Locale.ROOT,
                         "WAN        %,d bytes so far; forwarding would have sent %,d",
-                        figures.wanByteCount(),
-                        figures.eventBytes()));
+                        statistics.wanByteCount(),
+                        statistics.eventBytes()));
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that say how a run is judged and reported. */
+/** The options that say how a run is checked and reported. */
 public final class ReportOptions {
     @Option(
             names = "--max-delay",

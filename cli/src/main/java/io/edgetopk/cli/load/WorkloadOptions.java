@@ -6,10 +6,14 @@ import io.edgetopk.workload.stream.WorkloadSettings;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that define the events of a run, and how they are sent. */
 public final class WorkloadOptions {
+    private static final double CDN_SINGLE_USE_SHARE = 0.1;
+
     @Option(names = "--workload", paramLabel = "KIND", description = "${COMPLETION-CANDIDATES}. Default: regional.")
     private WorkloadKind kind = WorkloadKind.REGIONAL;
 
@@ -34,6 +38,20 @@ public final class WorkloadOptions {
     @Option(names = "--flash-start", paramLabel = "DURATION", description = "Start of the flash crowd. Default: 10s.")
     private Duration flashStart = Duration.ofSeconds(WorkloadSettings.DEFAULT_FLASH_START_SECONDS);
 
+    @Option(names = "--segment-rate", paramLabel = "N", description = "New video segments per second. Default: 5.")
+    private int segmentsPerSecond = WorkloadSettings.DEFAULT_SEGMENTS_PER_SECOND;
+
+    @Option(
+            names = "--single-use-share",
+            paramLabel = "FRACTION",
+            description = "Share of the events whose key occurs once. Default: 0, and 0.1 for cdn.")
+    private @Nullable Double singleUseShare;
+
+    @Option(
+            names = "--records",
+            description = "Send access log lines with a client, a status, a size and a time, instead of plain keys.")
+    private boolean hasRecords;
+
     @Option(
             names = "--batch-interval",
             paramLabel = "DURATION",
@@ -52,7 +70,16 @@ public final class WorkloadOptions {
 
     public LoadSettings createSettings(List<URI> siteUrls, List<URI> coordinatorUrls, CredentialOptions credentials) {
         var workload = new WorkloadSettings(
-                kind, seed, eventsPerSecond, keyCount, keyBytes, zipfExponent, Math.toIntExact(flashStart.toSeconds()));
+                kind,
+                seed,
+                eventsPerSecond,
+                keyCount,
+                keyBytes,
+                zipfExponent,
+                Math.toIntExact(flashStart.toSeconds()),
+                segmentsPerSecond,
+                Objects.requireNonNullElse(singleUseShare, kind == WorkloadKind.CDN ? CDN_SINGLE_USE_SHARE : 0),
+                hasRecords);
         return new LoadSettings(
                 siteUrls,
                 coordinatorUrls,

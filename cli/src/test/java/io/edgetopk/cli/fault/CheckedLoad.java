@@ -9,6 +9,7 @@ import io.edgetopk.client.api.SiteStatus;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.check.HistoryChecker;
 import io.edgetopk.workload.check.LogId;
+import io.edgetopk.workload.check.RankingModel;
 import io.edgetopk.workload.check.SavedBatch;
 import io.edgetopk.workload.history.AnalysisSettings;
 import io.edgetopk.workload.history.LoadReport;
@@ -32,6 +33,7 @@ final class CheckedLoad implements AutoCloseable {
     private final WorkloadSettings workload;
     private final List<String> fedSiteIds;
     private final LoadRun run;
+    private LoadReport report;
 
     /** Starts feeding {@code fedSiteIds}, and reading from every coordinator. The streams continue earlier ones. */
     CheckedLoad(FaultCluster cluster, WorkloadSettings workload, List<String> fedSiteIds)
@@ -61,14 +63,21 @@ final class CheckedLoad implements AutoCloseable {
 
     /** Waits for an answer that meets {@code condition}. A broken promise or a crashed node ends the wait at once. */
     TopK waitForAnswer(String description, Predicate<TopK> condition) {
-        return await(description)
+        return waitForRanking(RankingModel.DEFAULT_NAME, description, condition);
+    }
+
+    TopK waitForRanking(String ranking, String description, Predicate<TopK> condition) {
+        return await(ranking + ": " + description)
                 .atMost(TIMEOUT)
                 .pollInterval(POLL_INTERVAL)
                 .failFast(() -> {
                     assertThat(run.getViolations()).isEmpty();
                     cluster.checkNoUnexpectedExit();
                 })
-                .until(run::getLatestAnswer, condition);
+                .until(
+                        () -> run.findLatestAnswer(ranking),
+                        answer -> answer.filter(condition).isPresent())
+                .orElseThrow();
     }
 
     TopK waitForSite(String description, String siteId, Predicate<TopK.Site> condition) {
@@ -77,8 +86,12 @@ final class CheckedLoad implements AutoCloseable {
 
     /** Waits for a live answer that counts an event that each fed site has yet to save. */
     TopK waitUntilLive() {
+        return waitUntilLive(RankingModel.DEFAULT_NAME);
+    }
+
+    TopK waitUntilLive(String ranking) {
         Predicate<TopK> hasAdvanced = createProgressCondition(fedSiteIds);
-        return waitForAnswer("live answer", hasAdvanced.and(answer -> answer.status() == TopK.Status.LIVE));
+        return waitForRanking(ranking, "live answer", hasAdvanced.and(answer -> answer.status() == TopK.Status.LIVE));
     }
 
     /** Waits for an answer of any status that counts an event that each of {@code siteIds} has yet to save. */
@@ -99,7 +112,7 @@ final class CheckedLoad implements AutoCloseable {
                                 candidate.excludedSites().equals(List.of(lostSiteId)) && hasAdvanced.test(candidate));
 
         var streams = new Workload(workload, cluster.getSiteIds().size(), answer.k());
-        var checker = new HistoryChecker();
+        var checker = HistoryChecker.createForRecordedKeys();
         for (TopK.Site site : answer.sites()) {
             List<String> keys = streams.openStream(cluster.getSiteIds().indexOf(site.id()))
                     .readKeys(0, Math.toIntExact(site.watermark()));
@@ -109,9 +122,18 @@ final class CheckedLoad implements AutoCloseable {
         assertThat(checker.checkRankings()).isEmpty();
     }
 
+    void stopFeeding() throws InterruptedException {
+        run.stopFeeding();
+    }
+
+    /** Returns the result of {@link #finishAndCheck}. */
+    LoadReport getReport() {
+        return report;
+    }
+
     /** Stops feeding, waits until every acknowledged event is counted, and checks the whole history. */
     LoadReport finishAndCheck() throws InterruptedException {
-        LoadReport report = run.finish();
+        report = run.finish();
         assertThat(report.violations()).isEmpty();
         assertThat(report.errors()).isEmpty();
         assertThat(report.checkedVersionCount()).isPositive();

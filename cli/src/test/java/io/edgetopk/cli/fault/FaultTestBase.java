@@ -88,7 +88,7 @@ abstract class FaultTestBase {
             cluster = new FaultCluster(customizeCluster(settings).build(), usesProxies, this::customizeNode);
         }
         LOG.info("Running {} in {}", testName, cluster.getDirectory());
-        load = new CheckedLoad(cluster, workload, getFedSiteIds());
+        load = new CheckedLoad(cluster, customizeWorkload(workload), getFedSiteIds());
         load.waitUntilLive();
         cluster.getCoordinatorIds().forEach(this::waitUntilServing);
         hasFailed = false;
@@ -130,6 +130,10 @@ abstract class FaultTestBase {
         return settings;
     }
 
+    WorkloadSettings customizeWorkload(WorkloadSettings settings) {
+        return settings;
+    }
+
     NodeSpec customizeNode(NodeSpec node) {
         return node;
     }
@@ -143,7 +147,7 @@ abstract class FaultTestBase {
     void restartLoad(Step step, List<String> fedSiteIds) throws Exception {
         load.finishAndCheck();
         step.run();
-        load = new CheckedLoad(cluster, workload, fedSiteIds);
+        load = new CheckedLoad(cluster, customizeWorkload(workload), fedSiteIds);
     }
 
     /** Logs how long {@code wait} takes. */

@@ -96,14 +96,4 @@ final class AnswerDelay {
     private long getGapStartMs(int freshAnswerIndex) {
         return Math.max(freshAnswerTimesMs.get(freshAnswerIndex), batches.getFirstAcknowledgementMs());
     }
-
-    void check(long fromMs, long toMs, long maxDelayMs, Violations violations) {
-        DelayStatistics statistics = getStatistics(fromMs, toMs);
-        if (statistics.maxMs() > maxDelayMs) {
-            violations.add(
-                    Promise.P4,
-                    "no answer counted an event for " + statistics.maxMs()
-                            + " ms after its acknowledgement; the limit is " + maxDelayMs + " ms");
-        }
-    }
 }

@@ -1,6 +1,7 @@
 package io.edgetopk.workload.check;
 
 import io.edgetopk.client.api.TopK;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,7 @@ public final class AnswerRules {
 
     /**
      * P3 and P4, for two different answers of one resource: {@code newer} has a higher version, lists or excludes every
-     * site of {@code older}, and moves no generation or watermark back.
+     * site of {@code older}, and moves no generation, watermark or window back.
      */
     public static Optional<Violation> checkSuccessor(TopK older, TopK newer) {
         if (newer.version() <= older.version()) {
@@ -86,8 +87,17 @@ public final class AnswerRules {
 
     private static boolean isBehind(TopK.Site after, TopK.Site before) {
         return after.generation() == before.generation()
-                ? after.watermark() < before.watermark()
+                ? after.watermark() < before.watermark() || hasEarlierWindow(after, before)
                 : after.generation() < before.generation();
+    }
+
+    /** A ranking that was created again under the same name has another {@code first}, and may have another window. */
+    private static boolean hasEarlierWindow(TopK.Site after, TopK.Site before) {
+        Instant start = after.windowStart();
+        return after.first() == before.first()
+                && start != null
+                && before.windowStart() != null
+                && start.isBefore(before.windowStart());
     }
 
     private static Optional<Violation> createViolation(Promise promise, TopK answer, String description) {

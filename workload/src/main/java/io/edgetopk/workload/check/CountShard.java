@@ -13,6 +13,7 @@ final class CountShard {
     private static final int CHUNK_SIZE = 4096;
 
     private final int[] chunk = new int[CHUNK_SIZE];
+    private final long[] weights = new long[CHUNK_SIZE];
     private final IntOpenHashSet candidates = new IntOpenHashSet();
     private long[] counts = new long[0];
     private long threshold = 1;
@@ -23,21 +24,25 @@ final class CountShard {
 
     /** Adds the events between the watermarks {@code from} and {@code to}, or removes them if {@code to < from}. */
     void applyEvents(EventSource events, LogId log, long from, long to) {
-        int increment = to > from ? 1 : -1;
+        int sign = to > from ? 1 : -1;
         long end = Math.max(from, to);
         for (long position = Math.min(from, to); position < end; position += CHUNK_SIZE) {
             int eventCount = (int) Math.min(CHUNK_SIZE, end - position);
             events.readKeyIds(log, position, chunk, eventCount);
-            countChunk(eventCount, increment);
+            events.projectEvents(log, position, chunk, weights, eventCount);
+            countChunk(eventCount, sign);
         }
     }
 
-    private void countChunk(int eventCount, int increment) {
+    private void countChunk(int eventCount, int sign) {
         for (int index = 0; index < eventCount; index++) {
             int keyId = chunk[index];
-            counts[keyId] += increment;
-            if (counts[keyId] == threshold) {
-                candidates.add(keyId);
+            if (keyId >= 0) {
+                long previous = counts[keyId];
+                counts[keyId] = previous + sign * weights[index];
+                if (counts[keyId] >= threshold && previous < threshold) {
+                    candidates.add(keyId);
+                }
             }
         }
     }

@@ -2,10 +2,9 @@ package io.edgetopk.workload.check;
 
 import io.edgetopk.client.api.TopK;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +22,7 @@ public final class HistoryChecker {
     private final Violations violations = new Violations();
     private final BatchHistory batches = new BatchHistory();
     private final AcknowledgedEventsDurable durability = new AcknowledgedEventsDurable(batches, violations);
-    private final MonotonicVersion monotonicVersion = new MonotonicVersion(violations);
-    private final StaleSiteReported staleSiteReported = new StaleSiteReported(batches, violations);
-    private final AnswerDelay answerDelay = new AnswerDelay(batches);
-    private final Queue<Read> uncheckedReads =
-            new PriorityQueue<>(Comparator.comparingLong(read -> read.answer().version()));
+    private final List<RankingHistory> rankings = new CopyOnWriteArrayList<>();
     private final RecordedEvents recordedEvents = new RecordedEvents();
     private final RankingChecker reachableRankingChecker = new RankingChecker(recordedEvents, 1);
     private final List<TopK> uncheckedReachableAnswers = new ArrayList<>();
@@ -35,18 +30,32 @@ public final class HistoryChecker {
     /** Held while the oracles run, which is without the lock on {@code this}. */
     private final Object rankingLock = new Object();
 
-    private final RankingChecker rankingChecker;
-    private @Nullable TopK latestAnswer;
-    private long checkedVersionCount;
-
-    /** Creates a checker for arbitrary keys, which are passed to {@link #recordBatch(SavedBatch, List)}. */
-    public HistoryChecker() {
-        this.rankingChecker = new RankingChecker(recordedEvents, 1);
+    /** Creates a checker for the default ranking of arbitrary keys, which go to {@link #recordBatch(SavedBatch, List)}. */
+    public static HistoryChecker createForRecordedKeys() {
+        var checker = new HistoryChecker();
+        checker.addRanking(
+                RankingModel.DEFAULT_NAME,
+                RankingModel.DEFAULT,
+                Long.MIN_VALUE,
+                new RankingChecker(checker.recordedEvents, 1));
+        return checker;
     }
 
-    /** Creates a checker for batches that are passed to {@link #recordBatch(SavedBatch, long, long)} without keys. */
-    public HistoryChecker(RankingChecker rankingChecker) {
-        this.rankingChecker = rankingChecker;
+    /** Starts to check the ranking {@code name}, in place of an earlier one of that name. */
+    public synchronized void addRanking(String name, RankingModel model, long timeMs, RankingChecker rankingChecker) {
+        deleteRanking(name, timeMs);
+        rankings.add(new RankingHistory(name, model, timeMs, rankingChecker, batches, violations));
+    }
+
+    /** Records that the ranking {@code name} need not count further events. */
+    public synchronized void deleteRanking(String name, long timeMs) {
+        findRanking(name).ifPresent(ranking -> ranking.markDeleted(timeMs));
+    }
+
+    private Optional<RankingHistory> findRanking(String name) {
+        return rankings.stream()
+                .filter(ranking -> ranking.name.equals(name) && !ranking.isDeleted())
+                .findFirst();
     }
 
     /** Records a batch and its valid keys. A batch may be recorded again for each duplicate acknowledgement. */
@@ -71,19 +80,9 @@ public final class HistoryChecker {
         return durability.addBatch(batch, eventCount);
     }
 
-    /** Records an answer of {@code /v1/topk} or its stream, and returns whether its version is new to the checker. */
-    public synchronized boolean recordRead(Read read) {
-        staleSiteReported.checkRead(read);
-        answerDelay.addRead(read);
-        if (!monotonicVersion.checkRead(read)) {
-            return false;
-        }
-        staleSiteReported.checkStatus(read.answer());
-        uncheckedReads.add(read);
-        if (latestAnswer == null || read.answer().version() > latestAnswer.version()) {
-            latestAnswer = read.answer();
-        }
-        return true;
+    /** Records an answer of a ranking or its stream, and returns whether the ranking is checked and the version new. */
+    public synchronized boolean recordRead(String rankingName, Read read) {
+        return findRanking(rankingName).map(ranking -> ranking.addRead(read)).orElse(false);
     }
 
     /** Records an answer of {@code /v1/topk/reachable}, whose ranking is compared with the recorded keys. */
@@ -102,14 +101,22 @@ public final class HistoryChecker {
         return violations.toList();
     }
 
-    /** Returns whether the newest recorded version counts every acknowledged event. */
+    /** Returns whether the newest version of each ranking counts every acknowledged event. */
     public synchronized boolean isEveryBatchCounted() {
-        return latestAnswer != null && durability.isComplete(latestAnswer);
+        return rankings.stream().allMatch(RankingHistory::isEveryBatchCounted);
     }
 
     /** Checks the delay of the batches acknowledged in {@code [fromMs, toMs)}, an interval that no fault affected. */
     public synchronized void checkDelay(long fromMs, long toMs, long maxDelayMs) {
-        answerDelay.check(fromMs, toMs, maxDelayMs, violations);
+        for (RankingHistory ranking : rankings) {
+            long delayMs = ranking.getDelayStatistics(fromMs, toMs).maxMs();
+            if (delayMs > maxDelayMs) {
+                ranking.violations.add(
+                        Promise.P4,
+                        "no answer counted an event for " + delayMs + " ms after its acknowledgement; the limit is "
+                                + maxDelayMs + " ms");
+            }
+        }
     }
 
     /** Checks the totals of an interval in which the ranking was stable. */
@@ -117,14 +124,23 @@ public final class HistoryChecker {
         MessageBudget.check(messageCount, eventCount, violations);
     }
 
-    /** Returns the delay of the batches acknowledged in {@code [fromMs, toMs)}. */
+    /** Returns the delay of the batches acknowledged in {@code [fromMs, toMs)}, over all rankings. */
     public synchronized DelayStatistics getDelayStatistics(long fromMs, long toMs) {
-        return answerDelay.getStatistics(fromMs, toMs);
+        return DelayStatistics.merge(rankings.stream()
+                .map(ranking -> ranking.getDelayStatistics(fromMs, toMs))
+                .toList());
+    }
+
+    /** Returns the statistics of each ranking, with the delay of the batches acknowledged from {@code fromMs} on. */
+    public synchronized List<RankingStatistics> getRankingStatistics(long fromMs) {
+        return rankings.stream()
+                .map(ranking -> ranking.createStatistics(fromMs))
+                .toList();
     }
 
     /** Returns the number of versions that have been compared with the oracle. */
     public synchronized long getCheckedVersionCount() {
-        return checkedVersionCount;
+        return rankings.stream().mapToLong(RankingHistory::getCheckedCount).sum();
     }
 
     /**
@@ -139,21 +155,18 @@ public final class HistoryChecker {
     public List<Violation> finish(boolean mayEndBlocked) {
         checkPendingAnswers(Long.MAX_VALUE, /* isFinal= */ true);
         synchronized (this) {
-            if (latestAnswer == null) {
-                violations.add(Promise.P1, "no reader received an answer");
-            } else if (!mayEndBlocked || latestAnswer.status() != TopK.Status.BLOCKED) {
-                durability.checkFinalAnswer(latestAnswer);
-            }
+            rankings.forEach(ranking -> ranking.checkFinalAnswer(mayEndBlocked));
         }
         return violations.toList();
     }
 
     private void checkPendingAnswers(long beforeMs, boolean isFinal) {
         synchronized (rankingLock) {
-            TopK answer;
-            while ((answer = pollAnswer(beforeMs, isFinal)) != null) {
-                violations.addAll(rankingChecker.check(answer));
-                countCheckedVersion();
+            for (RankingHistory ranking : rankings) {
+                TopK answer;
+                while ((answer = pollAnswer(ranking, beforeMs, isFinal)) != null) {
+                    ranking.violations.addAll(ranking.rankingChecker.check(answer));
+                }
             }
             for (TopK reachableAnswer : pollReachableAnswers(isFinal)) {
                 violations.addAll(reachableRankingChecker.check(reachableAnswer));
@@ -161,16 +174,8 @@ public final class HistoryChecker {
         }
     }
 
-    private synchronized @Nullable TopK pollAnswer(long beforeMs, boolean isFinal) {
-        Read read = uncheckedReads.peek();
-        if (read == null
-                || read.completedAtMs() >= beforeMs
-                || (!isFinal && !rankingChecker.isCheckable(read.answer()))) {
-            return null;
-        }
-        uncheckedReads.remove();
-        durability.checkBatchBoundaries(read.answer());
-        return read.answer();
+    private synchronized @Nullable TopK pollAnswer(RankingHistory ranking, long beforeMs, boolean isFinal) {
+        return ranking.pollAnswer(beforeMs, isFinal);
     }
 
     private synchronized List<TopK> pollReachableAnswers(boolean isFinal) {
@@ -178,9 +183,5 @@ public final class HistoryChecker {
         uncheckedReachableAnswers.removeIf(
                 answer -> (isFinal || reachableRankingChecker.isCheckable(answer)) && answers.add(answer));
         return answers;
-    }
-
-    private synchronized void countCheckedVersion() {
-        checkedVersionCount++;
     }
 }

@@ -30,11 +30,12 @@ public final class Oracle {
             .reversed()
             .thenComparing(entry -> entry.key().getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
-    private record Range(LogId log, long from, long to) {}
+    /** Events to add, or to remove if {@code to < from}. */
+    private record Change(LogId log, long from, long to) {}
 
     private final EventSource events;
     private final List<CountShard> shards;
-    private Map<LogId, Long> watermarks = Map.of();
+    private Map<LogId, EventRange> ranges = Map.of();
     private long threshold = 1;
 
     /** @param threadCount the parallelism of counting; each thread takes 8 bytes for each key */
@@ -44,11 +45,18 @@ public final class Oracle {
     }
 
     /** Returns the first {@code k} keys by descending count and then by ascending unsigned UTF-8 bytes. */
-    public List<KeyCount> computeRanking(Map<LogId, Long> newWatermarks, int k) {
-        moveWatermarks(newWatermarks);
+    public List<KeyCount> computeRanking(Map<LogId, Long> watermarks, int k) {
+        Map<LogId, EventRange> prefixes = new HashMap<>();
+        watermarks.forEach((log, watermark) -> prefixes.put(log, new EventRange(0, watermark)));
+        return rankRanges(prefixes, k);
+    }
+
+    /** As {@link #computeRanking}, over one range of each log. */
+    public List<KeyCount> rankRanges(Map<LogId, EventRange> newRanges, int k) {
+        moveRanges(newRanges);
         List<KeyCount> ranking = rankCandidates(k);
         if (threshold > 1 && getKthCount(ranking, k) <= shards.size() * (threshold - 1)) {
-            setThreshold(1); // Counts fell, because a watermark moved back or a log was reset.
+            setThreshold(1); // Counts fell, because a window moved or a log was reset.
             ranking = rankCandidates(k);
         }
         // Half of the largest valid threshold, so that slightly older watermarks need no scan.
@@ -56,7 +64,10 @@ public final class Oracle {
         if (newThreshold > threshold) {
             setThreshold(newThreshold);
         }
-        return ranking;
+        long minCount = Math.max(1, getKthCount(ranking, k));
+        List<KeyCount> candidates = new ArrayList<>(ranking);
+        ranges.forEach((log, range) -> candidates.addAll(events.findSingleUseKeys(log, range, minCount)));
+        return candidates.stream().sorted(RANKING_ORDER).limit(k).toList();
     }
 
     private static long getKthCount(List<KeyCount> ranking, int k) {
@@ -68,27 +79,31 @@ public final class Oracle {
         shards.parallelStream().forEach(shard -> shard.setThreshold(newThreshold));
     }
 
-    private void moveWatermarks(Map<LogId, Long> newWatermarks) {
-        Map<LogId, Long> targets = new HashMap<>(newWatermarks);
-        watermarks.keySet().forEach(log -> targets.putIfAbsent(log, 0L));
-        // Longest first, so that the threads finish together.
-        List<Range> ranges = targets.entrySet().stream()
-                .map(target ->
-                        new Range(target.getKey(), watermarks.getOrDefault(target.getKey(), 0L), target.getValue()))
-                .filter(range -> range.from() != range.to())
-                .sorted(Comparator.comparingLong(range -> -Math.abs(range.to() - range.from())))
+    private void moveRanges(Map<LogId, EventRange> newRanges) {
+        Map<LogId, EventRange> targets = new HashMap<>(newRanges);
+        ranges.forEach((log, range) -> targets.putIfAbsent(log, new EventRange(range.end(), range.end())));
+        // One thread reads a log. The longest go first, so that the threads finish together.
+        List<List<Change>> tasks = targets.entrySet().stream()
+                .map(target -> listChanges(target.getKey(), target.getValue()))
+                .sorted(Comparator.comparingLong(changes -> -changes.stream()
+                        .mapToLong(change -> Math.abs(change.to() - change.from()))
+                        .sum()))
                 .toList();
         int keyIdLimit = events.getKeyIdLimit();
-        AtomicInteger nextRangeIndex = new AtomicInteger();
+        AtomicInteger nextTaskIndex = new AtomicInteger();
         shards.parallelStream().forEach(shard -> {
             shard.ensureCapacity(keyIdLimit);
             int index;
-            while ((index = nextRangeIndex.getAndIncrement()) < ranges.size()) {
-                Range range = ranges.get(index);
-                shard.applyEvents(events, range.log(), range.from(), range.to());
+            while ((index = nextTaskIndex.getAndIncrement()) < tasks.size()) {
+                tasks.get(index).forEach(change -> shard.applyEvents(events, change.log(), change.from(), change.to()));
             }
         });
-        watermarks = new HashMap<>(newWatermarks);
+        ranges = new HashMap<>(newRanges);
+    }
+
+    private List<Change> listChanges(LogId log, EventRange target) {
+        EventRange current = ranges.getOrDefault(log, new EventRange(target.start(), target.start()));
+        return List.of(new Change(log, current.end(), target.end()), new Change(log, target.start(), current.start()));
     }
 
     private List<KeyCount> rankCandidates(int k) {

@@ -1,14 +1,17 @@
 package io.edgetopk.workload.check;
 
 import io.edgetopk.client.api.TopK;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Compares answers with the oracle. It is fastest on increasing versions. Not thread-safe. */
 public final class RankingChecker {
     private final EventSource events;
     private final Oracle oracle;
+    private final AtomicLong skippedCount = new AtomicLong();
 
     public RankingChecker(EventSource events, int threadCount) {
         this.events = events;
@@ -32,11 +35,25 @@ public final class RankingChecker {
                             + unknown.get().getValue()
                             + ", but acknowledged batches account for only " + events.getKnownEventCount(log)
                             + " events");
-        } else {
-            List<Oracle.KeyCount> expected = oracle.computeRanking(LogId.getWatermarks(answer), answer.k());
-            AnswerRules.checkRanking(answer, expected).ifPresent(violations::add);
+            return violations.toList();
         }
+        Map<LogId, EventRange> ranges = new HashMap<>();
+        for (TopK.Site site : answer.sites()) {
+            Optional<EventRange> range = events.findRange(site);
+            if (range.isEmpty()) {
+                skippedCount.incrementAndGet();
+                return List.of();
+            } else if (!answer.excludedSites().contains(site.id())) {
+                ranges.put(LogId.of(site), range.get());
+            }
+        }
+        AnswerRules.checkRanking(answer, oracle.rankRanges(ranges, answer.k())).ifPresent(violations::add);
         return violations.toList();
+    }
+
+    /** Returns the number of answers that were not compared, because their window holds events of unknown time. */
+    long getSkippedCount() {
+        return skippedCount.get();
     }
 
     private Optional<Map.Entry<LogId, Long>> findUnknownEvents(TopK answer) {

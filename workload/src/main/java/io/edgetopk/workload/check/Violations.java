@@ -7,11 +7,31 @@ import java.util.List;
 public final class Violations {
     private static final int MAX_KEPT_PER_PROMISE = 10;
 
-    private final List<Violation> kept = new ArrayList<>();
+    private final List<Violation> kept;
+    private final String prefix;
 
-    public synchronized void add(Promise promise, String message) {
-        if (kept.stream().filter(violation -> violation.promise() == promise).count() < MAX_KEPT_PER_PROMISE) {
-            kept.add(new Violation(promise, message));
+    public Violations() {
+        this(new ArrayList<>(), "");
+    }
+
+    private Violations(List<Violation> kept, String prefix) {
+        this.kept = kept;
+        this.prefix = prefix;
+    }
+
+    /** Returns a view that adds to this collection, with {@code newPrefix} before each message. */
+    Violations withPrefix(String newPrefix) {
+        return new Violations(kept, newPrefix);
+    }
+
+    public void add(Promise promise, String message) {
+        synchronized (kept) {
+            if (kept.stream()
+                            .filter(violation -> violation.promise() == promise)
+                            .count()
+                    < MAX_KEPT_PER_PROMISE) {
+                kept.add(new Violation(promise, prefix + message));
+            }
         }
     }
 
@@ -23,7 +43,9 @@ public final class Violations {
         violations.forEach(this::add);
     }
 
-    public synchronized List<Violation> toList() {
-        return List.copyOf(kept);
+    public List<Violation> toList() {
+        synchronized (kept) {
+            return List.copyOf(kept);
+        }
     }
 }

@@ -4,7 +4,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a history is judged and summarized.
+ * How a history is checked and summarized.
  *
  * @param warmup the time from the first acknowledgement that the summary, {@code maxDelay} and P5 leave out
  * @param maxDelay the limit of the delay from acknowledgement to answer; null if the delay is only measured, as it must

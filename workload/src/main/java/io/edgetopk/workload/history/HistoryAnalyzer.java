@@ -2,10 +2,12 @@ package io.edgetopk.workload.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.check.HistoryChecker;
 import io.edgetopk.workload.check.LogId;
 import io.edgetopk.workload.check.RankingChecker;
+import io.edgetopk.workload.check.RankingModel;
 import io.edgetopk.workload.check.Read;
 import io.edgetopk.workload.check.ReplayedEvents;
 import io.edgetopk.workload.check.SavedBatch;
@@ -13,7 +15,10 @@ import io.edgetopk.workload.check.Violation;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Turns the entries of a run, live or from files, into a {@link LoadReport}. Thread-safe. */
@@ -29,14 +34,16 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
     private final RunDescription run;
     private final AnalysisSettings settings;
     private final ReplayedEvents events;
-    private final RankingChecker rankingChecker;
-    private final HistoryChecker checker;
+    private final int threadCount;
+    private final HistoryChecker checker = new HistoryChecker();
+    private final Map<String, RankingSpec> definitions = new HashMap<>();
+    private final List<String> uncheckedRankings = new ArrayList<>();
 
     /** The number of events that each site's log is known to hold. */
     private final long[] savedEventCounts;
 
-    private final FigureAccumulator summary = new FigureAccumulator();
-    private final List<FigureAccumulator> intervals = new ArrayList<>();
+    private final StatisticsAccumulator summary = new StatisticsAccumulator();
+    private final List<StatisticsAccumulator> intervals = new ArrayList<>();
     private final List<String> errors = new ArrayList<>();
     private long firstAckMs = NO_TIME;
     private long lastAckMs = NO_TIME;
@@ -46,21 +53,25 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
         this.run = run;
         this.settings = settings;
         events = new ReplayedEvents(run.createWorkload(), run.logs());
-        rankingChecker = new RankingChecker(events, threadCount);
-        checker = new HistoryChecker(rankingChecker);
+        this.threadCount = threadCount;
         savedEventCounts = new long[run.logs().size()];
     }
 
     /** Returns whether {@code answer} is right if each site holds a prefix of its stream. Call it before any entry. */
-    public boolean isExplainedByWorkload(TopK answer) {
-        LogId.getWatermarks(answer).forEach(events::extendLog);
-        return rankingChecker.check(answer).isEmpty();
+    public boolean isExplainedByWorkload(RankingSpec spec, TopK answer, long nowMs) {
+        LogId.getWatermarks(answer).forEach((log, watermark) -> events.extendLog(log, watermark, nowMs));
+        return RankingModel.parseSpec(spec).stream()
+                .allMatch(model -> new RankingChecker(events.withRanking(model), threadCount)
+                        .check(answer)
+                        .isEmpty());
     }
 
     @Override
     public synchronized void accept(HistoryEntry entry) {
         if (entry instanceof HistoryEntry.LogExtent extent) {
-            events.extendLog(run.logs().get(extent.site()), extent.eventCount());
+            long latestTimeMs =
+                    extent.isCertain() ? extent.timeMs() + settings.clockSkew().toMillis() : Long.MAX_VALUE;
+            events.extendLog(run.logs().get(extent.site()), extent.eventCount(), latestTimeMs);
             if (extent.isCertain()) {
                 savedEventCounts[extent.site()] = Math.max(savedEventCounts[extent.site()], extent.eventCount());
             }
@@ -68,10 +79,12 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
             addAcknowledgement(ack);
         } else if (entry instanceof HistoryEntry.Answer answer) {
             addAnswer(answer);
+        } else if (entry instanceof HistoryEntry.Definition definition) {
+            updateDefinition(definition);
         } else if (entry instanceof HistoryEntry.Failure failure) {
             errors.add(failure.message());
         } else {
-            accumulateFigures(entry);
+            accumulateStatistics(entry);
         }
     }
 
@@ -80,29 +93,50 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
         SavedBatch batch = new SavedBatch(log, ack.first(), ack.watermark(), ack.timeMs());
         if (checker.recordBatch(batch, savedEventCounts[ack.site()], ack.eventCount())) {
             savedEventCounts[ack.site()] = ack.watermark();
-            events.extendLog(log, ack.watermark());
+            events.addBatch(batch, ack.eventTimeMs());
         }
         firstAckMs = firstAckMs == NO_TIME ? ack.timeMs() : firstAckMs;
         lastAckMs = Math.max(lastAckMs, ack.timeMs());
-        accumulateFigures(ack);
+        accumulateStatistics(ack);
+    }
+
+    /** Several processes may record the same definition. */
+    private void updateDefinition(HistoryEntry.Definition entry) {
+        RankingSpec spec = entry.spec();
+        RankingSpec previous = spec == null ? definitions.remove(entry.name()) : definitions.put(entry.name(), spec);
+        if (Objects.equals(spec, previous)) {
+            return;
+        }
+        checker.deleteRanking(entry.name(), entry.timeMs());
+        if (spec != null) {
+            RankingModel.parseSpec(spec)
+                    .ifPresentOrElse(
+                            model -> checker.addRanking(
+                                    entry.name(),
+                                    model,
+                                    entry.timeMs(),
+                                    new RankingChecker(events.withRanking(model), threadCount)),
+                            () -> uncheckedRankings.add(entry.name()));
+        }
     }
 
     private void addAnswer(HistoryEntry.Answer entry) {
         long startedAtMs = entry.startedAtMs() - settings.clockSkew().toMillis();
         if (checker.recordRead(
+                entry.ranking(),
                 new Read(entry.readerId(), startedAtMs, entry.timeMs(), requireNonNull(entry.answer())))) {
-            accumulateFigures(entry);
+            accumulateStatistics(entry);
         }
     }
 
-    private void accumulateFigures(HistoryEntry entry) {
+    private void accumulateStatistics(HistoryEntry entry) {
         if (firstAckMs == NO_TIME) {
             return;
         }
         long elapsedMs = Math.max(0, entry.timeMs() - firstAckMs);
         int index = Math.toIntExact(elapsedMs / settings.reportInterval().toMillis());
         while (intervals.size() <= index) {
-            intervals.add(new FigureAccumulator());
+            intervals.add(new StatisticsAccumulator());
         }
         intervals.get(index).addEntry(entry);
         if (elapsedMs >= settings.warmup().toMillis()) {
@@ -123,10 +157,10 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
         return checker.getCheckedVersionCount();
     }
 
-    /** Returns the figures so far, without the warm-up. */
-    public synchronized Figures getSummary() {
+    /** Returns the statistics so far, without the warm-up. */
+    public synchronized IntervalStatistics getSummary() {
         long warmupMs = settings.warmup().toMillis();
-        return summary.createFigures(
+        return summary.createStatistics(
                 warmupMs,
                 Math.max(0, lastAckMs - firstAckMs - warmupMs),
                 checker.getDelayStatistics(firstAckMs + warmupMs, Long.MAX_VALUE));
@@ -134,8 +168,8 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
 
     /** Call this after the last entry. */
     public synchronized LoadReport finish() {
-        Figures figures = getSummary();
-        if (figures.eventCount() == 0) {
+        IntervalStatistics statistics = getSummary();
+        if (statistics.eventCount() == 0) {
             errors.add("no event was acknowledged after the warm-up");
         }
         Duration maxDelay = settings.maxDelay();
@@ -143,38 +177,43 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
             checker.checkDelay(firstAckMs + settings.warmup().toMillis(), Long.MAX_VALUE, maxDelay.toMillis());
         }
         if (run.workload().kind().hasStableRanking()
-                && figures.eventsPerSecond()
+                && statistics.eventsPerSecond()
                         >= MIN_RATE_FOR_MESSAGE_BOUND * run.logs().size()) {
-            checker.checkMessageCount(figures.wanMessageCount(), figures.eventCount());
+            checker.checkMessageCount(statistics.wanMessageCount(), statistics.eventCount());
         }
         // An exact ranking of flat traffic needs nearly every count, which can exceed the links and the state limit.
         List<Violation> violations =
                 checker.finish(/* mayEndBlocked= */ run.workload().kind() == WorkloadKind.FLAT);
+        if (checker.getCheckedVersionCount() == 0) {
+            errors.add("no version of any ranking could be checked");
+        }
         return new LoadReport(
                 run.workload(),
                 run.logs().size(),
                 run.k(),
                 checker.getCheckedVersionCount(),
+                checker.getRankingStatistics(firstAckMs + settings.warmup().toMillis()),
+                List.copyOf(uncheckedRankings),
                 violations,
                 List.copyOf(errors),
-                figures,
-                createIntervalFigures());
+                statistics,
+                createIntervalStatistics());
     }
 
-    private List<Figures> createIntervalFigures() {
+    private List<IntervalStatistics> createIntervalStatistics() {
         long intervalMs = settings.reportInterval().toMillis();
         long runMs = lastAckMs - firstAckMs;
-        List<Figures> figures = new ArrayList<>();
+        List<IntervalStatistics> statistics = new ArrayList<>();
         // A remainder of less than half a second is too short for rates.
         for (long startMs = 0; startMs + 500 < runMs; startMs += intervalMs) {
             long fromMs = firstAckMs + startMs;
-            figures.add(intervals
-                    .get(figures.size())
-                    .createFigures(
+            statistics.add(intervals
+                    .get(statistics.size())
+                    .createStatistics(
                             startMs,
                             Math.min(intervalMs, runMs - startMs),
                             checker.getDelayStatistics(fromMs, fromMs + intervalMs)));
         }
-        return figures;
+        return statistics;
     }
 }

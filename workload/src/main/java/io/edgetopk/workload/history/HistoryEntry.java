@@ -2,6 +2,7 @@ package io.edgetopk.workload.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.client.api.TopK;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = HistoryEntry.LogExtent.class, name = "extent"),
     @JsonSubTypes.Type(value = HistoryEntry.Acknowledgement.class, name = "ack"),
     @JsonSubTypes.Type(value = HistoryEntry.Answer.class, name = "answer"),
+    @JsonSubTypes.Type(value = HistoryEntry.Definition.class, name = "definition"),
     @JsonSubTypes.Type(value = HistoryEntry.WanTraffic.class, name = "wan"),
     @JsonSubTypes.Type(value = HistoryEntry.IpTraffic.class, name = "ip"),
     @JsonSubTypes.Type(value = HistoryEntry.Failure.class, name = "failure")
@@ -29,8 +31,10 @@ public sealed interface HistoryEntry {
      * The site put the next {@code eventCount} events of its stream at the positions {@code first..watermark}.
      *
      * @param latencyUs the time since the first attempt to send the batch
+     * @param eventTimeMs the time by which windows count the events
      */
-    record Acknowledgement(long timeMs, int site, long first, long watermark, int eventCount, long latencyUs)
+    record Acknowledgement(
+            long timeMs, int site, long first, long watermark, int eventCount, long latencyUs, long eventTimeMs)
             implements HistoryEntry {}
 
     /**
@@ -40,10 +44,14 @@ public sealed interface HistoryEntry {
      */
     record Answer(
             long timeMs,
+            String ranking,
             String readerId,
             long startedAtMs,
             long version,
             @Nullable TopK answer) implements HistoryEntry {}
+
+    /** The cluster has the ranking {@code name} from now on, or no longer has it if {@code spec} is null. */
+    record Definition(long timeMs, String name, @Nullable RankingSpec spec) implements HistoryEntry {}
 
     /**
      * One site's traffic with the coordinators in the last {@code durationMs}, in both directions, with TLS.

@@ -18,25 +18,25 @@ public final class Feeders {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private final List<SiteFeeder> feeders = new ArrayList<>();
-    private final ClusterSurvey survey;
+    private final InitialClusterState initialState;
     private final long batchIntervalMs;
 
-    public Feeders(LoadSettings settings, ClusterSurvey survey, Consumer<HistoryEntry> history) throws IOException {
-        this.survey = survey;
+    public Feeders(LoadSettings settings, InitialClusterState initialState, Consumer<HistoryEntry> history)
+            throws IOException {
+        this.initialState = initialState;
         batchIntervalMs = settings.batchInterval().toMillis();
-        Workload workload = survey.run().createWorkload();
+        Workload workload = initialState.run().createWorkload();
         ClientOptions.Builder builder = settings.siteClients()
                 .createBuilder()
                 .requestTimeout(REQUEST_TIMEOUT)
                 .retryTimeout(ClientOptions.UNLIMITED);
         ClientOptions options = builder.build();
-        for (ClusterSurvey.Site site : survey.sites()) {
+        for (InitialClusterState.Site site : initialState.sites()) {
             if (!feeders.isEmpty() && feeders.size() % SITES_PER_HTTP_CLIENT == 0) {
                 options = builder.build();
             }
             SiteClient client = new SiteClient(site.url(), options);
-            feeders.add(
-                    new SiteFeeder(site, client, workload.openStream(site.index()), workload.getKeyFormat(), history));
+            feeders.add(new SiteFeeder(site, client, workload, history));
         }
     }
 
@@ -52,7 +52,7 @@ public final class Feeders {
             SiteFeeder feeder = feeders.get(index);
             long firstBatchMs = startMs + batchIntervalMs * index / feeders.size();
             workers.startTask(
-                    "feeder of " + survey.sites().get(index).status().site(),
+                    "feeder of " + initialState.sites().get(index).status().site(),
                     () -> feeder.feedSite(workers, originMs, firstBatchMs, batchIntervalMs));
         }
     }

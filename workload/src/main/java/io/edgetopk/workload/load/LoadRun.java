@@ -4,16 +4,17 @@ import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.check.LogId;
 import io.edgetopk.workload.check.Violation;
 import io.edgetopk.workload.history.AnalysisSettings;
-import io.edgetopk.workload.history.Figures;
 import io.edgetopk.workload.history.HistoryAnalyzer;
 import io.edgetopk.workload.history.HistoryEntry;
+import io.edgetopk.workload.history.IntervalStatistics;
 import io.edgetopk.workload.history.LoadReport;
 import io.edgetopk.workload.history.RunDescription;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,17 +34,19 @@ public final class LoadRun implements AutoCloseable {
     private final HistoryAnalyzer analyzer;
     private final Workers feederWorkers;
     private final Workers readerWorkers;
-    private final AtomicReference<TopK> latestAnswer;
+    private final String mainRanking;
+    private final Map<String, TopK> latestAnswers = new ConcurrentHashMap<>();
     private final long startMs = RunClock.getTimeMs();
     private volatile List<Violation> violations = List.of();
 
-    private LoadRun(LoadSettings settings, HistoryAnalyzer analyzer, ClusterSurvey survey) {
+    private LoadRun(LoadSettings settings, HistoryAnalyzer analyzer, InitialClusterState initialState) {
         this.settings = settings;
-        description = survey.run();
+        description = initialState.run();
         this.analyzer = analyzer;
         feederWorkers = new Workers(analyzer);
         readerWorkers = new Workers(analyzer);
-        latestAnswer = new AtomicReference<>(survey.answer());
+        mainRanking = initialState.ranking();
+        latestAnswers.put(mainRanking, initialState.answer());
     }
 
     /**
@@ -53,15 +56,16 @@ public final class LoadRun implements AutoCloseable {
      */
     public static LoadRun start(LoadSettings settings, AnalysisSettings analysis)
             throws IOException, InterruptedException {
-        ClusterSurvey survey = ClusterSurvey.fetch(settings, 1);
-        long eventsPerSecond =
-                (long) settings.workload().eventsPerSecond() * survey.sites().size();
+        InitialClusterState initialState = InitialClusterState.fetch(settings, 1);
+        long eventsPerSecond = (long) settings.workload().eventsPerSecond()
+                * initialState.sites().size();
         int threadCount = (int) Math.min(
                 Runtime.getRuntime().availableProcessors(), 1 + eventsPerSecond / EVENTS_PER_SECOND_PER_ORACLE_THREAD);
-        HistoryAnalyzer analyzer = new HistoryAnalyzer(survey.run(), analysis, threadCount);
-        checkExistingEvents(survey.answer(), analyzer);
-        Feeders feeders = new Feeders(settings, survey, analyzer);
-        LoadRun run = new LoadRun(settings, analyzer, survey);
+        HistoryAnalyzer analyzer = new HistoryAnalyzer(initialState.run(), analysis, threadCount);
+        checkExistingEvents(initialState, analyzer);
+        analyzer.accept(new HistoryEntry.Definition(RunClock.getTimeMs(), initialState.ranking(), initialState.spec()));
+        Feeders feeders = new Feeders(settings, initialState, analyzer);
+        LoadRun run = new LoadRun(settings, analyzer, initialState);
         AnswerReaders.startReading(
                 run.readerWorkers, settings.coordinatorUrls(), settings.coordinatorClients(), run::recordAnswer);
         run.readerWorkers.startTask("oracle", run::checkRankingsUntilStopped);
@@ -69,13 +73,15 @@ public final class LoadRun implements AutoCloseable {
         return run;
     }
 
-    private static void checkExistingEvents(TopK answer, HistoryAnalyzer analyzer) throws IOException {
+    private static void checkExistingEvents(InitialClusterState initialState, HistoryAnalyzer analyzer)
+            throws IOException {
+        TopK answer = initialState.answer();
         long eventCount =
                 answer.sites().stream().mapToLong(TopK.Site::watermark).sum();
         if (eventCount == 0) {
             return;
         }
-        if (!analyzer.isExplainedByWorkload(answer)) {
+        if (!analyzer.isExplainedByWorkload(initialState.spec(), answer, RunClock.getTimeMs())) {
             throw new IOException("the cluster already holds " + eventCount + " events that this workload does not"
                     + " account for, so its answers cannot be checked; use an empty cluster, or the workload options"
                     + " of the run that sent them");
@@ -85,10 +91,11 @@ public final class LoadRun implements AutoCloseable {
 
     private void recordAnswer(HistoryEntry entry) {
         analyzer.accept(entry);
-        if (entry instanceof HistoryEntry.Answer read) {
-            TopK answer = read.answer();
-            latestAnswer.updateAndGet(
-                    latest -> answer != null && answer.version() > latest.version() ? answer : latest);
+        if (entry instanceof HistoryEntry.Answer read && read.answer() != null) {
+            latestAnswers.merge(
+                    read.ranking(),
+                    read.answer(),
+                    (latest, answer) -> answer.version() > latest.version() ? answer : latest);
         }
     }
 
@@ -116,9 +123,13 @@ public final class LoadRun implements AutoCloseable {
         return description.createWorkload().openStream(siteIndex).readKeys(position, eventCount);
     }
 
-    /** Returns the highest version that a reader has received. */
+    /** Returns the highest version that a reader has received of {@code default}, or of the ranking in its place. */
     public TopK getLatestAnswer() {
-        return Objects.requireNonNull(latestAnswer.get());
+        return findLatestAnswer(mainRanking).orElseThrow();
+    }
+
+    public Optional<TopK> findLatestAnswer(String ranking) {
+        return Optional.ofNullable(latestAnswers.get(ranking));
     }
 
     /** Returns the violations found so far. */
@@ -130,8 +141,8 @@ public final class LoadRun implements AutoCloseable {
         return analyzer.getCheckedVersionCount();
     }
 
-    /** Returns the figures so far. It takes time in proportion to the number of batches. */
-    public Figures getSummary() {
+    /** Returns the statistics so far. It takes time in proportion to the number of batches. */
+    public IntervalStatistics getSummary() {
         return analyzer.getSummary();
     }
 
@@ -140,10 +151,15 @@ public final class LoadRun implements AutoCloseable {
         return feederWorkers.hasFailed() || readerWorkers.hasFailed();
     }
 
+    /** Lets the sites go idle, while the answers are still read and checked. */
+    public void stopFeeding() throws InterruptedException {
+        feederWorkers.stopTasks(settings.recoveryTimeout());
+    }
+
     /** Stops feeding, waits for an answer that counts every acknowledged event, and completes the checks. */
     public LoadReport finish() throws InterruptedException {
         long deadlineMs = RunClock.getTimeMs() + settings.recoveryTimeout().toMillis();
-        feederWorkers.stopTasks(settings.recoveryTimeout());
+        stopFeeding();
         while (!analyzer.isEveryBatchCounted() && RunClock.getTimeMs() < deadlineMs) {
             Thread.sleep(POLL_INTERVAL_MS);
         }

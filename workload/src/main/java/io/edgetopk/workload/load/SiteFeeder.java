@@ -4,10 +4,10 @@ import io.edgetopk.client.SiteClient;
 import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.workload.history.HistoryEntry;
-import io.edgetopk.workload.stream.KeyFormat;
 import io.edgetopk.workload.stream.SiteStream;
+import io.edgetopk.workload.stream.Workload;
 import java.io.IOException;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,30 +20,23 @@ final class SiteFeeder {
     private static final int MAX_BODY_BYTES = 4 << 20;
     private static final long WAN_SAMPLE_INTERVAL_MS = 1000;
 
-    private final ClusterSurvey.Site site;
+    private final InitialClusterState.Site site;
     private final SiteClient client;
     private final SiteStream stream;
-    private final KeyFormat keyFormat;
+    private final BodyEncoder encoder;
     private final Consumer<HistoryEntry> history;
     private final String producerId = "load-" + UUID.randomUUID();
     private long sequence;
     private long position;
-    private int[] keyIds = new int[0];
-    private byte[] buffer = new byte[0];
     private WanCounters wanCounters;
     private long wanSampleMs;
     private long eventBytesSinceSample;
 
-    SiteFeeder(
-            ClusterSurvey.Site site,
-            SiteClient client,
-            SiteStream stream,
-            KeyFormat keyFormat,
-            Consumer<HistoryEntry> history) {
+    SiteFeeder(InitialClusterState.Site site, SiteClient client, Workload workload, Consumer<HistoryEntry> history) {
         this.site = site;
         this.client = client;
-        this.stream = stream;
-        this.keyFormat = keyFormat;
+        stream = workload.openStream(site.index());
+        encoder = new BodyEncoder(workload, site.index(), stream);
         this.history = history;
         position = site.status().watermark();
         wanCounters = site.status().wan();
@@ -63,7 +56,7 @@ final class SiteFeeder {
         }
         wanCounters = client.getStatus().wan();
         wanSampleMs = RunClock.getTimeMs();
-        int maxEventCount = MAX_BODY_BYTES / keyFormat.getMaxWriteLength();
+        int maxEventCount = MAX_BODY_BYTES / encoder.getMaxLineBytes();
         long nextBatchMs = firstBatchMs;
         while (workers.sleepUntil(nextBatchMs)) {
             long nowMs = RunClock.getTimeMs();
@@ -82,11 +75,19 @@ final class SiteFeeder {
     }
 
     private void sendBatch(Workers workers, int eventCount) throws IOException {
-        byte[] body = encodeEvents(eventCount);
+        long createdAtMs = RunClock.getTimeMs();
+        ByteBuffer body = encoder.encodeEvents(position, eventCount, createdAtMs);
         long startNs = System.nanoTime();
         IngestAck ack;
         try {
-            ack = client.send(producerId, ++sequence, body);
+            ack = client.sendLines(
+                    null,
+                    producerId,
+                    ++sequence,
+                    encoder.getQuery(),
+                    body.array(),
+                    body.arrayOffset(),
+                    body.arrayOffset() + body.limit());
         } catch (IOException e) {
             history.accept(
                     new HistoryEntry.LogExtent(RunClock.getTimeMs(), site.index(), position + eventCount, false));
@@ -96,26 +97,17 @@ final class SiteFeeder {
             throw e;
         }
         long latencyUs = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs);
+        long nowMs = RunClock.getTimeMs();
+        long siteTimeMs =
+                ack.timeMs() > 0 ? ack.timeMs() : nowMs; // A site of release 0.1 gives no time, and has no windows.
+        long eventTimeMs = Math.min(encoder.getLineTimeMs(createdAtMs), siteTimeMs);
         history.accept(new HistoryEntry.Acknowledgement(
-                RunClock.getTimeMs(), site.index(), ack.first(), ack.watermark(), eventCount, latencyUs));
+                nowMs, site.index(), ack.first(), ack.watermark(), eventCount, latencyUs, eventTimeMs));
         position += eventCount;
-        eventBytesSinceSample += body.length;
+        eventBytesSinceSample += body.limit();
         if (ack.watermark() != position) {
             throw new IOException("watermark=" + ack.watermark() + " after " + position + " events were sent");
         }
-    }
-
-    private byte[] encodeEvents(int eventCount) {
-        if (keyIds.length < eventCount) {
-            keyIds = new int[eventCount + eventCount / 4];
-            buffer = new byte[keyIds.length * keyFormat.getMaxWriteLength()];
-        }
-        stream.readKeyIds(position, keyIds, eventCount);
-        int length = 0;
-        for (int index = 0; index < eventCount; index++) {
-            length = keyFormat.writeLine(keyIds[index], buffer, length);
-        }
-        return Arrays.copyOf(buffer, length);
     }
 
     private void sampleWanCounters() throws IOException {

@@ -3,9 +3,9 @@ package io.edgetopk.workload.load;
 import io.edgetopk.workload.history.HistoryEntry;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -21,7 +21,7 @@ public final class Workers {
     }
 
     private final Consumer<HistoryEntry> history;
-    private final List<Thread> threads = new ArrayList<>();
+    private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile boolean isInterrupting;
     private volatile boolean hasFailed;
@@ -35,6 +35,9 @@ public final class Workers {
         thread.setDaemon(true);
         threads.add(thread);
         thread.start();
+        if (isInterrupting) {
+            thread.interrupt(); // Another task started this one while the tasks were being stopped.
+        }
     }
 
     private void runTask(String name, Task task) {

@@ -15,6 +15,7 @@ public final class KeyFormat {
     private static final long[] PREFIXES = Stream.of("/videos/", "/vidéo/", "/images/", "/static/")
             .mapToLong(KeyFormat::toWord)
             .toArray();
+    private static final long SINGLE_USE_PREFIX = toWord("/search/");
     private static final long SUFFIX = toWord(".bin\n...");
     private static final int SUFFIX_LENGTH = 4;
     private static final int FILLER_OFFSET = 2 * Long.BYTES + 1;
@@ -46,7 +47,20 @@ public final class KeyFormat {
         // Multiplication by an odd number is a bijection, so these eight digits make the key unique.
         WORDS.set(buffer, offset + Long.BYTES, toHexDigits(spreadNibbles((keyId ^ idMask) * 0x9e3779b1)));
         buffer[offset + FILLER_OFFSET - 1] = '/';
-        for (int index = offset + FILLER_OFFSET; index < suffixOffset; index += 2 * Long.BYTES) {
+        return writeFiller(bits, buffer, offset + FILLER_OFFSET, suffixOffset);
+    }
+
+    /** As {@link #writeLine}, for a key that differs from all others, and for each {@code serialNumber}. */
+    int writeSingleUseLine(long serialNumber, byte[] buffer, int offset) {
+        WORDS.set(buffer, offset, SINGLE_USE_PREFIX);
+        // The sequence and the first step of the filler are bijections, so its first 16 digits make the key unique.
+        int suffixOffset = offset + Math.max(3 * Long.BYTES, minLength + lengthCount / 2 - SUFFIX_LENGTH);
+        return writeFiller(random.getLong(serialNumber), buffer, offset + Long.BYTES, suffixOffset);
+    }
+
+    private static int writeFiller(long seed, byte[] buffer, int offset, int suffixOffset) {
+        long bits = seed;
+        for (int index = offset; index < suffixOffset; index += 2 * Long.BYTES) {
             bits = (bits ^ (bits >>> 29)) * 0xbf58476d1ce4e5b9L;
             WORDS.set(buffer, index, toHexDigits(bits & LOW_NIBBLES));
             WORDS.set(buffer, index + Long.BYTES, toHexDigits((bits >>> 4) & LOW_NIBBLES));

@@ -1,5 +1,6 @@
 package io.edgetopk.workload.stream;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,12 +12,17 @@ import java.util.List;
  * their counts differ, so they stay within a few counts of each other whichever watermarks the sites report.
  */
 public final class SiteStream {
+    /** Stands for the key of an event that no other event shares. */
+    public static final int SINGLE_USE = -1;
+
     private static final int MS_PER_SECOND = 1000;
 
     private final Workload workload;
     private final SiteSchedule schedule;
-    private final RandomSequence draws;
+    private final RandomSequence keySamples;
     private final RandomSequence burstRotations;
+    private final RandomSequence contentSamples;
+    private final int siteIndex;
     private final double[] weights;
     private AliasTable table;
     private int tableDriftStepCount;
@@ -24,8 +30,10 @@ public final class SiteStream {
     SiteStream(Workload workload, int siteIndex, RandomSequence random) {
         this.workload = workload;
         schedule = new SiteSchedule(workload, siteIndex, random.derive("load noise"));
-        draws = random.derive("draw");
+        keySamples = random.derive("draw");
         burstRotations = random.derive("burst rotation");
+        contentSamples = random.derive("new content");
+        this.siteIndex = siteIndex;
         weights = workload.createWeights(siteIndex);
         table = new AliasTable(weights);
     }
@@ -50,10 +58,29 @@ public final class SiteStream {
         int[] keyIds = new int[count];
         readKeyIds(position, keyIds, count);
         List<String> keys = new ArrayList<>(count);
-        for (int keyId : keyIds) {
-            keys.add(workload.getKeyFormat().getKey(keyId));
+        for (int index = 0; index < count; index++) {
+            keys.add(getKey(keyIds[index], position + index));
         }
         return keys;
+    }
+
+    /** Returns the key of the event at {@code position}, whose ID is {@code keyId}. */
+    public String getKey(int keyId, long position) {
+        byte[] buffer = new byte[workload.getKeyFormat().getMaxWriteLength()];
+        return new String(buffer, 0, writeLine(keyId, position, buffer, 0) - 1, StandardCharsets.UTF_8);
+    }
+
+    /** Writes that key and a line feed, as {@link KeyFormat#writeLine} does. */
+    public int writeLine(int keyId, long position, byte[] buffer, int offset) {
+        return keyId == SINGLE_USE
+                ? workload.getKeyFormat()
+                        .writeSingleUseLine(position * workload.getSiteCount() + siteIndex, buffer, offset)
+                : workload.getKeyFormat().writeLine(keyId, buffer, offset);
+    }
+
+    /** Returns the exclusive upper bound of the key IDs of the first {@code eventCount} events. */
+    public int getKeyIdLimit(long eventCount) {
+        return workload.getNewContent().getKeyIdLimit(schedule.findSecond(eventCount));
     }
 
     /** Writes the key IDs of {@code count} events from {@code position} to the start of {@code keyIds}. */
@@ -64,6 +91,9 @@ public final class SiteStream {
             int to = (int) Math.min(count, schedule.getStartPosition(second + 1) - position);
             updateTable(second);
             writeOrdinaryKeys(position, keyIds, from, to);
+            if (!workload.getNewContent().isEmpty()) {
+                overwriteNewContent(second, position, keyIds, from, to);
+            }
             overwriteCrowdKeys(second, position, keyIds, from, to);
             from = to;
         }
@@ -82,19 +112,29 @@ public final class SiteStream {
         int groupSize = workload.getGroupSize();
         if (groupSize == 1) { // Avoids two divisions for each event.
             for (int index = from; index < to; index++) {
-                keyIds[index] = drawRank(basePosition + index);
+                keyIds[index] = sampleRank(basePosition + index);
             }
             return;
         }
         for (int index = from; index < to; index++) {
             long position = basePosition + index;
-            keyIds[index] = drawRank(position / groupSize) * groupSize + (int) (position % groupSize);
+            keyIds[index] = sampleRank(position / groupSize) * groupSize + (int) (position % groupSize);
         }
     }
 
-    private int drawRank(long drawIndex) {
-        long bits = draws.getLong(drawIndex);
+    private int sampleRank(long sampleIndex) {
+        long bits = keySamples.getLong(sampleIndex);
         return workload.getBuckets().getRank(table.sampleIndex(bits), bits >>> AliasTable.RANDOM_BITS);
+    }
+
+    private void overwriteNewContent(int second, long basePosition, int[] keyIds, int from, int to) {
+        long start = schedule.getStartPosition(second);
+        double msPerEvent = (double) MS_PER_SECOND / (schedule.getStartPosition(second + 1) - start);
+        for (int index = from; index < to; index++) {
+            long position = basePosition + index;
+            long timeMs = (long) second * MS_PER_SECOND + (long) ((position - start) * msPerEvent);
+            keyIds[index] = workload.getNewContent().selectKey(keyIds[index], timeMs, contentSamples.getLong(position));
+        }
     }
 
     /** Writes the parts of the bursts of {@code second}, which are evenly spaced, that fall in {@code [from, to)}. */

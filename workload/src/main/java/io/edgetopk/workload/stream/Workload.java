@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * The seeded event streams of a set of sites. Each event is a pure function of the constructor's arguments, the site's
  * index and the event's position, on any machine. Thread-safe.
  *
- * <p>An event is a key ID. Ordinary keys are numbered by their Zipf rank, and those of the flash crowd follow. Regional
+ * <p>An event is a key ID. Ordinary keys are numbered by their Zipf rank, and those of the flash crowd and of {@link NewContent} follow. Regional
  * factors and drift apply to the 15,360 most popular keys; the others have the same popularity everywhere.
  */
 public final class Workload {
@@ -29,8 +29,9 @@ public final class Workload {
     private final int crowdSize;
     private final RankBuckets buckets;
     private final PopularityDrift drift;
+    private final NewContent newContent;
     private final KeyFormat keyFormat;
-    private final @Nullable FlashCrowd flashCrowd;
+    private final @Nullable FlashCrowdTargets flashCrowd;
 
     /** @param k the rank at which the flash crowd gathers */
     public Workload(WorkloadSettings settings, int siteCount, int k) {
@@ -40,14 +41,15 @@ public final class Workload {
         this.k = k;
         WorkloadKind kind = settings.kind();
         random = new RandomSequence(settings.seed());
-        siteShares = drawSiteShares(random.derive("site size"), siteCount);
+        siteShares = sampleSiteShares(random.derive("site size"), siteCount);
         groupSize = kind == WorkloadKind.TIES ? Math.min(TIE_GROUP_SIZE, settings.keyCount()) : 1;
         crowdSize = kind.hasFlashCrowd() ? (int) Math.min(MAX_CROWD_SIZE, 3L * k) : 0;
         buckets = new RankBuckets(
                 settings.keyCount() / groupSize, kind == WorkloadKind.FLAT ? 0 : settings.zipfExponent());
         drift = new PopularityDrift(random.derive("drift"), buckets.getHeadCount());
+        newContent = new NewContent(settings, random.derive("replacement"), getKeyIdLimit(), buckets.getHeadCount());
         keyFormat = new KeyFormat(random.derive("key"), settings.keyBytes());
-        flashCrowd = kind.hasFlashCrowd() ? new FlashCrowd(this) : null;
+        flashCrowd = kind.hasFlashCrowd() ? new FlashCrowdTargets(this) : null;
     }
 
     public WorkloadSettings getSettings() {
@@ -62,7 +64,7 @@ public final class Workload {
         return k;
     }
 
-    /** Returns the exclusive upper bound of the key IDs. */
+    /** Returns the exclusive upper bound of the IDs of the keys that exist from the start. */
     public int getKeyIdLimit() {
         return settings.keyCount() + crowdSize;
     }
@@ -77,6 +79,11 @@ public final class Workload {
         return new SiteStream(this, siteIndex, random.derive("stream").derive(siteIndex));
     }
 
+    /** Returns the fields other than the key of the events of site {@code siteIndex}. */
+    public RecordFields getRecordFields(int siteIndex) {
+        return new RecordFields(random.derive("record").derive(siteIndex), random.derive("object size"));
+    }
+
     RankBuckets getBuckets() {
         return buckets;
     }
@@ -84,6 +91,10 @@ public final class Workload {
     /** Returns the number of consecutive events that one draw yields, each with its own key. */
     int getGroupSize() {
         return groupSize;
+    }
+
+    NewContent getNewContent() {
+        return newContent;
     }
 
     int getCrowdSize() {
@@ -125,13 +136,13 @@ public final class Workload {
 
     int getDriftStepCount(int second) {
         return switch (settings.kind()) {
-            case DRIFTING -> second;
+            case DRIFTING, CDN -> second;
             case MIXED -> Math.max(0, second - settings.flashStartSeconds() / 2);
             default -> 0;
         };
     }
 
-    private static double[] drawSiteShares(RandomSequence random, int siteCount) {
+    private static double[] sampleSiteShares(RandomSequence random, int siteCount) {
         double maxLogSize = StrictMath.log(MAX_SITE_SIZE_RATIO) / 2;
         double[] shares = new double[siteCount];
         double totalSize = 0;

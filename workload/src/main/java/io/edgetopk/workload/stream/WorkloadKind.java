@@ -17,7 +17,11 @@ public enum WorkloadKind {
     /** Zipf over groups of keys. The keys of a group have equal counts, so the key decides their order. */
     TIES,
     /** All keys are equally likely. */
-    FLAT;
+    FLAT,
+    /** Live video only: each channel has a new segment every 6 s, and the audiences differ up to threefold. */
+    VIDEO,
+    /** Drifting, with each popular object replaced by a new one every 10 minutes, and a tenth of live video. */
+    CDN;
 
     /** Returns whether the expected ranking is skewed and constant, which is the premise of the message bound. */
     public boolean hasStableRanking() {
@@ -25,7 +29,7 @@ public enum WorkloadKind {
     }
 
     boolean isRegional() {
-        return this == REGIONAL || this == DRIFTING || hasFlashCrowd();
+        return this == REGIONAL || this == DRIFTING || this == CDN || hasFlashCrowd();
     }
 
     public boolean hasFlashCrowd() {

@@ -21,7 +21,7 @@ class HistoryCheckerTest {
     /** The top 3 at watermarks 6 and 5. Key é has count 2 as well, and follows z in unsigned byte order. */
     private static final String RANKING = "a:4 b:3 z:2";
 
-    private final HistoryChecker checker = new HistoryChecker();
+    private final HistoryChecker checker = HistoryChecker.createForRecordedKeys();
 
     @BeforeEach
     void recordBatches() {
@@ -315,7 +315,7 @@ class HistoryCheckerTest {
     }
 
     private void recordRead(String readerId, long startedAtMs, long completedAtMs, TopK answer) {
-        checker.recordRead(new Read(readerId, startedAtMs, completedAtMs, answer));
+        checker.recordRead(RankingModel.DEFAULT_NAME, new Read(readerId, startedAtMs, completedAtMs, answer));
     }
 
     private static TopK.Site createSite(LogId log, long watermark) {

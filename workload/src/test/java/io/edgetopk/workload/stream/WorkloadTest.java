@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,6 +39,44 @@ class WorkloadTest {
                 .isNotEqualTo(Arrays.copyOf(expected, 100));
         assertThat(readKeyIds(createWorkload(kind, 2, 2000, 100_000, 3).openStream(1), 0, 100))
                 .isNotEqualTo(Arrays.copyOf(expected, 100));
+    }
+
+    @Test
+    void eachVideoSegmentIsRequestedForSixSecondsByOneToThreeAudiences() {
+        SiteStream stream =
+                createWorkload(WorkloadKind.VIDEO, 1, 30_000, 1000, 1).openStream(0);
+        int[] keyIds = readKeyIds(stream, 0, stream.getPositionAt(60_000));
+        Map<Integer, LongSummaryStatistics> times = new HashMap<>();
+        for (int position = 0; position < keyIds.length; position++) {
+            times.computeIfAbsent(keyIds[position], id -> new LongSummaryStatistics())
+                    .accept(stream.getTimeMsAt(position));
+        }
+
+        assertThat(times.size()).isBetween(5 * 60, 5 * 66);
+        assertThat(IntStream.of(keyIds).max().orElseThrow()).isLessThan(stream.getKeyIdLimit(keyIds.length));
+        times.values().removeIf(segment -> segment.getMin() < 100 || segment.getMax() > 59_900);
+        assertThat(times.values()).allMatch(segment -> Math.abs(segment.getMax() - segment.getMin() - 5_975) <= 25);
+        var audiences = times.values().stream()
+                .mapToLong(LongSummaryStatistics::getCount)
+                .summaryStatistics();
+        assertThat((double) audiences.getMax() / audiences.getMin()).isBetween(2.7, 3.4);
+    }
+
+    @Test
+    void cdnTrafficReplacesItsPopularObjectsAndNeverRepeatsASingleUseKey() {
+        var workload = new Workload(
+                WorkloadSettings.of(WorkloadKind.CDN, 1, 200, 100_000).withRecords(0.1), 2, K);
+        SiteStream stream = workload.openStream(0);
+        int start = Math.toIntExact(stream.getPositionAt(600_000));
+        List<String> singleUseKeys = Stream.of(stream, workload.openStream(1))
+                .flatMap(site -> site.readKeys(0, 20_000).stream())
+                .filter(key -> key.startsWith("/search/"))
+                .toList();
+
+        assertThat(singleUseKeys).hasSizeBetween(3_800, 4_200).doesNotHaveDuplicates();
+        assertThat(readKeyIds(stream, 0, 1000)).contains(0);
+        assertThat(IntStream.of(readKeyIds(stream, start, start + 5000)).filter(id -> id >= 0 && id < 10_000))
+                .isEmpty();
     }
 
     @Test

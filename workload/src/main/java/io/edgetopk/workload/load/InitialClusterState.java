@@ -3,9 +3,11 @@ package io.edgetopk.workload.load;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
 import io.edgetopk.client.TopKReader;
+import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.client.api.SiteStatus;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.check.LogId;
+import io.edgetopk.workload.check.RankingModel;
 import io.edgetopk.workload.history.RunDescription;
 import java.io.IOException;
 import java.net.URI;
@@ -13,15 +15,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * The state of a cluster before a run.
  *
- * @param answer counts all events that {@code sites} hold
+ * @param ranking the name of {@code default}, or of another ranking if that was deleted
+ * @param answer is of that ranking, and covers all events that {@code sites} hold
  * @param sites the sites to feed
  */
-public record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
+public record InitialClusterState(RunDescription run, String ranking, RankingSpec spec, TopK answer, List<Site> sites) {
     private static final long POLL_INTERVAL_MS = 200;
 
     /** An answer for thousands of sites takes seconds over a site's link. */
@@ -35,7 +39,7 @@ public record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
     public record Site(URI url, int index, SiteStatus status) {}
 
     /** Waits until an answer lists at least {@code minSiteCount} sites, and counts the events of the sites to feed. */
-    public static ClusterSurvey fetch(LoadSettings settings, int minSiteCount)
+    public static InitialClusterState fetch(LoadSettings settings, int minSiteCount)
             throws IOException, InterruptedException {
         ClientOptions siteOptions = settings.siteClients()
                 .createBuilder()
@@ -49,7 +53,17 @@ public record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
             }
             statuses.add(status);
         }
-        TopK answer = waitForAnswer(settings, statuses, minSiteCount);
+        ClientOptions options = settings.coordinatorClients()
+                .createBuilder()
+                .requestTimeout(ANSWER_TIMEOUT)
+                .retryTimeout(settings.recoveryTimeout())
+                .build();
+        var definitions = RankingDefinitions.fetchDefinitions(new TopKReader(settings.coordinatorUrls(), options));
+        Map.Entry<String, RankingSpec> ranking = definitions.entrySet().stream()
+                .min(Comparator.comparing(entry -> !entry.getKey().equals(RankingModel.DEFAULT_NAME)))
+                .orElseThrow(() -> new IOException("the cluster has no ranking"));
+        var reader = new TopKReader(settings.coordinatorUrls(), options, ranking.getKey());
+        TopK answer = waitForAnswer(reader, settings, statuses, minSiteCount);
         List<LogId> logs = answer.sites().stream()
                 .map(LogId::of)
                 .sorted(Comparator.comparing(LogId::siteId, SITE_ORDER))
@@ -59,18 +73,17 @@ public record ClusterSurvey(RunDescription run, TopK answer, List<Site> sites) {
         for (SiteStatus status : statuses) {
             sites.add(new Site(settings.siteUrls().get(sites.size()), siteIds.indexOf(status.site()), status));
         }
-        return new ClusterSurvey(new RunDescription(settings.workload(), answer.k(), logs), answer, sites);
+        return new InitialClusterState(
+                new RunDescription(settings.workload(), answer.k(), logs),
+                ranking.getKey(),
+                ranking.getValue(),
+                answer,
+                sites);
     }
 
-    private static TopK waitForAnswer(LoadSettings settings, List<SiteStatus> statuses, int minSiteCount)
+    private static TopK waitForAnswer(
+            TopKReader reader, LoadSettings settings, List<SiteStatus> statuses, int minSiteCount)
             throws IOException, InterruptedException {
-        TopKReader reader = new TopKReader(
-                settings.coordinatorUrls(),
-                settings.coordinatorClients()
-                        .createBuilder()
-                        .requestTimeout(ANSWER_TIMEOUT)
-                        .retryTimeout(settings.recoveryTimeout())
-                        .build());
         long deadlineMs = RunClock.getTimeMs() + settings.recoveryTimeout().toMillis();
         while (true) {
             TopK answer = reader.getTopK();

@@ -7,14 +7,14 @@ import java.util.Locale;
  *
  * @param eventsPerSecond 0 to send each batch as soon as the previous one is acknowledged
  */
-record Scenario(BodyForm form, int batchSize, int connectionCount, int eventsPerSecond) {
+record IngestScenario(BodyForm form, int batchSize, int connectionCount, int eventsPerSecond) {
     /** Parses {@code FORM:BATCH_SIZE:CONNECTIONS[:EVENTS_PER_SECOND]}. */
-    static Scenario parse(String text) {
+    static IngestScenario parse(String text) {
         if (!text.matches("\\w+(:[1-9][0-9]*){2,3}")) {
             throw new IllegalArgumentException("scenario='" + text + "' must be FORM:BATCH:CONNECTIONS[:RATE]");
         }
         String[] parts = text.split(":", -1);
-        return new Scenario(
+        return new IngestScenario(
                 BodyForm.valueOf(parts[0].toUpperCase(Locale.ROOT)),
                 Integer.parseInt(parts[1]),
                 Integer.parseInt(parts[2]),

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * <p>The count climbs to the expected count of an ordinary key a little above rank k, and then follows it, so the k-th
  * rank falls inside the crowd. The climb takes 30 s, or longer if the crowd would otherwise exceed 60% of the traffic.
  */
-final class FlashCrowd {
+final class FlashCrowdTargets {
     private static final int CLIMB_SECONDS = 30;
     private static final double MAX_TRAFFIC_SHARE = 0.6;
 
@@ -22,7 +22,7 @@ final class FlashCrowd {
 
     private final DoubleArrayList targetCounts = new DoubleArrayList();
 
-    FlashCrowd(Workload workload) {
+    FlashCrowdTargets(Workload workload) {
         this.workload = workload;
         expectedCounts = new double[workload.getBuckets().getHeadCount()];
         int k = workload.getK();

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One HTTP connection of a {@link ReadLoad}. After any failure it connects to the next coordinator. Its state belongs
  * to one event loop.
  */
-abstract class Reader {
+abstract class ReadConnection {
     private static final long RECONNECT_DELAY_MS = 100;
 
     final ReadLoad load;
@@ -49,7 +49,7 @@ abstract class Reader {
     /** Null while there is no connection. Events of any other channel are ignored. */
     private @Nullable Channel channel;
 
-    Reader(ReadLoad load, EventLoops loops, int index, String path, ReadMeter meter) {
+    ReadConnection(ReadLoad load, EventLoops loops, int index, String path, ReadMeter meter) {
         this.load = load;
         this.meter = meter;
         this.loops = loops;

@@ -4,7 +4,7 @@ import io.edgetopk.workload.check.DelayStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The measurements of one interval of a run. WAN figures are the sum of both directions.
+ * The measurements of one interval of a run. WAN statistics are the sum of both directions.
  *
  * @param startSeconds the start of the interval, counted from the first acknowledgement
  * @param eventBytes the size of the events as lines of text, which is what forwarding them would send
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ipBytesPerSiteSecond bytes at the IP layer; null unless a network interface was measured
  * @param notLiveVersionCount the versions whose status was degraded or blocked
  */
-public record Figures(
+public record IntervalStatistics(
         double startSeconds,
         double durationSeconds,
         long eventCount,

@@ -5,7 +5,7 @@ import io.edgetopk.workload.check.DelayStatistics;
 import org.HdrHistogram.Histogram;
 
 /** Sums the history entries of one interval. */
-final class FigureAccumulator {
+final class StatisticsAccumulator {
     private static final double MS_PER_SECOND = 1000;
     private static final double US_PER_MS = 1000;
 
@@ -40,14 +40,15 @@ final class FigureAccumulator {
         }
     }
 
-    Figures createFigures(long startMs, long durationMs, DelayStatistics delay) {
-        return new Figures(
+    IntervalStatistics createStatistics(long startMs, long durationMs, DelayStatistics delay) {
+        return new IntervalStatistics(
                 startMs / MS_PER_SECOND,
                 durationMs / MS_PER_SECOND,
                 eventCount,
                 eventBytes,
                 toRate(eventCount, durationMs),
-                new Figures.Latency(getLatencyMs(50), getLatencyMs(99), getLatencyMs(99.9), getLatencyMs(100)),
+                new IntervalStatistics.Latency(
+                        getLatencyMs(50), getLatencyMs(99), getLatencyMs(99.9), getLatencyMs(100)),
                 delay,
                 versionCount,
                 notLiveVersionCount,
