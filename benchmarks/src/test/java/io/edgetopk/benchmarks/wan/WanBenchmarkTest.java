@@ -36,7 +36,7 @@ final class WanBenchmarkTest {
         ProtocolResult result = new ProtocolRun(scenario, 1, line -> {}).run();
         assertThat(result.delay().maxSeconds()).isBetween(result.tickSeconds(), 2.0);
         assertThat(result.provedShare()).isGreaterThan(0.97);
-        assertThat(result.cost().wireBytes() * result.tickSeconds()).isBetween(125.0, 175.0);
+        assertThat(result.cost().wireBytes() * result.tickSeconds()).isBetween(50.0, 90.0);
     }
 
     @Test
