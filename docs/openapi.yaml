@@ -335,6 +335,44 @@ paths:
         "503": {$ref: "#/components/responses/RetryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
 
+  /v1/admin/rankings/{name}:
+    put:
+      operationId: putRanking
+      tags: [coordinator]
+      summary: Create a ranking, or change its k or exact_counts
+      description: >-
+        200 means that every reachable site counts it. Repeating the request is safe. Any other difference from an existing
+        ranking is 409. 504 with `not_adopted` means that it is defined, and a site has not adopted it within 15 s.
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/RankingName"}]
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RankingSpec"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+    delete:
+      operationId: deleteRanking
+      tags: [coordinator]
+      summary: Delete a ranking, and its data on every node
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/RankingName"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
   /v1/admin/replicas:
     post:
       operationId: setReplicas

@@ -44,6 +44,7 @@ public final class Main {
             SiteCommand.class,
             MirrorCommand.class,
             InitCommand.class,
+            RankingsCommand.class,
             SitesCommand.class,
             ReplicasCommand.class,
             MirrorsCommand.class,

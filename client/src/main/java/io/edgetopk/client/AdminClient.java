@@ -27,12 +27,27 @@ public final class AdminClient {
      * only after a failed connection attempt or a 503 response.
      */
     public <T> T post(String path, @Nullable Object body, Class<T> responseType) throws IOException {
+        return sendCommand("POST", path, body, responseType);
+    }
+
+    /** Like {@link #post}, with the method PUT. */
+    public <T> T put(String path, Object body, Class<T> responseType) throws IOException {
+        return sendCommand("PUT", path, body, responseType);
+    }
+
+    /** Like {@link #post}, with the method DELETE. */
+    public <T> T delete(String path, Class<T> responseType) throws IOException {
+        return sendCommand("DELETE", path, null, responseType);
+    }
+
+    private <T> T sendCommand(String method, String path, @Nullable Object body, Class<T> responseType)
+            throws IOException {
         byte[] json = body == null ? new byte[0] : Json.toBytes(body);
         return endpoints.retry(AdminClient::isNotExecuted, baseUrl -> {
             HttpRequest request = endpoints
                     .createRequest(baseUrl + path)
                     .header("Content-Type", "application/json")
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(json))
+                    .method(method, HttpRequest.BodyPublishers.ofByteArray(json))
                     .build();
             return endpoints.exchange(request, responseType);
         });

@@ -9,6 +9,7 @@ import io.edgetopk.coordinator.replication.Replica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
@@ -20,12 +21,15 @@ import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,16 +41,29 @@ import org.slf4j.LoggerFactory;
 final class AdminApi {
     private static final Logger LOG = LoggerFactory.getLogger(AdminApi.class);
 
-    private final Replica replica;
+    /** Covers a failover, and the time in which a site that does not report becomes unreachable. */
+    private static final int ADOPTION_TIMEOUT_SECONDS = 15;
 
-    AdminApi(Replica replica) {
+    private final Replica replica;
+    private final Supplier<AppliedState> appliedState;
+    private final Function<String, CompletableFuture<Boolean>> adoption;
+
+    /** {@code adoption} completes with true once the named ranking is adopted, or with false once it does not exist. */
+    AdminApi(
+            Replica replica,
+            Supplier<AppliedState> appliedState,
+            Function<String, CompletableFuture<Boolean>> adoption) {
         this.replica = replica;
+        this.appliedState = appliedState;
+        this.adoption = adoption;
     }
 
     void addRoutes(Router router) {
         router.addAsyncRoute("POST", "/v1/admin/init", AccessScope.ADMIN, this::initializeCluster)
                 .addAsyncRoute("POST", "/v1/admin/sites/{id}/retire", AccessScope.ADMIN, this::retireSite)
                 .addAsyncRoute("POST", "/v1/admin/sites/{id}/reset", AccessScope.ADMIN, this::resetSite)
+                .addAsyncRoute("PUT", "/v1/admin/rankings/{name}", AccessScope.ADMIN, this::putRanking)
+                .addAsyncRoute("DELETE", "/v1/admin/rankings/{name}", AccessScope.ADMIN, this::deleteRanking)
                 .addAsyncRoute("POST", "/v1/admin/replicas", AccessScope.ADMIN, this::setReplicas)
                 .addRoute("POST", "/v1/admin/force-recovery", AccessScope.ADMIN, request -> forceRecovery());
     }
@@ -80,6 +97,78 @@ final class AdminApi {
     private CompletableFuture<Response> resetSite(Request request) {
         String siteId = checkId(NodeRole.SITE, request.getPathParameter("id"));
         return runCommand(Commands.reset(siteId), "reset site " + siteId);
+    }
+
+    private CompletableFuture<Response> putRanking(Request request) {
+        String name = checkRankingName(request);
+        RankingDefinition definition = parseDefinition(request);
+        return runOperation(() -> submitCatalogChange(Commands.putRanking(name, definition)), "defined ranking " + name)
+                // The barrier makes this replica apply the command, if another one has committed it.
+                .thenCompose(response -> HttpFailures.mapUnavailable(replica.awaitBarrier(), 504, "outcome_unknown")
+                        .thenCompose(ignored -> awaitAdoption(name))
+                        .thenApply(ignored -> response));
+    }
+
+    private CompletableFuture<Boolean> awaitAdoption(String name) {
+        return adoption.apply(name)
+                .orTimeout(ADOPTION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .handle((exists, timeout) -> {
+                    if (timeout != null) {
+                        throw new HttpException(
+                                504,
+                                "not_adopted",
+                                "ranking " + name + " is defined, but a reachable site has not adopted it within "
+                                        + ADOPTION_TIMEOUT_SECONDS + " s: repeat the request to wait longer");
+                    } else if (!exists) {
+                        throw new HttpException(
+                                409, "refused", "ranking " + name + " was deleted before all sites had adopted it");
+                    }
+                    return true;
+                });
+    }
+
+    private CompletableFuture<Response> deleteRanking(Request request) {
+        String name = checkRankingName(request);
+        return runOperation(
+                () -> {
+                    if (!appliedState.get().rankings().containsKey(name)) {
+                        throw new HttpException(404, "unknown_ranking", "ranking " + name + " does not exist");
+                    }
+                    return submitCatalogChange(Commands.deleteRanking(name));
+                },
+                "deleted ranking " + name);
+    }
+
+    /** A replica of release 0.1 would stop at this command. */
+    private CompletableFuture<CommitResult> submitCatalogChange(byte[] command) {
+        if (appliedState.get().featureLevel() == FormatVersion.FIRST) {
+            throw new HttpException(
+                    409, "refused", "rankings can change once every coordinator replica is upgraded and running");
+        }
+        return replica.submitCommand(command);
+    }
+
+    private static String checkRankingName(Request request) {
+        String name = request.getPathParameter("name");
+        try {
+            RankingDefinition.checkName(name);
+            return name;
+        } catch (IllegalArgumentException e) {
+            throw createBadRequest(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static RankingDefinition parseDefinition(Request request) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        if (request.getBody().hasRemaining()) {
+            Map<?, ?> body = parseBody(request, Map.class);
+            body.forEach((field, value) -> fields.put(field.toString(), value));
+        }
+        try {
+            return RankingDefinition.fromFields(fields);
+        } catch (IllegalArgumentException e) {
+            throw createBadRequest(String.valueOf(e.getMessage()));
+        }
     }
 
     private CompletableFuture<Response> setReplicas(Request request) {

@@ -125,7 +125,7 @@ public final class CoordinatorServer implements Closeable {
                         AccessScope.READ,
                         request -> Response.ofJson(200, Json.toBytes(status.getStatus())))
                 .addMonitoringRoutes(metrics, status::getNotReadyReason);
-        new AdminApi(replica).addRoutes(router);
+        new AdminApi(replica, history::getLatest, driver::awaitAdoption).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
         HttpServer.start(httpLoops, settings.http(), router, metrics);
         LOG.info(

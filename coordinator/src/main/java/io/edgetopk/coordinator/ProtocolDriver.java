@@ -58,6 +58,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     private final Map<Long, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
+    private final AdoptionWaiters adoptionWaiters = new AdoptionWaiters();
     private volatile boolean hasFailed;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = Long.MAX_VALUE;
@@ -71,6 +72,16 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
+    /** Completes with true once every reachable site has adopted the ranking, or with false once it does not exist. */
+    CompletableFuture<Boolean> awaitAdoption(String name) {
+        var result = new CompletableFuture<Boolean>();
+        thread.execute(() -> {
+            adoptionWaiters.addWaiter(name, result);
+            adoptionWaiters.completeWaiters(protocol);
+        });
+        return result;
+    }
+
     int getLinkCount() {
         return links.size();
     }
@@ -81,6 +92,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
             runStep(nowMs -> protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, nowMs));
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
             publishState(logIndex, term, epochMs);
+            adoptionWaiters.completeWaiters(protocol);
             return protocol.getLastCommandError();
         });
     }

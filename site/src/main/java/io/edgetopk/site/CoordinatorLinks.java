@@ -10,12 +10,14 @@ import java.util.List;
 
 /** A site's links to every coordinator replica, and its relay. Their events wait until a driver takes them. */
 final class CoordinatorLinks {
+    private final WakeupSignal wakeup;
     private final LinkInbox inbox;
     private final List<PersistentLink> directLinks;
     private final RelayConnector relay;
 
     /** Starts to connect. */
     CoordinatorLinks(LinkClient client, List<InetSocketAddress> addresses, WakeupSignal wakeup) {
+        this.wakeup = wakeup;
         inbox = new LinkInbox(wakeup);
         directLinks = addresses.stream()
                 .map(address -> client.connectPersistently(address, inbox))
@@ -24,7 +26,7 @@ final class CoordinatorLinks {
     }
 
     ProtocolDriver createDriver(SiteProtocol protocol, SiteLog log) {
-        return new ProtocolDriver(protocol, log, inbox, relay, directLinks.size());
+        return new ProtocolDriver(protocol, log, new CutReaders(log, wakeup), inbox, relay, directLinks.size());
     }
 
     /** Ends all links for good. Writer thread only. */

@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link SiteProtocol} over the coordinator links, on the writer thread. */
+/** Runs the {@link SiteProtocol} over the coordinator links, on the writer thread. Only reads of cuts leave it. */
 final class ProtocolDriver implements LinkListener {
     private static final Logger LOG = LoggerFactory.getLogger(ProtocolDriver.class);
     private static final long RELAY_POLL_INTERVAL_MS = 100;
 
     private final SiteProtocol protocol;
     private final SiteLog log;
+    private final CutReaders readers;
     private final TaskRunner tasks;
     private final LinkInbox inbox;
     private final RelayConnector relay;
@@ -30,7 +31,7 @@ final class ProtocolDriver implements LinkListener {
     private volatile Status status = new Status(Optional.empty(), null, false, null);
 
     /**
-     * The site's standing with the coordinator.
+     * The state of the site's session.
      *
      * @param clusterId absent until the site has registered
      * @param leaderId the replica that the site reports to
@@ -42,16 +43,24 @@ final class ProtocolDriver implements LinkListener {
             boolean isRelayed,
             @Nullable String refusal) {}
 
-    ProtocolDriver(SiteProtocol protocol, SiteLog log, LinkInbox inbox, RelayConnector relay, int replicaCount) {
+    ProtocolDriver(
+            SiteProtocol protocol,
+            SiteLog log,
+            CutReaders readers,
+            LinkInbox inbox,
+            RelayConnector relay,
+            int replicaCount) {
         this.protocol = protocol;
         this.log = log;
-        tasks = new TaskRunner(protocol, log, SiteWriter::getNowMs);
+        this.readers = readers;
+        tasks = new TaskRunner(protocol, log, SiteWriter::getNowMs, readers::startRead);
         this.inbox = inbox;
         this.relay = relay;
         this.replicaCount = replicaCount;
     }
 
     void handlePendingEvents() {
+        readers.deliverReads(task -> handleOutput(protocol.handleTaskCompleted(task, SiteWriter.getNowMs())));
         inbox.deliverEvents(this);
         if (SiteWriter.getNowMs() >= protocol.getNextDeadlineMs()) {
             handleOutput(protocol.handleTimer(SiteWriter.getNowMs()));

@@ -146,7 +146,7 @@ public sealed interface Message {
         /** The cut is that of the previous certificate. */
         public static final long SAME_CUT = -1;
 
-        /** The cut is new, but the clocks disagree on where its window should start. The answer shows it as stale. */
+        /** The cut is new, but its window does not start where the leader's clock says. The answer shows it as stale. */
         public static final long MISALIGNED_CUT = -2;
     }
 

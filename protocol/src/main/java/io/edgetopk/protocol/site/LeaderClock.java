@@ -25,10 +25,12 @@ final class LeaderClock {
             return window.getStartMs(epochMs + Math.min(0, clockOffsetMs));
         }
 
-        /** Returns true if a cut of this tick with that start covers the times that the window should. */
+        /** Returns true if a cut of this tick with that start covers the times that it should. On a full disk the start cannot move. */
         boolean isAligned(Window window, long startMs) {
             return window.isAllTime()
-                    || (clockOffsetMs == 0 && startMs <= window.getStartMs(epochMs + WALL_CLOCK_TOLERANCE_MS));
+                    || (clockOffsetMs == 0
+                            && startMs >= window.getStartMs(epochMs)
+                            && startMs <= window.getStartMs(epochMs + WALL_CLOCK_TOLERANCE_MS));
         }
     }
 

@@ -1,6 +1,6 @@
 package io.edgetopk.simulator.check;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.edgetopk.protocol.ranking.RecordProjection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,37 +17,33 @@ public final class Ledger {
     private static final long NEVER = Long.MAX_VALUE;
 
     /** A sequence of batches from position 0. It shares the batches before its fork with an older branch. */
-    private record Branch(List<Batch> batches, IntArrayList keyIds) {}
+    private record Branch(List<Batch> batches, List<Event> events) {}
 
     /** A batch. The root of the tree is an empty batch at index 0. */
     public static final class Batch {
         private final int branchId;
         private final int index;
-        private final int[] keyIds;
+        private final List<Event> events;
         private final long watermark;
         private long acknowledgedAtUs = NEVER;
 
-        private Batch(int branchId, int index, int[] keyIds, long watermark) {
+        private Batch(int branchId, int index, List<Event> events, long watermark) {
             this.branchId = branchId;
             this.index = index;
-            this.keyIds = keyIds;
+            this.events = events;
             this.watermark = watermark;
         }
 
-        public int[] getKeyIds() {
-            return keyIds;
+        public List<Event> getEvents() {
+            return events;
         }
 
         public long getFirst() {
-            return watermark - keyIds.length + 1;
+            return watermark - events.size() + 1;
         }
 
         public long getWatermark() {
             return watermark;
-        }
-
-        int getBranchId() {
-            return branchId;
         }
     }
 
@@ -62,29 +58,29 @@ public final class Ledger {
 
     public Ledger(String siteId) {
         this.siteId = siteId;
-        var root = new Batch(0, 0, new int[0], 0);
+        var root = new Batch(0, 0, List.of(), 0);
         batchesByWatermark.put(0L, root);
-        branches.add(new Branch(new ArrayList<>(List.of(root)), new IntArrayList()));
+        branches.add(new Branch(new ArrayList<>(List.of(root)), new ArrayList<>()));
     }
 
     /** Returns the smallest size of at least {@code minSize} that gives the next batch an unused watermark. */
     public int findUnusedSize(int minSize) {
         int size = minSize;
-        while (batchesByWatermark.containsKey((long) getCurrent().keyIds().size() + size)) {
+        while (batchesByWatermark.containsKey((long) getCurrent().events().size() + size)) {
             size++;
         }
         return size;
     }
 
     /** Appends a batch whose size {@link #findUnusedSize} has returned. */
-    public Batch addBatch(int[] keyIds) {
+    public Batch addBatch(List<Event> events) {
         Branch branch = getCurrent();
-        branch.keyIds().addElements(branch.keyIds().size(), keyIds);
+        branch.events().addAll(events);
         var batch = new Batch(
                 branches.size() - 1,
                 branch.batches().size(),
-                keyIds,
-                branch.keyIds().size());
+                events,
+                branch.events().size());
         branch.batches().add(batch);
         batchesByWatermark.put(batch.watermark, batch);
         return batch;
@@ -113,7 +109,7 @@ public final class Ledger {
         Branch origin = branches.get(fork.branchId);
         branches.add(new Branch(
                 new ArrayList<>(origin.batches().subList(0, fork.index + 1)),
-                new IntArrayList(origin.keyIds().subList(0, Math.toIntExact(watermark)))));
+                new ArrayList<>(origin.events().subList(0, Math.toIntExact(watermark)))));
         savedWatermark = watermark;
     }
 
@@ -150,8 +146,14 @@ public final class Ledger {
         return Optional.empty();
     }
 
-    IntArrayList getKeyIds(int branchId) {
-        return branches.get(branchId).keyIds();
+    /** Adds the weights of the events at the positions {@code first..watermark} that are in the window, by key id. */
+    void addCounts(long[] counts, RecordProjection projection, long first, long watermark, long windowStartMs) {
+        List<Event> events = branches.get(findBatch(watermark).branchId).events();
+        for (Event event : events.subList(Math.toIntExact(first - 1), Math.toIntExact(watermark))) {
+            if (event.timeMs() >= windowStartMs) {
+                counts[event.keyId()] += event.getWeight(projection);
+            }
+        }
     }
 
     private void checkContainsSavedEvents(String action, long watermark) {

@@ -2,7 +2,9 @@ package io.edgetopk.simulator.check;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.ranking.RecordProjection;
 import java.util.List;
 import java.util.Map;
 
@@ -15,13 +17,16 @@ import java.util.Map;
 final class TrueCertificates {
     private final String siteId;
     private final Ledger ledger;
+    private final RecordProjection projection;
     private final List<Key> keys;
     private final Map<Key, Integer> keyIds;
     private Certificate checked = Certificate.EMPTY;
 
-    TrueCertificates(String siteId, Ledger ledger, List<Key> keys, Map<Key, Integer> keyIds) {
+    TrueCertificates(
+            String siteId, Ledger ledger, RecordProjection projection, List<Key> keys, Map<Key, Integer> keyIds) {
         this.siteId = siteId;
         this.ledger = ledger;
+        this.projection = projection;
         this.keys = keys;
         this.keyIds = keyIds;
     }
@@ -33,9 +38,8 @@ final class TrueCertificates {
         }
         checked = certificate;
         var counts = new long[keys.size()];
-        ledger.getKeyIds(ledger.findBatch(certificate.watermark()).getBranchId())
-                .subList(0, Math.toIntExact(certificate.watermark()))
-                .forEach(keyId -> counts[keyId]++);
+        Coverage coverage = certificate.coverage();
+        ledger.addCounts(counts, projection, coverage.first(), coverage.watermark(), coverage.windowStartMs());
         var tracked = new boolean[keys.size()];
         for (Entry entry : certificate.entries()) {
             tracked[getKeyId(entry)] = true;

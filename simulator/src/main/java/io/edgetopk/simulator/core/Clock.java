@@ -4,7 +4,9 @@ import java.util.random.RandomGenerator;
 
 /** One machine's clocks: a monotonic clock with an arbitrary origin and a rate error, and a steppable wall clock. */
 public final class Clock {
-    private static final long START_EPOCH_MS = 1_800_000_000_000L;
+    /** Twenty seconds before a full hour, so that calendar windows step in most runs. */
+    private static final long START_EPOCH_MS = 1_799_999_980_000L;
+
     private static final long MAX_ORIGIN_US = 1_000_000 * Scheduler.SECOND_US;
     private static final long SIMILAR_ORIGIN_US = 5 * Scheduler.SECOND_US;
 

@@ -5,7 +5,9 @@ import static io.edgetopk.simulator.faults.Draws.drawElement;
 import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.core.Scheduler;
+import io.edgetopk.site.storage.EventBatch;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,7 @@ final class EventStreams {
     private static final List<String> CHARACTERS = List.of("a", "b", "B", " ", "/", "\u00e9", "\uff5e", "\ud83d\ude00");
 
     private static final int MAX_KEY_COUNT = 1_500;
+    private static final int MAX_LATENESS_MS = 60_000;
     private static final int GROUP_SIZE = 5;
     private static final int RACE_KEY_COUNT = 8;
 
@@ -43,12 +46,16 @@ final class EventStreams {
     private final Shape shape;
     private final List<Key> keys;
     private final long shiftIntervalUs;
+    private final double lateShare;
+    private final long maxWeight;
     private int eventCount;
 
     EventStreams(RandomGenerator random) {
         this.random = random;
         shape = drawElement(random, List.of(Shape.values()));
         shiftIntervalUs = random.nextLong(1, 10) * Scheduler.SECOND_US;
+        lateShare = drawElement(random, List.of(0.0, 0.05, 0.5));
+        maxWeight = 1L << random.nextInt(41);
         int keyCount = drawLogUniform(random, 2, MAX_KEY_COUNT);
         Set<Key> distinct = new LinkedHashSet<>();
         while (distinct.size() < keyCount) {
@@ -61,8 +68,18 @@ final class EventStreams {
         return keys;
     }
 
-    /** Returns the index in {@link #getKeys()} of the next event at {@code siteIndex}. */
-    int drawKeyId(int siteIndex, long nowUs) {
+    /** Returns the next event at {@code siteIndex}, whose wall clock shows {@code epochMs}. Some events arrive late. */
+    Event drawEvent(int siteIndex, long nowUs, long epochMs) {
+        long timeMs = epochMs - (drawChance(random, lateShare) ? drawLogUniform(random, 1, MAX_LATENESS_MS) : 0);
+        long weight = switch (random.nextInt(10)) {
+            case 0 -> EventBatch.FILTERED;
+            case 1 -> EventBatch.SKIPPED;
+            default -> random.nextLong(maxWeight + 1);
+        };
+        return new Event(drawKeyId(siteIndex, nowUs), timeMs, weight);
+    }
+
+    private int drawKeyId(int siteIndex, long nowUs) {
         int rank = drawLogUniform(random, 1, keys.size()) - 1;
         long id = switch (shape) {
             case SKEWED -> rank;

@@ -153,6 +153,7 @@ final class FaultInjector {
             case WALL_CLOCK_STEP -> runOnce(() -> stepClock(random.nextBoolean() ? replica : site.getNode()));
             case SETTINGS_CHANGE -> changeSettings(replica);
             case POWER_LOSS_EVERYWHERE -> cutAllPower();
+            case RANKING_COMMAND -> submitCommand(replica, RankingCommands.drawCommand(random));
             case RETIRE_COMMAND ->
                 submitCommand(replica, Commands.retire(site.getNode().getId()));
             case RESET_COMMAND ->
@@ -267,6 +268,7 @@ final class FaultInjector {
     }
 
     private void stepClock(Node node) {
+        world.checker.handleClockStep();
         node.getClock().stepEpoch((random.nextBoolean() ? 1L : -1L) * drawLogUniform(random, 1, MAX_CLOCK_STEP_MS));
     }
 

@@ -44,6 +44,8 @@ enum FaultKind {
     /** Replicas that start from now on have another k, and other limits. */
     SETTINGS_CHANGE,
     POWER_LOSS_EVERYWHERE,
+    /** Creates one of a few rankings, changes its k, or deletes it. */
+    RANKING_COMMAND,
     RETIRE_COMMAND,
     RESET_COMMAND
 }

@@ -6,11 +6,15 @@ import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.PromiseViolation;
+import io.edgetopk.simulator.check.RankingChecker;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.network.Socket;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Checks that take time: each runs the simulation until a condition holds, or while one must.
@@ -31,51 +35,51 @@ final class Liveness {
         this.world = world;
     }
 
-    /** Returns whether the latest answer lists every site, none of them stale. */
+    /** Returns whether the latest answer of each ranking lists every site, none of them stale. */
     boolean isLive() {
-        return isBlockedByLimit()
-                || world.checker
-                        .getLatest()
-                        .filter(answer -> answer.sites().size() == world.sites.size()
-                                && answer.sites().stream().noneMatch(Answer.Site::stale))
-                        .isPresent();
+        return holdsForAll(ranking -> ranking.getLatest()
+                .filter(answer -> answer.sites().size() == world.sites.size()
+                        && answer.sites().stream().noneMatch(Answer.Site::stale))
+                .isPresent());
     }
 
-    /** Waits for a live answer that was made after this call. */
+    /** Waits for live answers that were made after this call. */
     void waitUntilLive(String cause, long timeoutUs) {
-        long version = world.checker.getLatest().map(Answer::version).orElse(Long.MIN_VALUE);
+        Map<RankingChecker, Optional<Answer>> before = new HashMap<>();
+        world.checker.getLiveRankings().forEach(ranking -> before.put(ranking, ranking.getLatest()));
         waitUntil(
                 "a live answer " + cause,
                 timeoutUs,
-                () -> isBlockedByLimit()
-                        || (isLive() && world.checker.getLatest().orElseThrow().version() > version));
+                () -> isLive() && holdsForAll(ranking -> !ranking.getLatest().equals(before.get(ranking))));
     }
 
-    /** P1: waits until no batch is pending and the answer counts every acknowledged one. */
+    /** P1: waits until no batch is pending and the answers cover every acknowledged one. */
     void waitUntilEverythingIsCounted() {
         waitUntil(
                 "an answer with every acknowledged event",
                 RECOVERY_TIMEOUT_US,
                 () -> world.sites.stream().noneMatch(SimulatedSite::hasPendingBatches)
-                        && (isBlockedByLimit()
-                                || findOmission(world.checker.getLatest(), world.sites, Long.MAX_VALUE)
+                        && holdsForAll(
+                                ranking -> findOmission(ranking, ranking.getLatest(), world.sites, Long.MAX_VALUE)
                                         .isEmpty()));
     }
 
     /**
-     * P4: for some seconds, all but the last 2 s of the events of {@code sites} are in the main answer or, if these are
-     * not all sites, in the ranking over reachable sites.
+     * P4: for some seconds, all but the last 2 s of the events of {@code sites} are in each main answer or, if these are
+     * not all sites, in each ranking over reachable sites.
      */
     void checkFreshness(List<SimulatedSite> sites) {
         for (long elapsedUs = 0; elapsedUs < OBSERVATION_US && !hasLowLimit(); elapsedUs += POLL_INTERVAL_US) {
             world.scheduler.runFor(POLL_INTERVAL_US);
-            Optional<Answer> answer =
-                    sites.size() == world.sites.size() ? world.checker.getLatest() : world.checker.getLatestReachable();
-            Optional<String> omission =
-                    findOmission(answer, sites, world.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US);
-            if (omission.isPresent()) {
-                throw new PromiseViolation(
-                        "P4 delay: " + omission.get() + ", acknowledged over 2 s ago: " + answer.map(World::summarize));
+            for (RankingChecker ranking : world.checker.getLiveRankings()) {
+                Optional<Answer> answer =
+                        sites.size() == world.sites.size() ? ranking.getLatest() : ranking.getLatestReachable();
+                Optional<String> omission = findOmission(
+                        ranking, answer, sites, world.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US);
+                if (omission.isPresent()) {
+                    throw new PromiseViolation("P4 delay: " + omission.get() + ", acknowledged over 2 s ago: "
+                            + ranking.getWindow() + " " + answer.map(World::summarize));
+                }
             }
         }
     }
@@ -100,29 +104,32 @@ final class Liveness {
     void waitUntil(String expectation, long timeoutUs, BooleanSupplier condition) {
         for (long elapsedUs = 0; !condition.getAsBoolean(); elapsedUs += POLL_INTERVAL_US) {
             if (elapsedUs >= Math.max(timeoutUs, hasLowLimit() ? RECOVERY_TIMEOUT_US : 0)) {
-                throw new PromiseViolation("liveness: expected " + expectation + " within " + elapsedUs / MILLISECOND_US
-                        + " ms: " + world.checker.getLatest().map(World::summarize));
+                throw new PromiseViolation(
+                        "liveness: expected " + expectation + " within " + elapsedUs / MILLISECOND_US + " ms: "
+                                + world.checker.getLiveRankings().stream()
+                                        .map(ranking -> ranking.getLatest().map(World::summarize))
+                                        .toList());
             }
             world.scheduler.runFor(POLL_INTERVAL_US);
         }
     }
 
-    private Optional<String> findOmission(Optional<Answer> answer, List<SimulatedSite> sites, long timeUs) {
+    private Optional<String> findOmission(
+            RankingChecker ranking, Optional<Answer> answer, List<SimulatedSite> sites, long timeUs) {
         return sites.stream()
                 .map(site -> site.getNode().getId())
-                .flatMap(siteId -> world.checker.findOmission(answer, siteId, timeUs).stream())
+                .flatMap(siteId -> ranking.findOmission(answer, siteId, timeUs).stream())
                 .findFirst();
     }
 
-    /** A cluster that has never proved a ranking has no answer in which to name the limit. */
-    private boolean isBlockedByLimit() {
-        CoordinatorNode leader = world.cluster.getLog().getLeader();
-        return leader != null
-                && hasLowLimit()
-                && leader.getProtocol()
-                        .getAnswer()
-                        .map(answer -> answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT)
-                        .orElse(true);
+    /** A ranking at the limit is exempt. One that was never proved has no answer in which to name the limit. */
+    private boolean holdsForAll(Predicate<RankingChecker> condition) {
+        return world.checker.getLiveRankings().stream()
+                .allMatch(ranking -> condition.test(ranking)
+                        || (hasLowLimit()
+                                && ranking.getLatest()
+                                        .map(answer -> answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT)
+                                        .orElse(true)));
     }
 
     private boolean hasLowLimit() {

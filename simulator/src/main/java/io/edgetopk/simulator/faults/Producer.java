@@ -1,6 +1,7 @@
 package io.edgetopk.simulator.faults;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.check.Ledger;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.site.storage.AppendResult;
@@ -9,7 +10,8 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The only client of one site. It pipelines a few batches and resends each until it is acknowledged, so the position of
@@ -18,8 +20,8 @@ import java.util.function.IntSupplier;
 final class Producer {
     private static final int MAX_PENDING_BATCHES = 3;
 
-    /** A batch with its producer sequence. */
-    record Request(String producerId, long sequence, Ledger.Batch batch) {}
+    /** A batch with its producer sequence, and the site's time, which is not before that of any of its events. */
+    record Request(String producerId, long sequence, Ledger.Batch batch, long timeMs) {}
 
     private final Ledger ledger;
     private final List<Key> keys;
@@ -33,11 +35,12 @@ final class Producer {
     }
 
     /** Adds a batch of at least {@code minSize} events, unless the pipeline is full. */
-    void addBatch(int minSize, IntSupplier keyIdSupplier) {
+    void addBatch(int minSize, Supplier<Event> eventSupplier, long timeMs) {
         if (pending.size() < MAX_PENDING_BATCHES) {
-            var keyIds = new int[ledger.findUnusedSize(minSize)];
-            Arrays.setAll(keyIds, index -> keyIdSupplier.getAsInt());
-            pending.add(new Request("producer-" + instanceNumber, ++lastSequence, ledger.addBatch(keyIds)));
+            List<Event> events = Stream.generate(eventSupplier)
+                    .limit(ledger.findUnusedSize(minSize))
+                    .toList();
+            pending.add(new Request("producer-" + instanceNumber, ++lastSequence, ledger.addBatch(events), timeMs));
         }
     }
 
@@ -52,10 +55,11 @@ final class Producer {
         return List.copyOf(pending);
     }
 
-    EventBatch encode(Request request) {
+    EventBatch encode(Request request, boolean hasWeightedRanking) {
         var events = new EventBatch();
         var body = new ByteArrayOutputStream();
-        int[] keyIds = request.batch().getKeyIds();
+        List<Event> records = request.batch().getEvents();
+        int[] keyIds = records.stream().mapToInt(Event::keyId).toArray();
         Arrays.stream(keyIds).forEach(keyId -> body.writeBytes(keys.get(keyId).toByteArray()));
         events.reset(body.toByteArray());
         int offset = 0;
@@ -63,6 +67,14 @@ final class Producer {
             events.addKey(offset, keys.get(keyId).getLength());
             offset += keys.get(keyId).getLength();
         }
+        if (hasWeightedRanking) {
+            events.addProjection(
+                    Event.WEIGHTED,
+                    events.getKeys(),
+                    records.stream().mapToLong(Event::weight).toArray());
+        }
+        events.setEventTimes(records.stream().mapToLong(Event::timeMs).toArray());
+        events.setTimeMs(request.timeMs());
         events.setProducer(request.producerId(), request.sequence(), Arrays.hashCode(keyIds));
         return events;
     }

@@ -5,6 +5,7 @@ import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import static io.edgetopk.simulator.faults.Draws.drawChance;
 import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
 
+import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.check.Ledger;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.SimulatedProcess;
@@ -14,7 +15,7 @@ import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** A site with the production store and protocol, and its producer. Subclasses open the store and commit to it. */
 abstract class SimulatedSite extends StorageServer {
@@ -23,7 +24,7 @@ abstract class SimulatedSite extends StorageServer {
     final Ledger ledger;
     final Producer producer;
     private final SiteNode node;
-    private final IntSupplier keyIdSupplier;
+    private final Supplier<Event> eventSupplier;
     private final long maxBatchIntervalUs;
     private final int maxBatchSize;
     private boolean producing = true;
@@ -32,7 +33,8 @@ abstract class SimulatedSite extends StorageServer {
         super(node, world.random);
         this.node = node;
         int index = world.sites.size();
-        keyIdSupplier = () -> world.streams.drawKeyId(index, world.scheduler.getNowUs());
+        eventSupplier = () -> world.streams.drawEvent(
+                index, world.scheduler.getNowUs(), node.getClock().getEpochMs());
         ledger = new Ledger(node.getId());
         producer = new Producer(ledger, world.streams.getKeys());
         maxBatchIntervalUs = drawLogUniform(random, 200, 3_000) * MILLISECOND_US;
@@ -81,7 +83,10 @@ abstract class SimulatedSite extends StorageServer {
     private void scheduleCommit(SimulatedProcess process, SiteStore store, Committer committer) {
         process.schedule(random.nextLong(maxBatchIntervalUs), () -> {
             for (int i = producing && maxBatchSize > 0 ? random.nextInt(1, 3) : 0; i > 0; i--) {
-                producer.addBatch(random.nextInt(1, maxBatchSize + 1), keyIdSupplier);
+                producer.addBatch(
+                        random.nextInt(1, maxBatchSize + 1),
+                        eventSupplier,
+                        node.getClock().getEpochMs());
             }
             if (hasPendingBatches()
                     && node.getIngestRefusal().isEmpty()
@@ -98,8 +103,11 @@ abstract class SimulatedSite extends StorageServer {
     private void appendPendingBatches(SimulatedProcess process, SiteStore store, Committer committer) {
         List<Producer.Request> requests = producer.getPendingRequests();
         List<AppendResult> results = new ArrayList<>();
+        boolean hasWeightedRanking = store.getRegistration().stream()
+                .flatMap(registration -> registration.catalog().entries().stream())
+                .anyMatch(entry -> entry.definition().projection().equals(Event.WEIGHTED));
         for (Producer.Request request : requests) {
-            store.append(producer.encode(request), result -> {
+            store.append(producer.encode(request, hasWeightedRanking), result -> {
                 results.add(result);
                 if (results.size() == requests.size()) {
                     boolean delivered = !drawChance(random, RESPONSE_LOSS_RATE);

@@ -15,6 +15,7 @@ import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +47,9 @@ public final class Simulation {
 
     private static final double SINGLE_FAULT_PROBABILITY = 0.2;
 
-    /** Faults after which a rebuilt cluster cannot continue the old versions, generations or watermarks. */
-    private static final List<FaultKind> FAULTS_WITHOUT_REBUILD = List.of(
-            FaultKind.WALL_CLOCK_STEP,
-            FaultKind.RESET_COMMAND,
-            FaultKind.SITE_DISK_EMPTIED,
-            FaultKind.SITE_DISK_ROLLED_BACK);
+    /** Faults after which a rebuilt cluster cannot continue the old generations or watermarks. */
+    private static final List<FaultKind> FAULTS_WITHOUT_REBUILD =
+            List.of(FaultKind.RESET_COMMAND, FaultKind.SITE_DISK_EMPTIED, FaultKind.SITE_DISK_ROLLED_BACK);
 
     /** The amount of work in a run. Two runs of one seed have equal summaries. */
     public record Summary(long eventCount, int faultCount, long checkedAnswerCount, long simulatedSeconds) {}
@@ -82,7 +80,10 @@ public final class Simulation {
         world.cluster.getCoordinators().forEach(world::startCoordinator);
         world.getServers()
                 .forEach(server -> world.scheduler.schedule(world.random.nextLong(4 * SECOND_US), server::start));
-        world.cluster.initialize(List.of());
+        CoordinatorNode firstLeader = world.cluster.initialize(List.of());
+        for (int remaining = world.random.nextInt(-2, 4); remaining > 0; remaining--) {
+            firstLeader.submit(RankingCommands.drawCreation(world.random), applied -> {}, () -> {});
+        }
         new Reader(world).start();
         injector.start();
         world.scheduler.runFor(world.random.nextLong(5, 40) * SECOND_US);
@@ -100,7 +101,8 @@ public final class Simulation {
         world.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();
         runSometimes("silence", true, () -> {
-            world.scheduler.runFor(SETTLING_US);
+            world.scheduler.runFor(
+                    SETTLING_US + (world.checker.getRankings().size() > 1 ? RankingCommands.MAX_WINDOW_US : 0));
             liveness.checkSilence();
             liveness.checkDirectLinks();
         });
@@ -144,7 +146,8 @@ public final class Simulation {
 
     private void resetLostSites() {
         CoordinatorNode leader = world.cluster.getLog().getLeader();
-        for (Answer.Site site : world.checker.getLatest().map(Answer::sites).orElse(List.of())) {
+        for (Answer.Site site :
+                world.checker.getDefault().getLatest().map(Answer::sites).orElse(List.of())) {
             // A retired site keeps its state when it returns with another log, and only says so itself.
             boolean refusing = world.sites.stream()
                     .anyMatch(candidate -> candidate.getNode().getId().equals(site.id())
@@ -161,11 +164,16 @@ public final class Simulation {
 
     /** Destroys the disks of all coordinators, and forms the cluster again from its id and its roster. */
     private void rebuildCluster() {
+        Set<String> names = world.checker.getRankings().keySet();
         world.cluster.eraseCoordinators();
         world.checker.handleLogErased();
         world.cluster.getCoordinators().forEach(world::startCoordinator);
         world.cluster.initialize(
                 world.sites.stream().map(site -> site.getNode().getId()).toList());
+        liveness.waitUntil(
+                "the rankings " + names + " after the rebuild",
+                Liveness.RECOVERY_TIMEOUT_US,
+                () -> world.checker.getRankings().keySet().equals(names));
         liveness.waitUntilLive("after the rebuild", Liveness.RECOVERY_TIMEOUT_US);
         world.scheduler.runFor(SETTLING_US);
     }

@@ -1,0 +1,132 @@
+package io.edgetopk.cli;
+
+import io.edgetopk.client.api.Admin;
+import io.edgetopk.client.api.RankingList;
+import io.edgetopk.client.api.RankingSpec;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "rankings", description = "Create, delete or list rankings.")
+final class RankingsCommand {
+    /** The fields of a definition. The coordinator validates them, and fills in the defaults. */
+    static final class DefinitionOptions {
+        @Option(
+                names = "--key",
+                split = ",",
+                paramLabel = "FIELD",
+                description = "The fields that form the key, such as host,path or client. Default: key.")
+        private List<String> key;
+
+        @Option(names = "--separator", paramLabel = "TEXT", description = "Joins the fields of --key. Default: none.")
+        private String separator;
+
+        @Option(
+                names = "--where",
+                paramLabel = "CONDITION",
+                description = "Count only records that meet it, such as 'status>=500' or 'path^=/video/'. Repeatable.")
+        private List<String> where;
+
+        @Option(names = "--weight", paramLabel = "FIELD", description = "Sum this field, such as bytes, in place of 1.")
+        private String weight;
+
+        @Option(
+                names = "--window",
+                paramLabel = "WINDOW",
+                description = "all; a duration from 10s to 7d; or hour or day for the calendar period. Default: all.")
+        private String window;
+
+        @Option(
+                names = "--step",
+                paramLabel = "DURATION",
+                description = "How far the start of a duration window moves at a time. Default: about 1/30 of it.")
+        private String step;
+
+        @Option(
+                names = "--time-zone",
+                paramLabel = "ZONE",
+                description = "Of a calendar period, such as Europe/Berlin. Default: UTC.")
+        private String timeZone;
+
+        @Option(names = "--k", paramLabel = "K", description = "The number of ranked keys. Default: 100.")
+        private Integer k;
+
+        @Option(names = "--exact-counts", description = "Publish exact counts in place of bounds, at more WAN traffic.")
+        private Boolean exactCounts;
+    }
+
+    @Command(
+            name = "create",
+            description = "Create a ranking, or change its --k or --exact-counts. It counts events from now on.")
+    void createRanking(
+            @Mixin CoordinatorOptions coordinators,
+            @Mixin DefinitionOptions options,
+            @Parameters(paramLabel = "NAME", description = "The ranking's name.") String name)
+            throws IOException {
+        var definition = new RankingSpec(
+                options.key,
+                options.separator,
+                options.where,
+                options.weight,
+                options.window,
+                options.step,
+                options.timeZone,
+                options.k,
+                options.exactCounts);
+        coordinators
+                .getOutput()
+                .println(coordinators
+                        .createClient()
+                        .put(getPath(name), definition, Admin.Result.class)
+                        .message());
+    }
+
+    @Command(name = "delete", description = "Delete a ranking, and its counts on every site.")
+    void deleteRanking(
+            @Mixin CoordinatorOptions coordinators,
+            @Parameters(paramLabel = "NAME", description = "The ranking's name.") String name)
+            throws IOException {
+        coordinators
+                .getOutput()
+                .println(coordinators
+                        .createClient()
+                        .delete(getPath(name), Admin.Result.class)
+                        .message());
+    }
+
+    @Command(name = "list", description = "List each ranking with its definition, status and event counts.")
+    void listRankings(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
+        RankingList list = coordinators.createClient().get("/v1/rankings", RankingList.class);
+        var table = new TextTable(
+                "NAME", "KEY", "WHERE", "WEIGHT", "WINDOW", "K", "STATUS", "COUNTED", "SKIPPED", "TOO_OLD");
+        for (RankingList.Ranking ranking : list.rankings()) {
+            RankingSpec definition = ranking.definition();
+            table.addRow(
+                    ranking.name(),
+                    joinTexts(",", definition.key()),
+                    joinTexts(" and ", definition.where()),
+                    definition.weight(),
+                    definition.window(),
+                    definition.k(),
+                    ranking.status(),
+                    ranking.counted(),
+                    ranking.skipped(),
+                    ranking.tooOld());
+        }
+        listing.printListing(list, table::printTo);
+    }
+
+    private static @Nullable String joinTexts(String separator, @Nullable List<String> texts) {
+        return texts == null || texts.isEmpty() ? null : String.join(separator, texts);
+    }
+
+    private static String getPath(String name) {
+        RankingDefinition.checkName(name);
+        return "/v1/admin/rankings/" + name;
+    }
+}

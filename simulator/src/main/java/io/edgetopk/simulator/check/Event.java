@@ -1,0 +1,22 @@
+package io.edgetopk.simulator.check;
+
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One simulated record.
+ *
+ * @param weight in a ranking by {@link #WEIGHTED}, or one of the negative constants of {@link EventBatch}
+ */
+public record Event(int keyId, long timeMs, long weight) {
+    /** The one projection of the simulation besides {@link RecordProjection#KEY}. */
+    public static final RecordProjection WEIGHTED = RankingDefinition.fromFields(
+                    Map.of("where", List.of("status=200"), "weight", "bytes"))
+            .projection();
+
+    long getWeight(RecordProjection projection) {
+        return projection.equals(WEIGHTED) ? Math.max(0, weight) : 1;
+    }
+}

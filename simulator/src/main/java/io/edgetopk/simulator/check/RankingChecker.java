@@ -1,0 +1,179 @@
+package io.edgetopk.simulator.check;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.simulator.cluster.ReplicatedLog;
+import io.edgetopk.workload.check.Oracle;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/** Checks the answers and certificates of one ranking, from its creation until its deletion. */
+public final class RankingChecker {
+    /** The drift of the monotonic clocks over one session, and the rounding of the leader's wall clock. */
+    private static final long MAX_CLOCK_ERROR_MS = 150;
+
+    private final Map<String, Ledger> ledgers;
+    private final List<Key> keys;
+    private final RankingDefinition definition;
+    private final AnswerSeries mainSeries = new AnswerSeries(this::computeRanking);
+    private final AnswerSeries reachableSeries = new AnswerSeries(this::computeRanking);
+    private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
+
+    RankingChecker(Map<String, Ledger> ledgers, List<Key> keys, RankingDefinition definition) {
+        this.ledgers = ledgers;
+        this.keys = keys;
+        this.definition = definition;
+        Map<Key, Integer> keyIds = new HashMap<>();
+        keys.forEach(key -> keyIds.put(key, keyIds.size()));
+        ledgers.forEach((siteId, ledger) ->
+                certificates.put(siteId, new TrueCertificates(siteId, ledger, definition.projection(), keys, keyIds)));
+    }
+
+    public Window getWindow() {
+        return definition.window();
+    }
+
+    public Optional<Answer> getLatest() {
+        return mainSeries.getLatest();
+    }
+
+    public Optional<Answer> getLatestReachable() {
+        return reachableSeries.getLatest();
+    }
+
+    long getCheckedCount() {
+        return mainSeries.getCheckedCount() + reachableSeries.getCheckedCount();
+    }
+
+    void checkState(CoordinatorProtocol protocol, String name, RankingView ranking) {
+        Answer answer = ranking.answer();
+        Optional<Answer> previous = mainSeries.getLatest();
+        if (answer != null && mainSeries.checkNext(answer)) {
+            previous.ifPresent(older -> checkSameBranches(older, answer));
+            checkLostLogs(answer);
+        }
+        Answer reachable = ranking.reachableAnswer();
+        if (reachable != null && reachableSeries.checkNext(reachable)) {
+            checkLostLogs(reachable);
+        }
+        certificates.forEach(
+                (siteId, check) -> protocol.getCertificate(name, siteId).ifPresent(check::check));
+    }
+
+    /** {@code trueEpochMs} is the time of {@code entry} if all wall clocks are right, and otherwise empty. */
+    void checkFreshSites(RankingView ranking, ReplicatedLog.Entry entry, OptionalLong trueEpochMs) {
+        for (Answer answer : Arrays.asList(ranking.answer(), ranking.reachableAnswer())) {
+            if (answer != null) {
+                checkStaleFlags(answer, entry.stampedAtUs());
+                trueEpochMs.ifPresent(epochMs -> checkWindowStarts(answer, epochMs));
+            }
+        }
+    }
+
+    /** The window of a site that is not stale starts where it should now, or where it should have 2 s ago. */
+    private void checkWindowStarts(Answer answer, long epochMs) {
+        long earliestMs =
+                getWindow().getStartMs(epochMs - AnswerChecker.FRESHNESS_BOUND_US / 1000 - MAX_CLOCK_ERROR_MS);
+        long latestMs = getWindow().getStartMs(epochMs + MAX_CLOCK_ERROR_MS);
+        for (Answer.Site site : answer.sites()) {
+            // A site that has just registered has no events, and no window yet.
+            boolean hasWindow = site.watermark() > 0 || site.windowStartMs() != Coverage.NO_WINDOW;
+            if (!site.stale() && hasWindow && (site.windowStartMs() < earliestMs || site.windowStartMs() > latestMs)) {
+                throw new PromiseViolation("P4: version=" + answer.version() + " has " + site + ", expected a start in "
+                        + earliestMs + ".." + latestMs);
+            }
+        }
+    }
+
+    /** P2: the brute-force top-k of the events that {@code answer} covers. */
+    private List<Oracle.KeyCount> computeRanking(Answer answer) {
+        var counts = new long[keys.size()];
+        for (Answer.Site site : answer.sites()) {
+            getLedger(site.id())
+                    .addCounts(counts, definition.projection(), site.first(), site.watermark(), site.windowStartMs());
+        }
+        return IntStream.range(0, counts.length)
+                .filter(keyId -> counts[keyId] > 0)
+                .boxed()
+                .sorted(Comparator.<Integer>comparingLong(keyId -> -counts[keyId])
+                        .thenComparing(keyId -> keys.get(keyId).toByteArray(), Arrays::compareUnsigned))
+                .limit(answer.k())
+                .map(keyId -> new Oracle.KeyCount(keys.get(keyId).toString(), counts[keyId]))
+                .toList();
+    }
+
+    /** Describes a batch of a site that was acknowledged before {@code timeUs} and that {@code answer} omits. */
+    public Optional<String> findOmission(Optional<Answer> answer, String siteId, long timeUs) {
+        long watermark = answer.flatMap(present -> findSite(present, siteId))
+                .map(Answer.Site::watermark)
+                .orElse(0L);
+        Ledger ledger = getLedger(siteId);
+        return ledger.findOmission(ledger.findBatch(watermark), timeUs)
+                .map(batch -> "site=" + siteId + " at watermark=" + watermark + " omits positions " + batch.getFirst()
+                        + ".." + batch.getWatermark());
+    }
+
+    /** Within a generation the covered positions only grow, on one branch of the ledger, and the window never goes back. */
+    private void checkSameBranches(Answer older, Answer answer) {
+        for (Answer.Site before : older.sites()) {
+            Answer.Site after = findSite(answer, before.id())
+                    .orElseThrow(() -> new PromiseViolation("P4: version=" + answer.version() + " excludes " + before));
+            // A group that is being saved at the adoption moves the start of a range that is still empty.
+            boolean isFirstChanged = before.watermark() >= before.first() && after.first() != before.first();
+            if (after.generation() == before.generation()
+                    && (isFirstChanged || after.windowStartMs() < before.windowStartMs())) {
+                throw new PromiseViolation("P3: version=" + answer.version() + " has " + after
+                        + ", which starts elsewhere than " + before);
+            }
+            Ledger ledger = getLedger(before.id());
+            if (after.generation() == before.generation()
+                    && !ledger.includes(ledger.findBatch(after.watermark()), ledger.findBatch(before.watermark()))) {
+                throw new PromiseViolation(
+                        "P3: version=" + answer.version() + " has " + after + ", which lacks events of " + before);
+            }
+        }
+    }
+
+    private void checkLostLogs(Answer answer) {
+        for (Answer.Site site : answer.sites()) {
+            if (site.state() == Answer.SiteState.LOG_LOST
+                    && !getLedger(site.id()).hasSeveralBranches()) {
+                throw new PromiseViolation("P1: " + site + " has never had its disk replaced");
+            }
+        }
+    }
+
+    private void checkStaleFlags(Answer answer, long stampedAtUs) {
+        for (String siteId : ledgers.keySet()) {
+            Optional<Answer.Site> site = findSite(answer, siteId);
+            if (!site.map(Answer.Site::stale).orElse(answer.excludedSites().contains(siteId))) {
+                findOmission(Optional.of(answer), siteId, stampedAtUs - AnswerChecker.FRESHNESS_BOUND_US)
+                        .ifPresent(omission -> {
+                            throw new PromiseViolation("P4: in version=" + answer.version() + ", " + omission
+                                    + ", acknowledged over 2 s ago, without a stale flag: " + site);
+                        });
+            }
+        }
+    }
+
+    private static Optional<Answer.Site> findSite(Answer answer, String siteId) {
+        return answer.sites().stream().filter(site -> site.id().equals(siteId)).findFirst();
+    }
+
+    private Ledger getLedger(String siteId) {
+        return Objects.requireNonNull(ledgers.get(siteId), siteId);
+    }
+}

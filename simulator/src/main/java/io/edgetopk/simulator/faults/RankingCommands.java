@@ -1,0 +1,48 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.faults.Draws.drawChance;
+import static io.edgetopk.simulator.faults.Draws.drawElement;
+import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
+
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.simulator.check.Event;
+import io.edgetopk.simulator.core.Scheduler;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** An operator's random changes of the rankings other than {@code default}. */
+final class RankingCommands {
+    private static final int NAME_COUNT = 3;
+
+    /** Short, so that they move many times in a run. */
+    private static final List<Window> WINDOWS = List.of(
+            Window.ALL,
+            new Window.Sliding(10_000, 1000),
+            new Window.Sliding(10_000, 5000),
+            new Window.Sliding(12_000, 2000),
+            new Window.Calendar(Window.Period.HOUR, ZoneOffset.UTC));
+
+    /** After this time without events, every sliding window is empty. */
+    static final long MAX_WINDOW_US = 15 * Scheduler.SECOND_US;
+
+    private RankingCommands() {}
+
+    static byte[] drawCommand(RandomGenerator random) {
+        return drawChance(random, 0.3) ? Commands.deleteRanking(drawName(random)) : drawCreation(random);
+    }
+
+    static byte[] drawCreation(RandomGenerator random) {
+        RecordProjection projection = random.nextBoolean() ? RecordProjection.KEY : Event.WEIGHTED;
+        var definition = new RankingDefinition(
+                projection, drawElement(random, WINDOWS), drawLogUniform(random, 1, 50), drawChance(random, 0.15));
+        return Commands.putRanking(drawName(random), definition);
+    }
+
+    private static String drawName(RandomGenerator random) {
+        return "r" + random.nextInt(NAME_COUNT);
+    }
+}
