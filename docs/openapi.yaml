@@ -83,7 +83,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409":
-          description: "`other_log`, `sequence_gap`, `sequence_conflict` or `sequence_too_old`. Nothing is saved."
+          description: "`other_log`, `sequence_gap`, `sequence_conflict`, `sequence_too_old` or `offset_too_old`. Nothing is saved."
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "413":
           description: The body has more than 32 MiB, or more than 1,000,000 events (250,000 with source offsets).
@@ -541,7 +541,7 @@ components:
         time_ms: {type: integer, format: int64, description: The time given to events without one, since the epoch.}
         rejected: {$ref: "#/components/schemas/Count", description: Invalid records.}
         repeated: {$ref: "#/components/schemas/Count", description: Records whose source offset was counted before.}
-        expired: {$ref: "#/components/schemas/Count", description: Records whose source offset is too old to judge.}
+        untimed: {$ref: "#/components/schemas/Count", description: Records that lack the time that a window needs.}
         errors: {$ref: "#/components/schemas/RecordErrors"}
         rejected_by_cause: {type: object, additionalProperties: {type: integer}}
 

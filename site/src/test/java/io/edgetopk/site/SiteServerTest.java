@@ -53,7 +53,8 @@ class SiteServerTest extends SiteFixture {
             gzip.write("b\n".getBytes(UTF_8));
         }
         postEvents("", compressed.toByteArray(), "Content-Encoding", "gzip");
-        assertThat(toAck(postEvents("", "\n"))).isEqualTo(new IngestAck("s1", 9, 8, false, 0, List.of()));
+        ack = toAck(postEvents("", "\n"));
+        assertThat(ack).isEqualTo(new IngestAck("s1", 9, 8, false, 0, List.of(), Map.of(), ack.timeMs()));
 
         waitForRanking("a=4", "b=3", "/c=1");
         SiteStatus status = Json.MAPPER.treeToValue(getStatus(), SiteStatus.class);
@@ -106,12 +107,15 @@ class SiteServerTest extends SiteFixture {
     @Test
     void producerSequenceCountsOnceAcrossRestart() throws Exception {
         startReadySite();
-        postSequence("1", "a\nb");
+        long startMs = System.currentTimeMillis();
+        long timeMs = toAck(postSequence("1", "a\nb")).timeMs();
+        assertThat(timeMs).isBetween(startMs, System.currentTimeMillis());
         assertThat(postSequence("2", "x".repeat(9000)).status()).isEqualTo(400);
         postSequence("2", "a");
         stopSite();
         startReadySite();
-        assertThat(toAck(postSequence("1", "a\nb"))).isEqualTo(new IngestAck("s1", 1, 2, true, 0, List.of()));
+        assertThat(toAck(postSequence("1", "a\nb")))
+                .isEqualTo(new IngestAck("s1", 1, 2, true, 0, List.of(), Map.of(), timeMs));
         assertThat(postSequence("2", "b").getCode()).isEqualTo("409 sequence_conflict");
         assertThat(postSequence("4", "b").getCode()).isEqualTo("409 sequence_gap");
         assertThat(toAck(postSequence("3", "a")).first()).isEqualTo(4);

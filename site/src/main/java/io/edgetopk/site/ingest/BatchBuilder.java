@@ -1,15 +1,16 @@
 package io.edgetopk.site.ingest;
 
-import static io.edgetopk.records.ParsedRecord.KEY_INDEX;
-
 import io.edgetopk.records.InvalidInputException;
+import io.edgetopk.records.LogFormat;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.records.RecordHandler;
 import io.edgetopk.records.RecordReader;
 import io.edgetopk.records.Rejection;
 import io.edgetopk.site.ingest.IngestOptions.SourceFields;
+import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.transport.http.HttpException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -24,33 +25,43 @@ final class BatchBuilder implements RecordHandler {
 
     private static final int EVENTS_PER_RESERVATION = 256;
 
-    /** An event's slice, with room for the growth of the array. */
-    private static final int BYTES_PER_EVENT = 16;
-
     /** An event's source range object and the reference to it. */
     private static final int BYTES_PER_SOURCE_RANGE = 40;
 
     private final EventBatch batch = new EventBatch();
     private final RejectedRecords rejections = new RejectedRecords();
+    private final KeyBuffer keyBuffer;
     private final RecordReader reader;
+    private final RecordProjector projector;
     private final @Nullable SourceOffsets sourceOffsets;
     private final String missingKeyCause;
     private final LongConsumer memoryReserver;
-    private final boolean copiesKeys;
-    private int copiedByteCount;
+
+    /** Null if the records have no times, or nothing needs them. */
+    private final @Nullable LongArrayList timesMs;
+
+    private int untimedCount;
     private int lastLine;
 
-    private BatchBuilder(IngestOptions options, byte[] body, int length, LongConsumer memoryReserver) {
+    private BatchBuilder(IngestOptions options, ActiveProjections active, byte[] body, LongConsumer memoryReserver) {
         this.memoryReserver = memoryReserver;
+        LogFormat format = options.format();
         SourceFields sourceFields = options.sourceFields();
         reader = new RecordReader(
-                options.format(), List.of(), sourceFields == null ? List.of() : sourceFields.getNames(), false);
+                format,
+                RecordProjector.listFieldNames(active),
+                sourceFields == null ? List.of() : sourceFields.getNames(),
+                active.needsEventTimes());
         sourceOffsets = sourceFields == null ? null : new SourceOffsets(sourceFields, reader.getEnvelope());
-        missingKeyCause = "field '" + String.join("' or '", options.format().getKeyFields())
+        missingKeyCause = "field '" + String.join("' or '", format.getKeyFields())
                 + "' is missing, or is not a string or a number";
-        copiesKeys = !options.format().isPlainKeys();
-        memoryReserver.accept(copiesKeys ? length : 0);
-        batch.reset(copiesKeys ? new byte[length] : body);
+        batch.reset(body);
+        keyBuffer = new KeyBuffer(memoryReserver);
+        projector = new RecordProjector(active, reader.getRecord(), batch, keyBuffer, !format.isPlainKeys());
+        timesMs = format.hasEventTimes() && active.needsEventTimes() ? new LongArrayList() : null;
+        if (format.hasEventTimes() && timesMs == null) {
+            batch.markEventTimesOmitted();
+        }
     }
 
     /**
@@ -58,14 +69,19 @@ final class BatchBuilder implements RecordHandler {
      *
      * @param memoryReserver is told of the memory that the batch takes as it grows, and may throw to refuse it
      */
-    static BatchBuilder parseBody(IngestOptions options, ByteBuffer body, LongConsumer memoryReserver) {
+    static BatchBuilder parseBody(
+            IngestOptions options, ActiveProjections active, ByteBuffer body, LongConsumer memoryReserver) {
         int start = body.arrayOffset() + body.position();
         try {
-            var builder = new BatchBuilder(options, body.array(), body.remaining(), memoryReserver);
+            var builder = new BatchBuilder(options, active, body.array(), memoryReserver);
             if (options.isDocument()) {
                 builder.reader.readDocument(body.array(), start, start + body.remaining(), builder);
             } else {
                 builder.reader.readLines(body.array(), start, start + body.remaining(), builder);
+            }
+            builder.projector.finishBatch();
+            if (builder.timesMs != null) {
+                builder.batch.setEventTimes(builder.timesMs.elements());
             }
             return builder;
         } catch (InvalidInputException e) {
@@ -79,11 +95,14 @@ final class BatchBuilder implements RecordHandler {
         String rangeError = sourceOffsets == null ? null : readRange(sourceOffsets, line);
         if (rangeError != null) {
             rejections.add(line, rangeError);
-        } else if (!record.has(KEY_INDEX)) {
+        } else if (!projector.addRecord()) {
             handleRejection(line, Rejection.MISSING_FIELD);
         } else {
-            reserveEvent();
-            addKey(record);
+            checkLimits();
+            if (timesMs != null) {
+                timesMs.add(record.getTimeMs());
+                untimedCount += record.getTimeMs() == ParsedRecord.NO_TIME ? 1 : 0;
+            }
             if (sourceOffsets != null) {
                 sourceOffsets.assignRange(batch);
             }
@@ -106,37 +125,35 @@ final class BatchBuilder implements RecordHandler {
         return rejections;
     }
 
+    /** Returns the number of records that lack the time of their format, if a window needs it. */
+    int getUntimedCount() {
+        return untimedCount;
+    }
+
+    /** Call it only when the store no longer reads the batch. */
+    void releaseKeys() {
+        keyBuffer.release();
+    }
+
     private @Nullable String readRange(SourceOffsets offsets, int line) {
         boolean isRepetition = line == lastLine;
         lastLine = line;
         return isRepetition ? "the repetitions of a syslog message have no source offsets" : offsets.readRange(line);
     }
 
-    private void reserveEvent() {
+    private void checkLimits() {
         int maxEventCount = sourceOffsets == null ? MAX_EVENTS : MAX_EVENTS_WITH_SOURCES;
-        if (batch.getEventCount() == maxEventCount) {
+        if (batch.getEventCount() > maxEventCount) {
             throw new HttpException(
                     413,
                     "too_many_events",
                     "the body has more than " + maxEventCount + " events; send it in several requests");
         }
-        if ((batch.getEventCount() + 1) % EVENTS_PER_RESERVATION == 0) {
-            int bytesPerEvent = BYTES_PER_EVENT + (sourceOffsets == null ? 0 : BYTES_PER_SOURCE_RANGE);
+        if (batch.getEventCount() % EVENTS_PER_RESERVATION == 0) {
+            int bytesPerEvent = projector.getBytesPerRecord()
+                    + (timesMs == null ? 0 : RecordProjector.BYTES_PER_VALUE)
+                    + (sourceOffsets == null ? 0 : BYTES_PER_SOURCE_RANGE);
             memoryReserver.accept((long) EVENTS_PER_RESERVATION * bytesPerEvent);
         }
-    }
-
-    private void addKey(ParsedRecord record) {
-        int start = record.getStart(KEY_INDEX);
-        int length = record.getEnd(KEY_INDEX) - start;
-        if (copiesKeys) {
-            if (copiedByteCount + length > batch.getKeys().getBytes().length) {
-                throw new HttpException(413, "body_too_large", "the keys are longer than the body");
-            }
-            System.arraycopy(record.getBytes(KEY_INDEX), start, batch.getKeys().getBytes(), copiedByteCount, length);
-            start = copiedByteCount;
-            copiedByteCount += length;
-        }
-        batch.addKey(start, length);
     }
 }

@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** Parses a body on the calling thread, hands its batch to the writer, and counts the outcome. Thread-safe. */
 final class BatchSubmitter {
     /** {@code saved} is null if every record is invalid. Such a request does not use up its producer sequence. */
-    record Outcome(AppendResult.@Nullable Saved saved, RejectedRecords rejections) {}
+    record Outcome(AppendResult.@Nullable Saved saved, RejectedRecords rejections, int untimedCount) {}
 
     private final BatchSink sink;
     private final LongAdder rejectedRecords = new LongAdder();
+    private final LongAdder untimedRecords = new LongAdder();
     private final LongAdder duplicateBatches = new LongAdder();
     private final LongAdder repeatedEvents = new LongAdder();
     private final Metrics.Histogram ackSeconds;
@@ -30,6 +31,10 @@ final class BatchSubmitter {
                 "edgetopk_site_duplicate_batches", "Retries of a saved producer sequence.", duplicateBatches::sum);
         metrics.addCounter(
                 "edgetopk_site_repeated_events", "Events skipped as their offset was counted.", repeatedEvents::sum);
+        metrics.addCounter(
+                "edgetopk_site_untimed_records",
+                "Records without the time of their format, counted at the site's time.",
+                untimedRecords::sum);
         ackSeconds = metrics.addHistogram(
                 "edgetopk_site_ack_seconds",
                 "Time from the end of a request to its acknowledgement.",
@@ -40,19 +45,28 @@ final class BatchSubmitter {
     CompletableFuture<Outcome> submitBody(Request request, IngestOptions options, ByteBuffer body) {
         long startNanos = System.nanoTime();
         Optional<ProducerStamp> producer = ProducerStamp.fromRequest(request);
-        BatchBuilder parsed = BatchBuilder.parseBody(options, body, request::reserveMemory);
+        BatchBuilder parsed = BatchBuilder.parseBody(options, sink.getProjections(), body, request::reserveMemory);
         EventBatch batch = parsed.getBatch();
-        RejectedRecords rejections = parsed.getRejections();
-        if (batch.getEventCount() == 0 && rejections.getCount() > 0) {
-            rejectedRecords.add(rejections.getCount());
-            return CompletableFuture.completedFuture(new Outcome(null, rejections));
+        if (batch.getEventCount() == 0 && parsed.getRejections().getCount() > 0) {
+            rejectedRecords.add(parsed.getRejections().getCount());
+            return CompletableFuture.completedFuture(new Outcome(null, parsed.getRejections(), 0));
         }
         producer.ifPresent(stamp -> batch.setProducer(stamp.id(), stamp.sequence(), stamp.bodyFingerprint()));
         return sink.submitBatch(batch)
-                .thenApplyAsync(result -> recordResult(result, rejections, startNanos), request.getExecutor());
+                .thenComposeAsync(
+                        result -> {
+                            parsed.releaseKeys();
+                            if (result instanceof AppendResult.Refused refused
+                                    && refused.reason() == AppendResult.Reason.STALE_PROJECTIONS) {
+                                return submitBody(
+                                        request, options, body); // A ranking was created while the batch waited.
+                            }
+                            return CompletableFuture.completedFuture(recordResult(result, parsed, startNanos));
+                        },
+                        request.getExecutor());
     }
 
-    private Outcome recordResult(AppendResult result, RejectedRecords rejections, long startNanos) {
+    private Outcome recordResult(AppendResult result, BatchBuilder parsed, long startNanos) {
         if (!(result instanceof AppendResult.Saved saved)) {
             throw createError((AppendResult.Refused) result);
         }
@@ -60,10 +74,11 @@ final class BatchSubmitter {
         if (saved.duplicate()) {
             duplicateBatches.increment();
         } else {
-            rejectedRecords.add(rejections.getCount());
+            rejectedRecords.add(parsed.getRejections().getCount());
+            untimedRecords.add(parsed.getUntimedCount());
             repeatedEvents.add(saved.repeatedEventCount());
         }
-        return new Outcome(saved, rejections);
+        return new Outcome(saved, parsed.getRejections(), parsed.getUntimedCount());
     }
 
     private static HttpException createError(AppendResult.Refused refused) {

@@ -79,6 +79,12 @@ public final class IngestApi {
                 json.writeNumberField("first", saved.first());
                 json.writeNumberField("watermark", saved.watermark());
                 json.writeBooleanField("duplicate", saved.duplicate());
+                if (saved.timeMs() > 0) {
+                    json.writeNumberField("time_ms", saved.timeMs());
+                }
+                if (outcome.untimedCount() > 0) {
+                    json.writeNumberField("untimed", outcome.untimedCount());
+                }
                 if (saved.repeatedEventCount() > 0) {
                     json.writeNumberField("repeated", saved.repeatedEventCount());
                 }

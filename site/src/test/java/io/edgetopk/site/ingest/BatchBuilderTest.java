@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.transport.http.HttpException;
 import java.nio.ByteBuffer;
@@ -197,7 +198,7 @@ class BatchBuilderTest {
     void chargesTheMemoryOfManySmallEvents() {
         var reservedBytes = new AtomicLong();
         ByteBuffer body = ByteBuffer.wrap("a\n".repeat(100_000).getBytes(UTF_8));
-        BatchBuilder.parseBody(createOptions(TEXT), body, reservedBytes::addAndGet);
+        BatchBuilder.parseBody(createOptions(TEXT), ActiveProjections.INITIAL, body, reservedBytes::addAndGet);
         assertThat(reservedBytes.get()).isGreaterThanOrEqualTo(100_000L * 2 * Integer.BYTES);
     }
 
@@ -332,7 +333,8 @@ class BatchBuilderTest {
         byte[] padding = "\nz\r".getBytes(UTF_8);
         ByteBuffer buffer = ByteBuffer.allocate(body.length + 2 * padding.length);
         buffer.put(padding).put(body).put(padding);
-        return BatchBuilder.parseBody(options, buffer.slice(padding.length, body.length), byteCount -> {});
+        return BatchBuilder.parseBody(
+                options, ActiveProjections.INITIAL, buffer.slice(padding.length, body.length), byteCount -> {});
     }
 
     private static List<String> getKeys(BatchBuilder parsed) {

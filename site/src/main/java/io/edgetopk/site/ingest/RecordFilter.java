@@ -1,0 +1,89 @@
+package io.edgetopk.site.ingest;
+
+import static io.edgetopk.site.storage.EventBatch.FILTERED;
+import static io.edgetopk.site.storage.EventBatch.SKIPPED;
+
+import io.edgetopk.protocol.ranking.Condition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.records.ByteArrays;
+import io.edgetopk.records.ParsedRecord;
+import java.nio.charset.StandardCharsets;
+
+/** Applies the conditions and the weight field of one projection to the current record. */
+final class RecordFilter {
+    /** 16 digits. One absurd value therefore cannot take a ranking to the limit of its total. */
+    private static final long MAX_WEIGHT = 9_999_999_999_999_999L;
+
+    private final ParsedRecord record;
+    private final FieldTest[] tests;
+    private final int weightIndex;
+
+    RecordFilter(RecordProjection projection, ParsedRecord record) {
+        this.record = record;
+        tests = projection.conditions().stream()
+                .map(condition -> new FieldTest(condition, record))
+                .toArray(FieldTest[]::new);
+        weightIndex = projection.weightField() == null ? -1 : record.findIndex(projection.weightField());
+    }
+
+    /** Returns true if every record has the weight 1. */
+    boolean isTrivial() {
+        return tests.length == 0 && weightIndex < 0;
+    }
+
+    /** Returns the weight; or FILTERED if a condition is false; or else SKIPPED if a field is missing or invalid. */
+    long computeWeight() {
+        boolean isValid = true;
+        for (FieldTest test : tests) {
+            long outcome = test.evaluate();
+            if (outcome == FILTERED) {
+                return FILTERED;
+            }
+            isValid &= outcome != SKIPPED;
+        }
+        long weight = weightIndex < 0 ? 1 : record.getUnsignedInteger(weightIndex);
+        return isValid && weight >= 0 && weight <= MAX_WEIGHT ? weight : SKIPPED;
+    }
+
+    private static final class FieldTest {
+        private final ParsedRecord record;
+        private final int index;
+        private final Condition.Operator operator;
+        private final byte[] text;
+        private final double number;
+
+        FieldTest(Condition condition, ParsedRecord record) {
+            this.record = record;
+            index = record.findIndex(condition.field());
+            operator = condition.operator();
+            text = condition.value().getBytes(StandardCharsets.UTF_8);
+            number = operator.isNumeric() ? Double.parseDouble(condition.value()) : Double.NaN;
+        }
+
+        /** Returns 1, FILTERED or SKIPPED. */
+        long evaluate() {
+            double value = operator.isNumeric() ? record.getNumber(index) : 0;
+            if (!record.has(index) || Double.isNaN(value)) {
+                return SKIPPED;
+            }
+            boolean holds = switch (operator) {
+                case EQUAL -> isEqual();
+                case NOT_EQUAL -> !isEqual();
+                case PREFIX -> hasPrefix();
+                case LESS -> value < number;
+                case LESS_OR_EQUAL -> value <= number;
+                case GREATER -> value > number;
+                case GREATER_OR_EQUAL -> value >= number;
+            };
+            return holds ? 1 : FILTERED;
+        }
+
+        private boolean isEqual() {
+            return record.getEnd(index) - record.getStart(index) == text.length && hasPrefix();
+        }
+
+        private boolean hasPrefix() {
+            return ByteArrays.startsWith(record.getBytes(index), record.getStart(index), record.getEnd(index), text);
+        }
+    }
+}
