@@ -97,6 +97,47 @@ class CoordinatorServerTest {
     }
 
     @Test
+    void operatorCreatesChangesAndDeletesRankings() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            String path = "/v1/admin/rankings/second";
+            assertError(cluster.sendCommand("c1", "PUT", path, "{}"), 409, "refused");
+            cluster.sendPost("c1", INIT, "");
+            cluster.connectSite("s1").addEvents("a", 5);
+            cluster.awaitAnswer("c1", TOPK, answer -> sumWatermarks(answer) == 5);
+
+            for (String body : List.of("{\"k\": 7}", "{\"k\": 7}", "{\"k\": 3, \"exact_counts\": true}")) {
+                assertThat(cluster.sendCommand("c1", "PUT", path, body).statusCode())
+                        .isEqualTo(200);
+                assertThat(cluster.sendGet("c1", "/v1/rankings/second").body())
+                        .as("adopted before the 200")
+                        .contains("\"watermark\":5");
+            }
+            assertThat(cluster.sendGet("c1", "/v1/rankings").body()).contains("\"k\":3");
+            assertError(cluster.sendCommand("c1", "PUT", path, "{\"window\": \"5m\"}"), 409, "refused");
+            Map.of(
+                            "{\"windows\": \"5m\"}",
+                            "windows",
+                            "{\"window\": \"5\"}",
+                            "window",
+                            "{\"where\": [\"status\"]}",
+                            "where",
+                            "{\"k\": 0}",
+                            "k=0",
+                            "[]",
+                            "JSON")
+                    .forEach((body, field) -> assertThat(
+                                    cluster.sendCommand("c1", "PUT", path, body).body())
+                            .contains("bad_request", field));
+            assertError(cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/Second", "{}"), 400, "bad_request");
+
+            assertThat(cluster.sendCommand("c1", "DELETE", path, "").statusCode())
+                    .isEqualTo(200);
+            assertError(cluster.sendGet("c1", "/v1/rankings/second"), 404, "unknown_ranking");
+            assertError(cluster.sendCommand("c1", "DELETE", path, ""), 404, "unknown_ranking");
+        }
+    }
+
+    @Test
     void servesListsLimitsChangesAndKeyMetrics() throws Exception {
         try (var cluster = new TestCoordinators(directory, "c1")) {
             cluster.sendPost("c1", INIT, "");

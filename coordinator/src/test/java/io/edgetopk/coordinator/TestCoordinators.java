@@ -113,8 +113,12 @@ final class TestCoordinators implements AutoCloseable {
     }
 
     HttpResponse<String> sendPost(String id, String path, String body) {
+        return sendCommand(id, "POST", path, body);
+    }
+
+    HttpResponse<String> sendCommand(String id, String method, String path, String body) {
         return sendUntilCurrent(createRequest(id, path, ADMIN_TOKEN)
-                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build());
     }
 

@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 /** One process of a site of a {@link TestCluster}, with its log in memory. Every ranking counts every event. */
 final class TestSite implements SiteLog {
     /** {@code count} events of one key, the last of which has the position {@code watermark}. */
-    private record Events(Key key, long count, long timeMs, long watermark) {}
+    private record Events(Key key, long count, long timeMs, long watermark, long incarnationId) {}
 
     /** What the log holds of one ranking. */
     private record Adoption(long first, long windowStartMs) {}
@@ -89,7 +89,7 @@ final class TestSite implements SiteLog {
 
     void add(String key, long count) {
         if (count > 0) {
-            events.add(new Events(Key.of(key), count, readEpochMs(), getWatermark() + count));
+            events.add(new Events(Key.of(key), count, readEpochMs(), getWatermark() + count, incarnationId));
         }
     }
 
@@ -117,6 +117,11 @@ final class TestSite implements SiteLog {
     @Override
     public long getIncarnationId() {
         return incarnationId;
+    }
+
+    @Override
+    public long getLastEventIncarnationId() {
+        return events.isEmpty() ? incarnationId : events.get(events.size() - 1).incarnationId();
     }
 
     @Override

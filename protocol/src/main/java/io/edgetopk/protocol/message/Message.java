@@ -161,8 +161,8 @@ public sealed interface Message {
     }
 
     /**
-     * From a process that is refused as {@link Refusal.Reason#OTHER_PROCESS} after it has saved events: the end of its
-     * log. The leader forwards it to the process that has the session.
+     * From a process that is refused as {@link Refusal.Reason#OTHER_PROCESS} and has events: the last of
+     * them. The leader forwards it to the process that has the session.
      */
     record ForkCheck(long incarnationId, long watermark) implements Message {}
 

@@ -10,6 +10,11 @@ public interface LogMetadata {
     /** Returns the random, non-zero id that this start of the site has durably appended to the log. */
     long getIncarnationId();
 
+    /** Returns the incarnation that saved the last event, or any of the log's if there is no event. */
+    default long getLastEventIncarnationId() {
+        return getIncarnationId();
+    }
+
     /** Returns the number of saved events. */
     long getWatermark();
 

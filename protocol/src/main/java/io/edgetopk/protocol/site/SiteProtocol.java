@@ -43,7 +43,7 @@ public final class SiteProtocol implements LinkProtocol {
     private final SiteSettings settings;
     private final LogMetadata log;
     private final LongSupplier epochMs;
-    private final long initialWatermark;
+
     private final LeaderLocator locator;
     private final IngestGate gate;
 
@@ -58,7 +58,7 @@ public final class SiteProtocol implements LinkProtocol {
         this.settings = settings;
         this.log = log;
         this.epochMs = epochMs;
-        initialWatermark = log.getWatermark();
+
         locator = new LeaderLocator(nowMs);
         gate = new IngestGate(settings.siteId(), log, nowMs);
     }
@@ -264,10 +264,8 @@ public final class SiteProtocol implements LinkProtocol {
 
     /** A refused process may have saved events while it could not reach the leader. */
     private void sendForkCheck(long linkId, Output output) {
-        if (gate.isRefusedAs(Refusal.Reason.OTHER_PROCESS)
-                && locator.isLeaderLink(linkId)
-                && log.getWatermark() > initialWatermark) {
-            send(linkId, new ForkCheck(log.getIncarnationId(), log.getWatermark()), Delivery.STREAM, output);
+        if (gate.isRefusedAs(Refusal.Reason.OTHER_PROCESS) && locator.isLeaderLink(linkId) && log.getWatermark() > 0) {
+            send(linkId, new ForkCheck(log.getLastEventIncarnationId(), log.getWatermark()), Delivery.STREAM, output);
         }
     }
 

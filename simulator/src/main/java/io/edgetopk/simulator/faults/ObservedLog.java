@@ -24,6 +24,11 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
     }
 
     @Override
+    public long getLastEventIncarnationId() {
+        return log.getLastEventIncarnationId();
+    }
+
+    @Override
     public boolean containsHistory(long incarnationId, long watermark) {
         return log.containsHistory(incarnationId, watermark);
     }

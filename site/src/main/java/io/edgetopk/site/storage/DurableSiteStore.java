@@ -179,6 +179,11 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
+    public long getLastEventIncarnationId() {
+        return state.getHistory().findIncarnationId(getWatermark());
+    }
+
+    @Override
     public boolean containsHistory(long incarnationId, long watermark) {
         return logged.findIncarnationEnd(incarnationId)
                 .filter(end -> watermark <= end.watermark())

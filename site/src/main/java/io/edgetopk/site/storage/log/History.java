@@ -83,4 +83,13 @@ public final class History {
             registration = readRegistration(input, formatVersion);
         }
     }
+
+    /** Returns the incarnation that saved the event at {@code position}, or the latest if no event has it. */
+    public long findIncarnationId(long position) {
+        return incarnations.stream()
+                .filter(incarnation -> incarnation.watermark() < position)
+                .reduce((earlier, later) -> later)
+                .map(Incarnation::id)
+                .orElse(getIncarnationId());
+    }
 }
