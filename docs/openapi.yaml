@@ -555,7 +555,7 @@ components:
         status: {enum: [live, degraded, blocked]}
         as_of: {type: string, format: date-time}
         blocked_by: {type: array, items: {type: string}}
-        blocked_reason: {enum: [unreachable_sites, resolving, state_limit]}
+        blocked_reason: {enum: [unreachable_sites, resolving, state_limit, link_limit, total_limit, merge_conflict]}
         ranking:
           type: array
           description: By count descending, then by key in unsigned UTF-8 byte order.

@@ -41,7 +41,7 @@ public final class AnswerConverter {
                 site.lagMs(),
                 site.first(),
                 site.windowStartMs() == Coverage.NO_WINDOW ? null : Instant.ofEpochMilli(site.windowStartMs()),
-                null,
+                site.mergedInto(),
                 site.forked() ? true : null,
                 site.clockOffsetMs() == 0 ? null : site.clockOffsetMs());
     }

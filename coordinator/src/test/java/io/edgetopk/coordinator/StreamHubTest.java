@@ -125,7 +125,8 @@ class StreamHubTest {
         AppliedState initial = AppliedState.INITIAL;
         var ranking = PublishedRanking.capture(
                 "r",
-                new RankingView(1, RankingDefinition.createDefault(1, false), answer, null, EventCounts.ZERO, true),
+                new RankingView(
+                        1, RankingDefinition.createDefault(1, false), answer, null, null, EventCounts.ZERO, true),
                 null);
         return new AppliedState(
                 version, 0, new TreeMap<>(Map.of("r", ranking)), "", null, 1, initial.statistics(), initial.expiry());

@@ -296,7 +296,7 @@ class ProtocolScenarioTest {
         TestCluster limited = new TestCluster(2, new CoordinatorSettings(2, false, 300_000));
         limited.checksRestoredReplica = false;
         TestSite site = limited.sites.get(0);
-        limited.sites.forEach(tied -> addTiedKeys(tied, 2500, 8000));
+        limited.sites.forEach(tied -> addTiedKeys(tied, 4500, 8000));
         limited.runFor(90_000);
         assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
 

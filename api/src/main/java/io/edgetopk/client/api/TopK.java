@@ -50,7 +50,13 @@ public record TopK(
         /** Reachable sites are still sending the counts that the proof needs. */
         RESOLVING,
         /** The proof needs more entries than the coordinator may hold. */
-        STATE_LIMIT
+        STATE_LIMIT,
+        /** The proof needs every key, and new ones arrive faster than the links can carry them. */
+        LINK_LIMIT,
+        /** A site's total has reached 2^60, or the sum of all has passed 2^61. */
+        TOTAL_LIMIT,
+        /** A log was merged into two sites, or has more events than its merged copy. */
+        MERGE_CONFLICT
     }
 
     public enum SiteState {

@@ -1,7 +1,7 @@
 package io.edgetopk.benchmarks.coordinator;
 
 import io.edgetopk.benchmarks.wan.AnswerMonitor;
-import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.benchmarks.wan.traffic.EventModel;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.Key;
@@ -20,7 +20,7 @@ final class AnswerPoller implements AutoCloseable {
     private static final int POLL_INTERVAL_MS = 50;
 
     /** Guards the fields below, and the model's cuts. */
-    private final Traffic traffic;
+    private final EventModel traffic;
 
     private final SiteFleet fleet;
     private final AnswerMonitor monitor;
@@ -32,7 +32,7 @@ final class AnswerPoller implements AutoCloseable {
     private double lastFreshSeconds = Double.NaN;
     private double maxGapSeconds;
 
-    AnswerPoller(Traffic traffic, SiteFleet fleet, List<ReplicaProcess> replicas) throws IOException {
+    AnswerPoller(EventModel traffic, SiteFleet fleet, List<ReplicaProcess> replicas) throws IOException {
         this.traffic = traffic;
         this.fleet = fleet;
         monitor = fleet.createMonitor();
@@ -155,7 +155,8 @@ final class AnswerPoller implements AutoCloseable {
                         false,
                         0,
                         1,
-                        Coverage.NO_WINDOW))
+                        Coverage.NO_WINDOW,
+                        null))
                 .toList();
         TopK.BlockedReason reason = answer.blockedReason();
         return new Answer(

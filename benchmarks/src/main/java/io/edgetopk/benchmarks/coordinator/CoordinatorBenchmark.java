@@ -4,7 +4,7 @@ import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.benchmarks.readload.ReadLoad;
 import io.edgetopk.benchmarks.readload.ReadLoadReport;
 import io.edgetopk.benchmarks.readload.ReadLoadSettings;
-import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.benchmarks.wan.traffic.EventModel;
 import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.CoordinatorStatus;
@@ -111,7 +111,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             authority.issueCertificate(new NodeIdentity(NodeRole.COORDINATOR, id), tlsDirectory.resolve(id));
             replicas.add(new ReplicaProcess(launcher, directory, index, basePort, token));
         }
-        Traffic traffic = createTraffic();
+        EventModel traffic = createTraffic();
         replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
         try (var fleet = new SiteFleet(traffic);
@@ -130,7 +130,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private Traffic createTraffic() {
+    private EventModel createTraffic() {
         var spec = new TrafficSpec();
         spec.siteCount = siteCount;
         spec.driftSigma = DRIFT_SIGMA;
@@ -138,7 +138,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             spec.extraKeys = TrafficSpec.ExtraKeys.FLASH_CROWD;
             spec.extraKeysStartSeconds = 0;
         }
-        return new Traffic(spec, seed);
+        return new EventModel(spec, seed);
     }
 
     private void measurePhase(Phase phase, AnswerPoller poller)

@@ -1,36 +1,45 @@
 package io.edgetopk.benchmarks.wan;
 
-import io.edgetopk.benchmarks.wan.traffic.GroundTruth;
-import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.benchmarks.wan.ModelledLog.ModelledCut;
+import io.edgetopk.benchmarks.wan.traffic.EventModel;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.simulator.check.AnswerSeries;
+import io.edgetopk.workload.check.Oracle;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Checks one series of answers against the ground truth, and measures how long events take to appear in it. */
 public final class AnswerMonitor {
     private static final double MAX_FRESH_AGE_SECONDS = 2;
 
+    private final EventModel model;
     private final List<ModelledLog> logs;
     private final Map<String, Integer> siteIndexes;
-    private final GroundTruth truth;
     private final AnswerSeries series;
-    private final long[] emptyCounts;
-    private final long[] watermarks;
+
+    /** Each site's cut in the latest answer. Unless the site is excluded, its counts are in {@link #totals}. */
+    private final ModelledCut[] cuts;
+
+    private final BitSet excludedSites = new BitSet();
     private final double[] sealedAtSeconds;
     private final DelayHistogram[] delays;
+    private long[] totals = new long[0];
     private long advanceCount;
     private double measurementStartSeconds = Double.POSITIVE_INFINITY;
 
-    public AnswerMonitor(Traffic traffic, List<ModelledLog> logs, Map<String, Integer> siteIndexes) {
+    /** The logs must not have sealed a cut yet. */
+    public AnswerMonitor(EventModel model, List<ModelledLog> logs, Map<String, Integer> siteIndexes) {
+        this.model = model;
         this.logs = logs;
         this.siteIndexes = siteIndexes;
-        truth = new GroundTruth(traffic);
-        series = new AnswerSeries(answer -> truth.computeRanking());
-        emptyCounts = new long[traffic.getCatalogue().getKeyCount()];
-        watermarks = new long[logs.size()];
+        series = new AnswerSeries(answer -> answer.k() == 0
+                ? List.of()
+                : Oracle.selectLargest(
+                        totals, key -> model.getCatalogue().getKey(key).toString(), answer.k()));
+        cuts = logs.stream().map(ModelledLog::getLatestCut).toArray(ModelledCut[]::new);
         sealedAtSeconds = new double[logs.size()];
         delays = new DelayHistogram[logs.size()];
         Arrays.setAll(delays, site -> new DelayHistogram());
@@ -50,6 +59,7 @@ public final class AnswerMonitor {
         if (series.getLatest().filter(answer::equals).isPresent()) {
             return;
         }
+        totals = LongArrays.grow(totals, model.getCatalogue().getKeyCount());
         for (String id : answer.excludedSites()) {
             exclude(getSiteIndex(id), nowSeconds);
         }
@@ -63,33 +73,46 @@ public final class AnswerMonitor {
 
     /** Treats the events of {@code site} up to {@code nowSeconds} as outside this series. */
     private void exclude(int site, double nowSeconds) {
-        if (watermarks[site] != 0) {
-            watermarks[site] = 0;
-            truth.setCounts(site, emptyCounts);
+        if (!excludedSites.get(site)) {
+            excludedSites.set(site);
+            logs.get(site).visitCounts(cuts[site], -1, this::addToTotal);
         }
         sealedAtSeconds[site] = nowSeconds;
     }
 
     private void include(Answer.Site site, double stampSeconds, double nowSeconds) {
         int index = getSiteIndex(site.id());
-        if (site.watermark() < watermarks[index]) {
-            throw new IllegalStateException(site + " is behind the earlier watermark=" + watermarks[index]);
+        if (excludedSites.get(index)) {
+            excludedSites.clear(index);
+            logs.get(index).visitCounts(cuts[index], 1, this::addToTotal);
         }
-        Optional<ModelledLog.ModelledCut> found = logs.get(index).findCut(site.watermark());
-        if (site.watermark() > watermarks[index]) {
-            ModelledLog.ModelledCut cut =
-                    found.orElseThrow(() -> new IllegalStateException(site + " is none of the site's recent cuts"));
-            truth.setCounts(index, cut.counts);
-            recordDelays(index, cut.sealedAtSeconds, nowSeconds);
-            advanceCount += nowSeconds >= measurementStartSeconds ? 1 : 0;
-            watermarks[index] = cut.watermark;
-        }
+        double advancedAtSeconds = Double.NaN;
         // A site without events seals the same watermark again.
-        found.ifPresent(cut -> sealedAtSeconds[index] = cut.sealedAtSeconds);
+        for (ModelledCut next = cuts[index].next;
+                next != null
+                        && next.getWatermark() <= site.watermark()
+                        && next.getCoverage().windowStartMs() <= site.windowStartMs();
+                next = next.next) {
+            next.changes.forEach(this::addToTotal);
+            advancedAtSeconds =
+                    next.getWatermark() > cuts[index].getWatermark() ? next.sealedAtSeconds : advancedAtSeconds;
+            cuts[index] = next;
+        }
+        if (cuts[index].getWatermark() != site.watermark()) {
+            throw new IllegalStateException(site + " is no cut at or after watermark=" + cuts[index].getWatermark());
+        } else if (!Double.isNaN(advancedAtSeconds)) {
+            recordDelays(index, advancedAtSeconds, nowSeconds);
+            advanceCount += nowSeconds >= measurementStartSeconds ? 1 : 0;
+        }
+        sealedAtSeconds[index] = cuts[index].sealedAtSeconds;
         double ageSeconds = stampSeconds - sealedAtSeconds[index];
         if (!site.stale() && ageSeconds > MAX_FRESH_AGE_SECONDS) {
             throw new IllegalStateException(site + " is not stale at ageSeconds=" + ageSeconds);
         }
+    }
+
+    private void addToTotal(int key, long change) {
+        totals[key] += change;
     }
 
     private void recordDelays(int site, double untilSeconds, double nowSeconds) {

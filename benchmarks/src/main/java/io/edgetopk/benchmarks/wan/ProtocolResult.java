@@ -5,6 +5,7 @@ package io.edgetopk.benchmarks.wan;
  *
  * @param delay from acknowledgement to the main answer
  * @param reachableDelay from acknowledgement to the ranking over reachable sites; zero if no site is lost
+ * @param prefixDelay from acknowledgement to the proved prefix, whose length is sampled once a second
  * @param provedShare the share of ticks whose cuts appeared in the main answer
  * @param leaderCores the real time spent in the leader's protocol class, over the simulated time
  * @param truncatedSearchShare the share of searches that the traffic model could not answer in full
@@ -20,6 +21,8 @@ public record ProtocolResult(
         long finalWatchedKeys,
         Delay delay,
         Delay reachableDelay,
+        Delay prefixDelay,
+        double meanPrefixLength,
         double provedShare,
         double longestBlockSeconds,
         double leaderCores,

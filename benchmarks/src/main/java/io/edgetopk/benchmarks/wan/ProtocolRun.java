@@ -4,11 +4,16 @@ import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
 import io.edgetopk.benchmarks.wan.baseline.CostTotals;
-import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.benchmarks.wan.traffic.EventModel;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
+import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
@@ -22,6 +27,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -45,10 +52,12 @@ final class ProtocolRun implements ClusterObserver {
     private final List<ModelledLog> logs = new ArrayList<>();
     private final AnswerMonitor mainMonitor;
     private final AnswerMonitor reachableMonitor;
+    private final AnswerMonitor prefixMonitor;
     private long trafficStartUs = Long.MAX_VALUE;
     private double measurementStartSeconds = Double.POSITIVE_INFINITY;
     private double blockedSinceSeconds = Double.POSITIVE_INFINITY;
     private double longestBlockSeconds;
+    private int prefixLength;
 
     /** {@code trace} receives one line for each simulated second, and one for each link that the protocol closes. */
     ProtocolRun(Scenario scenario, long seed, Consumer<String> trace) {
@@ -57,7 +66,7 @@ final class ProtocolRun implements ClusterObserver {
         var random = new SplittableRandom(~seed);
         cluster = new Cluster(
                 scheduler, random, () -> random.nextLong(MIN_COMMIT_LATENCY_US, MAX_COMMIT_LATENCY_US), this);
-        var traffic = new Traffic(scenario.traffic, seed);
+        var traffic = new EventModel(scenario.traffic, seed);
         Map<String, Integer> siteIndexes = new HashMap<>();
         for (int site = 0; site < scenario.traffic.siteCount; site++) {
             Host host =
@@ -67,8 +76,14 @@ final class ProtocolRun implements ClusterObserver {
             siteIndexes.put(host.getName(), site);
             logs.add(new ModelledLog(traffic, site, this::getNowSeconds));
         }
+        for (int seconds = -scenario.traffic.windowSeconds; seconds < 0; seconds += scenario.traffic.stepSeconds) {
+            for (ModelledLog log : logs) {
+                log.addPastStep(seconds + scenario.traffic.stepSeconds);
+            }
+        }
         mainMonitor = new AnswerMonitor(traffic, logs, siteIndexes);
         reachableMonitor = new AnswerMonitor(traffic, logs, siteIndexes);
+        prefixMonitor = new AnswerMonitor(traffic, logs, siteIndexes);
     }
 
     private LinkProfile drawLink(int site, SplittableRandom random) {
@@ -108,6 +123,18 @@ final class ProtocolRun implements ClusterObserver {
             cluster.addCoordinator("c" + i).start(settings);
         }
         CoordinatorNode leader = cluster.initialize(List.of());
+        if (scenario.traffic.windowSeconds > 0) {
+            Window window =
+                    new Window.Sliding(scenario.traffic.windowSeconds * 1000L, scenario.traffic.stepSeconds * 1000L);
+            RankingDefinition definition =
+                    new RankingDefinition(RecordProjection.KEY, window, settings.k(), settings.exactCounts());
+            for (byte[] command : List.of(
+                    Commands.deleteRanking(RankingDefinition.DEFAULT_NAME),
+                    Commands.putRanking(RankingDefinition.DEFAULT_NAME, definition))) {
+                leader.submit(command, protocol -> {}, () -> {});
+                scheduler.runFor(SECOND_US);
+            }
+        }
         // Followers would repeat the leader's work. Their idle links remain, and are counted.
         cluster.getCoordinators().stream()
                 .filter(node -> node != leader)
@@ -128,13 +155,13 @@ final class ProtocolRun implements ClusterObserver {
                 host.setBlocked(coordinator.getHost(), true);
                 coordinator.getHost().setBlocked(host, true);
             }
-            logs.get(site).setDisconnected(true);
         }
     }
 
     private ProtocolResult measure(CoordinatorNode leader) {
         measurementStartSeconds = getNowSeconds();
         mainMonitor.startMeasurement(measurementStartSeconds);
+        prefixMonitor.startMeasurement(measurementStartSeconds);
         if (scenario.lostSiteCount > 0) {
             reachableMonitor.startMeasurement(measurementStartSeconds);
         }
@@ -146,11 +173,13 @@ final class ProtocolRun implements ClusterObserver {
         ProtocolStatistics latest = initial;
         double tickCount = 0;
         long maxTrackedEntries = 0;
+        double prefixLengthSum = 0;
         for (int second = 1; second <= scenario.durationSeconds; second++) {
             changeAddresses(second);
             runOneSecond(leader);
             costs.addSample(getNowSeconds(), sumCosts());
             latest = leader.getProtocol().getStatistics();
+            prefixLengthSum += prefixLength;
             tickCount += 1_000.0 / latest.tickMs();
             maxTrackedEntries = Math.max(maxTrackedEntries, latest.trackedEntries());
             if (second % COMPACTION_INTERVAL_SECONDS == 0) {
@@ -169,6 +198,8 @@ final class ProtocolRun implements ClusterObserver {
                 latest.watchedKeys(),
                 mainMonitor.finishDelays(getConnectedSiteCount(), getNowSeconds()),
                 reachableMonitor.finishDelays(getConnectedSiteCount(), getNowSeconds()),
+                prefixMonitor.finishDelays(getConnectedSiteCount(), getNowSeconds()),
+                prefixLengthSum / scenario.durationSeconds,
                 Math.min(1, mainMonitor.getAdvanceCount() / (tickCount * getConnectedSiteCount())),
                 longestBlockSeconds,
                 (leader.getBusyNanos() - initialBusyNanos) * 1e-9 / scenario.durationSeconds,
@@ -191,7 +222,11 @@ final class ProtocolRun implements ClusterObserver {
                 (after.messages() - before.messages()) / siteCount,
                 (after.upPayloadBytes() - before.upPayloadBytes()) / siteCount,
                 (after.downPayloadBytes() - before.downPayloadBytes()) / siteCount,
-                leader.getProtocol().getAnswer().map(Answer::status).orElse(null),
+                leader.getProtocol()
+                        .getAnswer()
+                        .map(answer -> Objects.toString(
+                                answer.blockedReason(), answer.status().name()))
+                        .orElse(null),
                 leader.getProtocol().getStatistics()));
     }
 
@@ -250,6 +285,12 @@ final class ProtocolRun implements ClusterObserver {
                     ? Math.min(blockedSinceSeconds, getNowSeconds())
                     : Double.POSITIVE_INFINITY;
         });
+        Optional.ofNullable(protocol.getRankings().get(RankingDefinition.DEFAULT_NAME))
+                .map(RankingView::prefixAnswer)
+                .ifPresent(answer -> {
+                    prefixMonitor.check(answer, stampSeconds, getNowSeconds());
+                    prefixLength = answer.k();
+                });
         protocol.getReachableAnswer()
                 .ifPresent(answer -> reachableMonitor.check(answer, stampSeconds, getNowSeconds()));
     }

@@ -14,8 +14,9 @@ final class Report {
     static String format(List<ScenarioResult> results) {
         var costs = new Table("scenario|seed|tick ms|msg/tick|wire B/tick|up B/tick|down B/tick|msg/s|wire B/s"
                 + "|peak minute B/s|rounds|plans|entries max|entries end|watched end");
-        var delays = new Table("scenario|seed|delay max s|delay p99 s|reachable max s|ticks proved|longest block s"
-                + "|leader cores|answers checked|searches truncated");
+        var delays = new Table(
+                "scenario|seed|delay max s|delay p99 s|reachable max s|prefix max s|prefix keys|ticks proved|longest block s"
+                        + "|leader cores|answers checked|searches truncated");
         var baselines = new Table("scenario|seed|baseline|msg/tick|wire B/tick|wire B/s|peak minute B/s"
                 + "|messages / edgetopk|bytes / edgetopk");
         var best = new Table("scenario|seed|best baseline|its wire B/s|edgetopk wire B/s|ratio");
@@ -75,12 +76,14 @@ final class Report {
         double reachableSeconds = protocol.reachableDelay().maxSeconds();
         table.addRow(String.format(
                 Locale.ROOT,
-                "%s|%d|%.2f|%.2f|%s|%.1f%%|%.1f|%.3f|%d|%.1f%%",
+                "%s|%d|%.2f|%.2f|%s|%.2f|%.1f|%.1f%%|%.1f|%.3f|%d|%.1f%%",
                 result.name(),
                 result.seed(),
                 protocol.delay().maxSeconds(),
                 protocol.delay().p99Seconds(),
                 reachableSeconds == 0 ? "-" : String.format(Locale.ROOT, "%.2f", reachableSeconds),
+                protocol.prefixDelay().maxSeconds(),
+                protocol.meanPrefixLength(),
                 100 * protocol.provedShare(),
                 protocol.longestBlockSeconds(),
                 protocol.leaderCores(),

@@ -28,6 +28,13 @@ final class Scenarios {
     private static final Consumer<Scenario> SLOW_LINKS = s -> s.minRoundTripMs = s.maxRoundTripMs = 300;
     private static final Consumer<Scenario> MIXED_LINKS = s -> s.maxRoundTripMs = 300;
 
+    private static final Consumer<Scenario> BY_BYTES = s -> s.traffic.objectSizeSigma = 1;
+    private static final Consumer<Scenario> VIDEO_ONLY = YOUNG.andThen(s -> {
+        s.traffic.catalogueSize = s.traffic.modelledKeyCount = 1;
+        s.traffic.videoShare = 1;
+        s.traffic.segmentsPerSecond = 5;
+    });
+
     private static final List<Definition> DEFINITIONS = List.of(
             define("core", "identical", IDENTICAL),
             define("core", "regional"),
@@ -94,6 +101,30 @@ final class Scenarios {
                 s.traffic.siteCount = 40;
                 s.maxTrackedEntries = 400_000;
             }),
+            define("content", "video-equal", VIDEO_ONLY, measure(120, 1_800)),
+            define("content", "video-spread", VIDEO_ONLY, measure(120, 1_800), s -> s.traffic.audienceSpread = 3),
+            define("content", "live-channels", YOUNG, DRIFTING, measure(30, 180), scale(50, 20_000), s -> {
+                s.traffic.videoShare = 0.5;
+                s.traffic.segmentsPerSecond = 30;
+                s.traffic.audienceSpread = 100;
+                s.traffic.regionalChannelShare = 0.8;
+            }),
+            define("content", "one-site-keys", IDENTICAL, FROM_EMPTY, measure(0, 30), scale(20, 20_000), s -> {
+                s.traffic.extraKeys = ExtraKeys.JUST_BELOW_RANK_K;
+            }),
+            define("content", "ties-60000", addSingleUseKeys(1, 60_000, 1), measure(0, 30)),
+            define("content", "ties-600000", addSingleUseKeys(1, 600_000, 1), measure(0, 30)),
+            define("content", "ties-3-sites", addSingleUseKeys(3, 60_000, 1), measure(0, 60)),
+            define("content", "flood", addSingleUseKeys(3, 18_000, 60), measure(0, 60)),
+            define("windows", "window-1m", slide(60, 2)),
+            define("windows", "window-5m", slide(300, 10)),
+            define("windows", "window-1h", slide(3_600, 120)),
+            define("windows", "window-1m-drifting", DRIFTING, slide(60, 2)),
+            define("windows", "window-5m-drifting", DRIFTING, slide(300, 10)),
+            define("windows", "window-1h-drifting", DRIFTING, slide(3_600, 120)),
+            define("windows", "bytes-1h", BY_BYTES, slide(3_600, 120)),
+            define("windows", "bytes-1h-drifting", BY_BYTES, DRIFTING, slide(3_600, 120)),
+            define("large", "video-24h", VIDEO_ONLY, s -> s.traffic.siteCount = 10, measure(120, 86_400)),
             define("large", "sites-4000", s -> s.traffic.siteCount = 4_000, measure(120, 180)),
             define("large", "sites-4000-young", YOUNG, MIXED_LINKS, measure(30, 60), s -> {
                 s.traffic.siteCount = 4_000;
@@ -150,6 +181,30 @@ final class Scenarios {
             s.traffic.extraKeys = keys;
             s.traffic.initialAgeSeconds = 480;
         };
+    }
+
+    private static Consumer<Scenario> scale(int siteCount, int eventsPerSecond) {
+        return s -> {
+            s.traffic.siteCount = siteCount;
+            s.traffic.meanEventsPerSecond = eventsPerSecond;
+        };
+    }
+
+    /** The window is full from the start. */
+    private static Consumer<Scenario> slide(int windowSeconds, int stepSeconds) {
+        return s -> {
+            s.traffic.initialAgeSeconds = s.traffic.windowSeconds = windowSeconds;
+            s.traffic.stepSeconds = stepSeconds;
+        };
+    }
+
+    /** Only 50 other keys exist, so the single-use keys tie at rank k. */
+    private static Consumer<Scenario> addSingleUseKeys(int siteCount, int keysPerSecond, int seconds) {
+        return YOUNG.andThen(scale(siteCount, 2_000)).andThen(s -> {
+            s.traffic.catalogueSize = s.traffic.modelledKeyCount = 50;
+            s.traffic.singleUseKeysPerSecond = keysPerSecond;
+            s.traffic.singleUseSeconds = seconds;
+        });
     }
 
     /** Every key is equally popular everywhere, and there is no tail. */

@@ -32,7 +32,8 @@ public final class WanBenchmark implements Callable<Integer> {
     @Parameters(
             paramLabel = "SCENARIO",
             defaultValue = "core",
-            description = "Scenario names, the groups core, links, full-scale, lost, shapes, flat and large, or all.")
+            description =
+                    "Scenario names, the groups core, links, full-scale, lost, shapes, flat, content, windows and large, or all.")
     private List<String> selectors;
 
     @Option(names = "--seed", split = ",", defaultValue = "1", description = "Runs each scenario with each seed.")

@@ -73,6 +73,9 @@ public final class RankingText {
                 case UNREACHABLE_SITES -> "the proof needs unreachable sites";
                 case RESOLVING -> "sites are still sending counts";
                 case STATE_LIMIT -> "the coordinator is at --max-tracked-entries";
+                case LINK_LIMIT -> "new keys arrive faster than the links can carry them";
+                case TOTAL_LIMIT -> "the totals have reached their limit";
+                case MERGE_CONFLICT -> "a merged log would be counted twice or in part";
             };
             warnings.add("This is the last proven ranking: " + cause + formatSites(answer.blockedBy()));
         }

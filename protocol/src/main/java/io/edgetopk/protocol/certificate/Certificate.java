@@ -93,6 +93,13 @@ public record Certificate(
         return Math.max(getPlannedBorder(), backlog.raisedBorder());
     }
 
+    /** Returns the highest count that {@code key} can have if it has neither an entry nor an offset. */
+    public long getUntrackedBound(Key key) {
+        Key tieKey = backlog.tieKey();
+        return Math.max(
+                getPlannedBorder(), backlog.raisedBorder() - (tieKey != null && key.compareTo(tieKey) < 0 ? 1 : 0));
+    }
+
     public long getEstimate(Entry entry) {
         return Math.max(0, Math.min(coverage.total(), entry.estimateAt(coverage.progress())));
     }

@@ -30,8 +30,8 @@ public record Coverage(
     /** At 10 Gbit/s, a site's ranking by bytes reaches this after 29 years. */
     public static final long MAX_PROGRESS = 1L << 60;
 
-    /** The log of a retired site, whose events up to {@code watermark} are included. */
-    public record MergedLog(long logId, long watermark) {}
+    /** The log of a retired site, whose events at {@code first..watermark} are included. */
+    public record MergedLog(long logId, long first, long watermark) {}
 
     /** Returns the coverage of a log's first {@code watermark} events, with unit weights. */
     public static Coverage createAllTime(long watermark) {

@@ -81,6 +81,7 @@ final class CoverageCodec {
         writer.writeLong(coverage.windowEndMs());
         writer.writeList(coverage.mergedLogs(), merged -> {
             writer.writeLong(merged.logId());
+            writer.writeUnsigned(merged.first());
             writer.writeUnsigned(merged.watermark());
         });
     }
@@ -95,7 +96,8 @@ final class CoverageCodec {
                 reader.readBoolean(),
                 reader.readLong(),
                 reader.readLong(),
-                List.copyOf(reader.readList(() -> new Coverage.MergedLog(reader.readLong(), reader.readUnsigned()))));
+                List.copyOf(reader.readList(() ->
+                        new Coverage.MergedLog(reader.readLong(), reader.readUnsigned(), reader.readUnsigned()))));
     }
 
     /** Assumes the mean weight and the filter's pass rate so far. */

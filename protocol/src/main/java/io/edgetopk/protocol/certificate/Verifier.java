@@ -77,7 +77,7 @@ public final class Verifier {
         long border = certificate.getBorder();
         Backlog backlog = certificate.backlog();
         // A key that reaches the sum of the borders reaches each of them, so it follows every tie key.
-        Key tieKey = backlog.raisedBorder() == border ? backlog.tieKey() : null;
+        Key tieKey = backlog.raisedBorder() > certificate.getPlannedBorder() ? backlog.tieKey() : null;
         boolean isLaterTieKey = tieKey != null && (untracked.key() == null || tieKey.compareTo(untracked.key()) > 0);
         untracked = new Position(untracked.count() + border, isLaterTieKey ? tieKey : untracked.key());
         int siteIndex = dormantKeys.findSiteIndex(siteId);

@@ -35,7 +35,13 @@ public record Answer(
         /** Reachable sites are still sending the counts that the proof needs. */
         RESOLVING,
         /** The proof needs more entries than the coordinator may hold. */
-        STATE_LIMIT
+        STATE_LIMIT,
+        /** The proof needs every key, and new ones arrive faster than the links can carry them. */
+        LINK_LIMIT,
+        /** A site's total has reached 2^60, or the sum of all has passed 2^61. */
+        TOTAL_LIMIT,
+        /** A log was merged into two sites, or has more events than its merged copy. */
+        MERGE_CONFLICT
     }
 
     public enum SiteState {
@@ -57,6 +63,7 @@ public record Answer(
      * @param clockOffsetMs the site's wall clock minus the leader's, or 0 if they agree
      * @param first the position of the first event that the ranking covers
      * @param windowStartMs earlier events are not counted; {@link Coverage#NO_WINDOW} for a ranking over all time
+     * @param mergedInto the site whose counts include those of this one, or null
      */
     public record Site(
             String id,
@@ -69,5 +76,6 @@ public record Answer(
             boolean forked,
             long clockOffsetMs,
             long first,
-            long windowStartMs) {}
+            long windowStartMs,
+            @Nullable String mergedInto) {}
 }

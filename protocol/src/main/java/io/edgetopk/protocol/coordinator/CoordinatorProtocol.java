@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
@@ -202,6 +203,11 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return awaited.isEmpty()
                 ? "the first ranking is not proved yet"
                 : "these sites of the roster have not reported yet: " + String.join(", ", awaited);
+    }
+
+    /** Returns the highest count that a registered site's certificate allows for {@code key}, which has no entry in it. */
+    public long getUntrackedBound(String rankingName, String siteId, Key key) {
+        return findRanking(rankingName).orElseThrow().getUntrackedBound(siteId, key);
     }
 
     /** Returns the committed certificate of a registered site. */

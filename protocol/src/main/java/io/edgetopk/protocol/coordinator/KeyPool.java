@@ -13,7 +13,7 @@ final class KeyPool {
     }
 
     /** Drops the keys that no site of {@code scope} tracks, once they are the majority, and adds those of a snapshot. */
-    void retainTrackedKeys(Scope scope) {
+    void retainTrackedKeys(RankingScope scope) {
         int trackedCount = scope.result().trackedKeyCount();
         if (instances.size() > 2 * trackedCount || instances.size() < trackedCount) {
             instances = new HashMap<>();

@@ -85,6 +85,12 @@ final class PlanStream {
             planIncomplete = true;
             return Optional.empty();
         }
+        if (decision.isUrgent()
+                && plans.isEmpty()
+                && !decision.unprovedKeys().isEmpty()
+                && decision.builder().isExactFor(committed, decision.unprovedKeys())) {
+            return Optional.empty(); // The site gets these targets with the next plan.
+        }
         Plan plan = computePlan(decision);
         boolean lastPlanWaitsForTick =
                 !unadoptedPlans.isEmpty() && !plans.get(plans.size() - 1).urgent();

@@ -4,7 +4,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer.RankedKey;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Answer.Status;
-import io.edgetopk.protocol.coordinator.Scope.Blockage;
+import io.edgetopk.protocol.coordinator.RankingScope.Blockage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -17,22 +17,35 @@ final class Publication {
     /** A watermark is stale once its cut is older than this. */
     static final long MAX_FRESH_AGE_MS = 2000;
 
+    /** What is published. A site outside the proof is excluded from {@link #REACHABLE}, and otherwise has watermark 0. */
+    enum Kind {
+        ALL_SITES,
+        REACHABLE,
+        /** The proved leading ranks over all sites, so it is never blocked. */
+        PREFIX
+    }
+
     /** The position of one site in a proof. */
-    record Position(int generation, long watermark, long sealedAtMs, long first, long windowStartMs) {}
+    record Position(
+            int generation,
+            long watermark,
+            long sealedAtMs,
+            long first,
+            long windowStartMs,
+            @Nullable String mergedInto) {}
 
     /** A ranking that the verifier proved, at {@code positions}. */
     record Proof(int k, long provedAtEpochMs, List<RankedKey> ranking, Map<String, Position> positions) {}
 
-    private static final Position NO_EVENTS = new Position(1, 0, RankedSite.UNKNOWN_TIME, 1, Coverage.NO_WINDOW);
+    private static final Position NO_EVENTS = new Position(1, 0, RankedSite.UNKNOWN_TIME, 1, Coverage.NO_WINDOW, null);
 
-    private final boolean listsAllSites;
+    private final Kind kind;
     private @Nullable Proof proof;
     private @Nullable Answer answer;
     private long nextExpiryMs = Long.MIN_VALUE;
 
-    /** A site outside the proof is listed with watermark 0 if {@code listsAllSites}, and otherwise as excluded. */
-    Publication(boolean listsAllSites) {
-        this.listsAllSites = listsAllSites;
+    Publication(Kind kind) {
+        this.kind = kind;
     }
 
     @Nullable
@@ -56,9 +69,9 @@ final class Publication {
         nextExpiryMs = restoredExpiryMs;
     }
 
-    /** Takes the scope's ranking if it is proved. This is the only way in which a ranking or a watermark changes. */
-    void acceptIfProved(Scope scope, long epochMs) {
-        if (!scope.result().isProved()) {
+    /** Takes what the scope proves. This is the only way in which a ranking or a watermark changes. */
+    void acceptIfProved(RankingScope scope, long epochMs) {
+        if (kind != Kind.PREFIX && !scope.isProved()) {
             return;
         }
         Map<String, Position> positions = new TreeMap<>();
@@ -71,12 +84,27 @@ final class Publication {
                             coverage.watermark(),
                             site.sealedAtMs,
                             coverage.first(),
-                            coverage.windowStartMs()));
+                            coverage.windowStartMs(),
+                            null));
         }
-        List<RankedKey> ranking = scope.result().getRanking().stream()
+        for (MergedSites.Merge merge : scope.mergedSites().merges().values()) {
+            Position receiver = positions.get(merge.receiver().getId());
+            if (receiver != null) {
+                positions.put(
+                        merge.merged().getId(),
+                        new Position(
+                                merge.merged().site.generation,
+                                merge.log().watermark(),
+                                RankedSite.UNKNOWN_TIME,
+                                merge.log().first(),
+                                receiver.windowStartMs(),
+                                merge.receiver().getId()));
+            }
+        }
+        List<RankedKey> ranking = scope.getProvedPrefix().stream()
                 .map(bounds -> new RankedKey(bounds.key(), bounds.lower(), bounds.upper()))
                 .toList();
-        proof = new Proof(scope.result().k(), epochMs, ranking, positions);
+        proof = new Proof(kind == Kind.PREFIX ? ranking.size() : scope.result().k(), epochMs, ranking, positions);
     }
 
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
@@ -88,13 +116,14 @@ final class Publication {
                             old.watermark(),
                             RankedSite.UNKNOWN_TIME,
                             old.first(),
-                            old.windowStartMs()));
+                            old.windowStartMs(),
+                            old.mergedInto()));
             nextExpiryMs = Long.MIN_VALUE;
         }
     }
 
     /** Publishes a new version if the proof or a flag differs from the current one. */
-    void refresh(Collection<RankedSite> allSites, Scope scope, long nowMs, long minVersion) {
+    void refresh(Collection<RankedSite> allSites, RankingScope scope, long nowMs, long minVersion) {
         if (proof == null) {
             return;
         }
@@ -105,7 +134,7 @@ final class Publication {
         nextExpiryMs = Long.MAX_VALUE;
         for (RankedSite ranked : allSites) {
             SiteRecord site = ranked.site;
-            if (!listsAllSites && !proof.positions().containsKey(site.id)) {
+            if (kind == Kind.REACHABLE && !proof.positions().containsKey(site.id)) {
                 excluded.add(site.id);
                 continue;
             }
@@ -128,10 +157,11 @@ final class Publication {
                     site.forked,
                     site.status.clockOffsetMs(),
                     position.first(),
-                    position.windowStartMs()));
+                    position.windowStartMs(),
+                    position.mergedInto()));
         }
         // A resolution that ends while the last proof is still fresh is normal operation.
-        Blockage blockage = scope.result().isProved() || anyFresh ? null : scope.explainBlockage();
+        Blockage blockage = scope.isProved() || anyFresh || kind == Kind.PREFIX ? null : scope.explainBlockage();
         Answer next = new Answer(
                 answer == null ? minVersion : Math.max(answer.version() + 1, minVersion),
                 proof.k(),
@@ -161,7 +191,8 @@ final class Publication {
                         site.forked(),
                         site.clockOffsetMs(),
                         site.first(),
-                        site.windowStartMs()))
+                        site.windowStartMs(),
+                        site.mergedInto()))
                 .toList();
         return new Answer(
                 0,

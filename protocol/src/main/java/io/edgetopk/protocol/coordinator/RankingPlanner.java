@@ -1,9 +1,11 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.PlannerInput;
+import java.util.Set;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
 final class RankingPlanner {
@@ -12,8 +14,12 @@ final class RankingPlanner {
      *
      * @param isChanged false if the targets are those of the previous decision
      * @param isUrgent true if the sites that lack them must report again at once
+     * @param unprovedKeys if there are any, a site that is exact for all of them need not
      */
-    record Decision(PlanBuilder builder, boolean isChanged, boolean isUrgent) {}
+    record Decision(PlanBuilder builder, boolean isChanged, boolean isUrgent, Set<Key> unprovedKeys) {}
+
+    /** The dormant keys may take the limit on entries divided by this, in addition to the entries. */
+    private static final int DORMANT_LIMIT_DIVISOR = 2;
 
     private final RankingState ranking;
     private final Planner planner = new Planner();
@@ -27,7 +33,7 @@ final class RankingPlanner {
 
     /** Returns the decision for a new session, whose first plan asks for a report. */
     Decision getFirstDecision() {
-        return new Decision(builder, true, true);
+        return new Decision(builder, true, true, Set.of());
     }
 
     /** Returns true if the ranking over the reachable sites waits for a round's replies, not for new keys. */
@@ -40,11 +46,11 @@ final class RankingPlanner {
         Planner.Decision decision = planner.update(createPlannerInput(settings, nowMs));
         boolean isChanged = !decision.targets().equals(builder.getTargets());
         builder = new PlanBuilder(decision.targets());
-        return new Decision(builder, isChanged, decision.urgent());
+        return new Decision(builder, isChanged, decision.urgent(), decision.unprovedKeys());
     }
 
     private PlannerInput createPlannerInput(CoordinatorSettings settings, long nowMs) {
-        Scope all = ranking.getAllScope();
+        RankingScope all = ranking.getAllScope();
         return new PlannerInput(
                 all.sites().stream()
                         .map(site -> new PlannerInput.Site(site.certificate, site.isReachable()))
@@ -53,6 +59,7 @@ final class RankingPlanner {
                 ranking.getReachableScope().result(),
                 settings.exactCounts(),
                 all.siteCapacity(),
+                ranking.dormantKeys.getCapacityUnits() < settings.maxTrackedEntries() / DORMANT_LIMIT_DIVISOR,
                 nowMs);
     }
 }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The answers and certificates of one ranking in a snapshot. Each tracked key is stored once, in a table. */
 final class RankingSnapshotCodec {
@@ -38,6 +39,9 @@ final class RankingSnapshotCodec {
     static Supplier<List<byte[]>> startEncoding(BitWriter writer, RankingState ranking, int formatVersion) {
         writePublication(writer, ranking.publication, formatVersion);
         writePublication(writer, ranking.reachablePublication, formatVersion);
+        if (formatVersion > 1) {
+            writePublication(writer, ranking.prefixPublication, formatVersion);
+        }
         List<Certificate> certificates =
                 ranking.sites.values().stream().map(site -> site.certificate).toList();
         Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot();
@@ -56,6 +60,7 @@ final class RankingSnapshotCodec {
         readPublication(reader, ranking.publication, formatVersion);
         readPublication(reader, ranking.reachablePublication, formatVersion);
         if (formatVersion > 1) {
+            readPublication(reader, ranking.prefixPublication, formatVersion);
             ranking.dormantKeys = DormantKeys.readSnapshot(reader);
         }
         List<Key> keys = reader.readList(reader::readKey);
@@ -106,6 +111,7 @@ final class RankingSnapshotCodec {
             if (formatVersion > 1) {
                 writer.writeUnsigned(entry.getValue().first());
                 writer.writeLong(entry.getValue().windowStartMs());
+                writer.writeString(Objects.requireNonNullElse(entry.getValue().mergedInto(), ""));
             }
         });
         writer.writeLong(answer.version());
@@ -128,6 +134,7 @@ final class RankingSnapshotCodec {
                 writer.writeSigned(site.clockOffsetMs(), 0);
                 writer.writeUnsigned(site.first());
                 writer.writeLong(site.windowStartMs());
+                writer.writeString(Objects.requireNonNullElse(site.mergedInto(), ""));
             }
         });
         writer.writeList(answer.excludedSites(), writer::writeString);
@@ -152,7 +159,8 @@ final class RankingSnapshotCodec {
                                     reader.readUnsigned(),
                                     reader.readLong(),
                                     formatVersion > 1 ? reader.readUnsigned() : 1,
-                                    formatVersion > 1 ? reader.readLong() : Coverage.NO_WINDOW));
+                                    formatVersion > 1 ? reader.readLong() : Coverage.NO_WINDOW,
+                                    formatVersion > 1 ? readSiteId(reader) : null));
         }
         Answer answer = new Answer(
                 reader.readLong(),
@@ -173,9 +181,15 @@ final class RankingSnapshotCodec {
                         formatVersion > 1 && reader.readBoolean(),
                         formatVersion > 1 ? reader.readSigned(0) : 0,
                         formatVersion > 1 ? reader.readUnsigned() : 1,
-                        formatVersion > 1 ? reader.readLong() : Coverage.NO_WINDOW)),
+                        formatVersion > 1 ? reader.readLong() : Coverage.NO_WINDOW,
+                        formatVersion > 1 ? readSiteId(reader) : null)),
                 reader.readList(reader::readString));
         publication.restore(proof, answer, reader.readLong());
+    }
+
+    private static @Nullable String readSiteId(BitReader reader) {
+        String siteId = reader.readString();
+        return siteId.isEmpty() ? null : siteId;
     }
 
     /** Splits a bit stream into chunks, at byte boundaries. */

@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DiffCodec;
@@ -13,6 +14,7 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -41,8 +43,9 @@ final class RankingState {
     /** Every registered site, by id. */
     final SortedMap<String, RankedSite> sites = new TreeMap<>();
 
-    final Publication publication = new Publication(true);
-    final Publication reachablePublication = new Publication(false);
+    final Publication publication = new Publication(Publication.Kind.ALL_SITES);
+    final Publication reachablePublication = new Publication(Publication.Kind.REACHABLE);
+    final Publication prefixPublication = new Publication(Publication.Kind.PREFIX);
 
     /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
     boolean needsVerification;
@@ -50,25 +53,33 @@ final class RankingState {
     DormantKeys dormantKeys = new DormantKeys();
 
     private final KeyPool keyPool = new KeyPool();
-    private Scope allScope =
-            Scope.verify(List.of(), new Verifier(dormantKeys), new CoordinatorSettings(1, false, 1), 0);
-    private Scope reachableScope = allScope;
+    private RankingScope allScope = RankingScope.EMPTY;
+    private RankingScope reachableScope = allScope;
 
     RankingState(int id) {
         this.id = id;
     }
 
-    Scope getAllScope() {
+    RankingScope getAllScope() {
         return allScope;
     }
 
     /** Returns the same instance as {@link #getAllScope()} while every site is reachable. */
-    Scope getReachableScope() {
+    RankingScope getReachableScope() {
         return reachableScope;
     }
 
     RankedSite getSite(String siteId) {
         return Objects.requireNonNull(sites.get(siteId), siteId);
+    }
+
+    /** Returns the highest count that a site's certificate allows for {@code key}, which has no entry in it. */
+    long getUntrackedBound(String siteId, Key key) {
+        Certificate certificate = getSite(siteId).certificate;
+        OptionalLong offsetBound = dormantKeys.findOffsetBound(siteId, key);
+        return offsetBound.isPresent()
+                ? offsetBound.getAsLong() + certificate.backlog().dormantExcess()
+                : certificate.getUntrackedBound(key);
     }
 
     long getEntryCount() {
@@ -88,12 +99,14 @@ final class RankingState {
 
     /** Returns when a stale flag is next due to change. */
     long getNextExpiryMs() {
-        return Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs());
+        return Math.min(
+                prefixPublication.getNextExpiryMs(),
+                Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs()));
     }
 
     /** Returns the highest version that this ranking has published, or 0. */
     long getMaxVersion() {
-        return Stream.of(publication.getAnswer(), reachablePublication.getAnswer())
+        return Stream.of(publication.getAnswer(), reachablePublication.getAnswer(), prefixPublication.getAnswer())
                 .filter(Objects::nonNull)
                 .mapToLong(Answer::version)
                 .max()
@@ -166,6 +179,7 @@ final class RankingState {
         sites.values().forEach(site -> site.sealedAtMs = RankedSite.UNKNOWN_TIME);
         publication.forgetSealTimes();
         reachablePublication.forgetSealTimes();
+        prefixPublication.forgetSealTimes();
     }
 
     /** Verifies the certificates if they have changed, and publishes what differs from the current answers. */
@@ -176,6 +190,9 @@ final class RankingState {
             verifyScopes(context.settings());
             if (context.mayPublish() && context.isRosterComplete()) {
                 publication.acceptIfProved(allScope, context.epochMs());
+                if (context.featureLevel() > 1) {
+                    prefixPublication.acceptIfProved(allScope, context.epochMs());
+                }
             }
             if (context.mayPublish()) {
                 reachablePublication.acceptIfProved(reachableScope, context.epochMs());
@@ -183,22 +200,27 @@ final class RankingState {
         }
         if (changed || context.monotonicMs() >= getNextExpiryMs()) {
             publication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
+            prefixPublication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
             reachablePublication.refresh(sites.values(), reachableScope, context.monotonicMs(), context.minVersion());
         }
     }
 
     void verifyScopes(CoordinatorSettings settings) {
+        MergedSites merged = MergedSites.find(sites.values());
+        List<RankedSite> counted = sites.values().stream()
+                .filter(site -> !merged.merges().containsKey(site.getId()))
+                .toList();
         List<RankedSite> reachable =
-                sites.values().stream().filter(RankedSite::isReachable).toList();
+                counted.stream().filter(RankedSite::isReachable).toList();
         Verifier verifier = new Verifier(dormantKeys);
         reachable.forEach(site -> verifier.add(site.getId(), site.certificate));
-        reachableScope = Scope.verify(reachable, verifier, settings, sites.size());
+        reachableScope = RankingScope.verify(reachable, merged, verifier, settings, sites.size());
         allScope = reachableScope;
-        if (reachable.size() < sites.size()) {
-            sites.values().stream()
+        if (reachable.size() < counted.size()) {
+            counted.stream()
                     .filter(site -> !site.isReachable())
                     .forEach(site -> verifier.add(site.getId(), site.certificate));
-            allScope = Scope.verify(List.copyOf(sites.values()), verifier, settings, sites.size());
+            allScope = RankingScope.verify(counted, merged, verifier, settings, sites.size());
         }
         keyPool.retainTrackedKeys(allScope);
     }

@@ -16,6 +16,7 @@ public record RankingView(
         RankingDefinition definition,
         @Nullable Answer answer,
         @Nullable Answer reachableAnswer,
+        @Nullable Answer prefixAnswer,
         EventCounts eventCounts,
         boolean adopted) {
     static RankingView capture(RankingState ranking, RankingDefinition definition) {
@@ -32,6 +33,7 @@ public record RankingView(
                 definition,
                 ranking.publication.getAnswer(),
                 ranking.reachablePublication.getAnswer(),
+                ranking.prefixPublication.getAnswer(),
                 eventCounts,
                 adopted);
     }

@@ -9,27 +9,35 @@ import java.util.List;
 /**
  * Chooses the {@link Limits} of the sites.
  *
- * <p>The borders sum to half of the k-th count. If that leaves too many keys in doubt, each of which every site would
+ * <p>The borders sum to half of the k-th count. If that leaves too many keys unproved, each of which every site would
  * have to be told, the borders fall, and the sites send those keys that they have.
  */
 final class BorderPolicy {
+    /** The other half is for the keys that only some sites track. A quarter costs the same bytes and more entries. */
     private static final double MAX_RATIO = 0.5;
+
+    /** Below this, nearly every key near rank k is tracked wherever it has events, and naming the rest is cheaper. */
     private static final double MIN_RATIO = MAX_RATIO / 64;
+
+    /** A lowered ratio doubles at this interval. Each failed attempt costs a round. */
     private static final long RATIO_RECOVERY_MS = 120_000;
+
+    /** A plan names at most this many keys and a multiple of k: about one second of a 256 kbit/s link. */
     private static final int MAX_NEW_KEYS = 1000;
+
+    private static final int MAX_NEW_KEYS_PER_RANK = 4;
 
     /** After this long without a proof the sites keep their cuts, so that the resolution has a fixed goal. */
     private static final long HOLD_DELAY_MS = 3000;
 
-    /** Before a k-th count is known, each site sends this many times k of its largest keys. */
-    private static final int COLD_START_KEYS_PER_RANK = 3;
+    /** The border's share changes once it is wrong by this factor, because each change costs a plan. */
+    private static final double SHARE_TOLERANCE = 1.25;
 
-    private static final int INITIAL_TOTAL_CAPACITY = 400_000;
-    private static final long CAPACITY_GROWTH_INTERVAL_MS = 2500;
+    /** The borders fall for the lost sites' sake by at most this factor, which multiplies the entries about as much. */
+    private static final int MAX_REDUCTION_FOR_LOST_SITES = 16;
 
     private double ratio = MAX_RATIO;
     private long ratioChangedAtMs;
-    private long capacityChangedAtMs = Long.MIN_VALUE / 2;
     private long provedAtMs = Long.MIN_VALUE;
 
     /** Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders. */
@@ -37,7 +45,7 @@ final class BorderPolicy {
         int k = input.result().k();
         return isBorderFalling(input, limits)
                 ? newKeyCount > MAX_NEW_KEYS + k
-                : newKeyCount > MAX_NEW_KEYS + 4 * k && ratio > MIN_RATIO;
+                : newKeyCount > MAX_NEW_KEYS + MAX_NEW_KEYS_PER_RANK * k && ratio > MIN_RATIO;
     }
 
     /** Returns limits with half the border, unless a site has yet to reach the border of {@code current}. */
@@ -61,48 +69,28 @@ final class BorderPolicy {
             ratio *= 2;
             ratioChangedAtMs = nowMs;
         }
-        int maxCapacity = input.maxSiteCapacity();
-        boolean anyFull = certificates.stream().anyMatch(certificate -> certificate.isAtCapacity(maxCapacity));
-        // A cut that needs more keys than the sites can hold or have sent is not worth keeping: a later one may need
-        // none.
-        boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS && !anyFull && !isBorderFalling(input, current);
+        // A cut that needs more keys than the sites can hold or have sent is not kept: a later one may need none.
+        boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS
+                && certificates.stream().noneMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()))
+                && !isBorderFalling(input, current);
         if (certificates.isEmpty() && !current.equals(Limits.NONE)) {
             return current;
         } else if (result.candidates().size() < result.k()) {
-            return new Limits(0, Math.min(maxCapacity, chooseColdStartCapacity(input)), holdCut);
+            return new Limits(0, CapacityPolicy.chooseColdStartCapacity(input), holdCut);
         }
-        double eventCount = certificates.stream()
-                .mapToDouble(certificate -> (double) certificate.coverage().total())
-                .sum();
-        long share = FixedPointRatio.divide(ratio * chooseBorderLimit(input), eventCount);
-        boolean shareClose = share > 0.8 * current.borderShare() && share < 1.25 * current.borderShare();
-        return new Limits(shareClose ? current.borderShare() : share, chooseCapacity(input, current), holdCut);
-    }
-
-    /**
-     * Doubles the capacity step by step while a site needs it. Very young counts can be ranked only from nearly all
-     * keys, but a few ticks later from a few hundred, so sending all of them at once would just be slower.
-     */
-    private int chooseCapacity(PlannerInput input, Limits current) {
-        int maxWeight = input.getReachableCertificates().stream()
-                .mapToInt(Certificate::getCapacityUnits)
-                .max()
-                .orElse(0);
-        int initial = Math.max(
-                16 * input.result().k(), INITIAL_TOTAL_CAPACITY / input.sites().size());
-        int needed = Integer.highestOneBit(Math.max(initial, 3 * maxWeight));
-        int capacity = current.capacity();
-        boolean mayGrow = capacity < initial / 2 || input.nowMs() - capacityChangedAtMs >= CAPACITY_GROWTH_INTERVAL_MS;
-        if ((needed > capacity && mayGrow) || needed < capacity / 8) {
-            capacity = needed;
-            capacityChangedAtMs = input.nowMs();
-        }
-        return Math.min(capacity, input.maxSiteCapacity());
+        long share = FixedPointRatio.divide(ratio * chooseBorderLimit(input), input.getReachableTotal());
+        boolean isClose =
+                share * SHARE_TOLERANCE > current.borderShare() && share < SHARE_TOLERANCE * current.borderShare();
+        return new Limits(
+                isClose ? current.borderShare() : share,
+                CapacityPolicy.chooseCapacity(input, current.capacity()),
+                holdCut,
+                CapacityPolicy.chooseDormancyThreshold(input, current.dormancyThreshold()));
     }
 
     /**
      * Returns the count that the borders of the reachable sites must stay below: their own k-th count, or what the lost
-     * sites' borders leave of the overall one. If that is almost nothing, flooding the links is not worth it.
+     * sites' borders leave of the overall one.
      */
     private static long chooseBorderLimit(PlannerInput input) {
         long reachableLimit = input.reachableResult().getKthEstimate();
@@ -111,7 +99,9 @@ final class BorderPolicy {
                         .filter(site -> !site.reachable())
                         .mapToLong(site -> site.certificate().getBorder())
                         .sum();
-        return overallLimit < reachableLimit / 16 ? reachableLimit : Math.min(reachableLimit, overallLimit);
+        return overallLimit < reachableLimit / MAX_REDUCTION_FOR_LOST_SITES
+                ? reachableLimit
+                : Math.min(reachableLimit, overallLimit);
     }
 
     /** Returns true if a site is still sending the keys above the border of {@code limits}. */
@@ -122,14 +112,5 @@ final class BorderPolicy {
                                 > FixedPointRatio.multiply(
                                         limits.borderShare(),
                                         certificate.coverage().total()));
-    }
-
-    /** Allows for the longest keys if fewer than k keys have filled a site. */
-    private static int chooseColdStartCapacity(PlannerInput input) {
-        int keyCount = COLD_START_KEYS_PER_RANK * input.result().k();
-        boolean hasLongKeys = input.getReachableCertificates().stream()
-                .anyMatch(certificate ->
-                        certificate.backlog().raisedBorder() > 0 || certificate.getCapacityUnits() > keyCount);
-        return hasLongKeys ? keyCount * Limits.MAX_KEY_UNITS : keyCount;
     }
 }

@@ -7,29 +7,54 @@ final class CostModel {
     /** A message with its TLS record, TCP/IP header and ACK takes 130 bytes. The rest is a charge on messages. */
     static final double PLAN_BYTES = 200;
 
+    /** A gap between handles and a slack level, and in some cases a predecessor. */
     static final double ASSIGNMENT_BYTES = 1.5;
 
+    /** Of URL paths under DEFLATE. */
     static final double KEY_COMPRESSION_RATIO = 0.5;
 
+    /** An index and a residual, for unit weights. */
     private static final double REPAIR_BYTES = 1.6;
+
+    /** What a residual takes beyond the logarithm of its deviation: 2.05 bits of entropy, and the code's loss. */
+    private static final double RESIDUAL_EXTRA_BITS = 2.8;
+
+    /** A random walk that is sampled once a tick leaves a guard of m deviations after about (m + 0.6)^2 ticks. */
+    private static final double GUARD_OVERSHOOT = 0.6;
+
+    /** The error of the slope makes such exits this much more frequent. */
+    private static final double SLOPE_ERROR_EXITS = 1.3;
+
+    /** A key with fewer than one event in this many ticks needs proportionally fewer repairs. */
+    private static final double RARE_KEY_TICKS = 4;
 
     private CostModel() {}
 
     /** Returns the expected report bytes a tick for a key with the given guard. */
     static double estimateBytesPerTick(Trend trend, int guard, int siteCount) {
         double deviation = trend.deviationSum / siteCount;
+        double dispersion = trend.getDispersion();
+        double eventsPerTick = (deviation / dispersion) * (deviation / dispersion);
+        double repairBytes = REPAIR_BYTES + computeLog2(dispersion) / Byte.SIZE;
         if (guard == SlackLevel.EXACT) {
-            // The entropy of a normal residual, or one repair an event for a rare key.
-            return deviation < 1 ? deviation * deviation * REPAIR_BYTES : (Math.log(deviation) / Math.log(2) + 2.8) / 8;
+            return eventsPerTick < 1
+                    ? eventsPerTick * repairBytes
+                    : (computeLog2(deviation) + RESIDUAL_EXTRA_BITS) / Byte.SIZE;
         }
         double multiple = SlackLevel.getMultiple(guard);
-        double noiseExits = 1.3 / ((multiple + 0.6) * (multiple + 0.6));
+        double noiseExits = SLOPE_ERROR_EXITS / ((multiple + GUARD_OVERSHOOT) * (multiple + GUARD_OVERSHOOT));
         double driftExits = Math.cbrt(getSquaredDrift(trend) / (multiple * multiple));
-        return REPAIR_BYTES * Math.min(1, Math.max(noiseExits, driftExits)) * Math.min(1, deviation * deviation * 4);
+        return repairBytes
+                * Math.min(1, Math.max(noiseExits, driftExits))
+                * Math.min(1, eventsPerTick * RARE_KEY_TICKS);
     }
 
     /** Returns the squared change of a site's rate in one tick, in deviations. */
     private static double getSquaredDrift(Trend trend) {
         return trend.deviationSum == 0 ? 0 : trend.accelerationVariance / (trend.deviationSum * trend.deviationSum);
+    }
+
+    private static double computeLog2(double value) {
+        return Math.log(value) / Math.log(2);
     }
 }

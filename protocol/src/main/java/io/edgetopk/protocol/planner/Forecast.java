@@ -13,9 +13,10 @@ import java.util.Objects;
 
 /** The future of one ranking, over all sites or over the reachable ones: how close each key comes to another. */
 final class Forecast {
-    /** The half-width of a key's projected band, in standard deviations. */
+    /** The half-width of a key's projected band, in standard deviations. Narrower ones cause rounds, wider ones bytes. */
     private static final double HORIZON_DEVIATIONS = 1.5;
 
+    /** The same for the check of the next tick. Any value from 0.2 to 0.7 costs the same. */
     private static final double NEXT_TICK_DEVIATIONS = 0.7;
 
     /**
@@ -24,9 +25,9 @@ final class Forecast {
      * @param predecessor the key directly above if both are ranked, and otherwise this key
      * @param above distance to the keys above, or to the k-th count if the key is not ranked
      * @param below distance to the keys below; infinite if the key is not ranked
-     * @param reach the most that the key's upper bound would be without watching it, relative to the k-th count
+     * @param unwatchedRatio the most that the key's upper bound would be without watching it, relative to the k-th count
      */
-    record RankGap(Trend trend, int rank, Trend predecessor, double above, double below, double reach) {}
+    record RankGap(Trend trend, int rank, Trend predecessor, double above, double below, double unwatchedRatio) {}
 
     private final List<Trend> order;
     private final int k;
@@ -45,7 +46,7 @@ final class Forecast {
         int size = order.size();
         double[] above = createInfiniteArray(size);
         double[] below = createInfiniteArray(size);
-        double[] reach = new double[size];
+        double[] unwatchedRatio = new double[size];
         // Bands are concave below and convex above, so two that are apart at both ends are apart in between.
         for (int ticks : new int[] {0, horizonTicks}) {
             double[] lower = new double[size];
@@ -60,8 +61,9 @@ final class Forecast {
                 Trend trend = order.get(index);
                 above[index] = Math.min(above[index], (index < k ? lowestAbove : threshold) - upper[index]);
                 lowestAbove = Math.min(lowestAbove, lower[index]);
-                double unwatchedUpper = upper[index] + trend.unwatchedUpper - trend.estimate - trend.untracked;
-                reach[index] = Math.max(reach[index], unwatchedUpper / Math.max(threshold, Double.MIN_NORMAL));
+                double unwatchedUpper = upper[index] + trend.unwatchedSlack;
+                unwatchedRatio[index] =
+                        Math.max(unwatchedRatio[index], unwatchedUpper / Math.max(threshold, Double.MIN_NORMAL));
             }
             double highestBelow = 0;
             for (int index = size - 1; index >= 0; index--) {
@@ -74,7 +76,8 @@ final class Forecast {
         List<RankGap> gaps = new ArrayList<>(size);
         for (int index = 0; index < size; index++) {
             Trend predecessor = order.get(index > 0 && index < k ? index - 1 : index);
-            gaps.add(new RankGap(order.get(index), index + 1, predecessor, above[index], below[index], reach[index]));
+            gaps.add(new RankGap(
+                    order.get(index), index + 1, predecessor, above[index], below[index], unwatchedRatio[index]));
         }
         return gaps;
     }
@@ -105,9 +108,7 @@ final class Forecast {
     /** Returns the slack that the reachable sites hold for a key, apart from their borders. */
     private static double getSlack(Trend trend, Map<Key, Target> watchList) {
         Target target = watchList.get(trend.key);
-        return target == null
-                ? Math.max(0, trend.unwatchedUpper - trend.estimate - trend.untracked)
-                : SlackLevel.getMultiple(target.guard()) * trend.deviationSum;
+        return target == null ? trend.unwatchedSlack : SlackLevel.getMultiple(target.guard()) * trend.deviationSum;
     }
 
     private double findKthLargest(double[] values) {

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Builds each site's plan from one set of targets, which it indexes once for all sites. Immutable. */
 public final class PlanBuilder {
@@ -45,8 +46,22 @@ public final class PlanBuilder {
         return targets;
     }
 
+    /**
+     * Returns true if {@code draft} has the targets' limits, and is exact for each of {@code unprovedKeys}. Its site
+     * then has nothing to add to a round.
+     */
+    public boolean isExactFor(Certificate draft, Set<Key> unprovedKeys) {
+        long exactCount = draft.entries().stream()
+                .filter(entry ->
+                        unprovedKeys.contains(entry.key()) && entry.isReported() && draft.getGuardWidth(entry) == 0)
+                .count();
+        return exactCount == unprovedKeys.size()
+                && targets.limits().restrictTo(draft.formatVersion()).equals(draft.limits());
+    }
+
     /** Returns the plan that gives {@code draft} the targets, with new keys up to about {@code keyByteBudget}. */
     public Delta computeDelta(Certificate draft, boolean urgent, int keyByteBudget) {
+        Limits limits = targets.limits().restrictTo(draft.formatVersion());
         List<Assignment> assignments = new ArrayList<>();
         int[] references = new int[keys.length];
         Rule[] currentRules = new Rule[keys.length];
@@ -56,7 +71,9 @@ public final class PlanBuilder {
                 references[index] = entry.handle();
                 currentRules[index] = entry.getRule();
             } else if (entry.isWatched()) {
-                assignments.add(new Assignment(entry.handle(), Rule.LOCAL));
+                assignments.add(new Assignment(
+                        entry.handle(),
+                        limits.dormancyThreshold() > 0 && entry.slope() == 0 ? Rule.DORMANT : Rule.LOCAL));
             }
         }
 
@@ -81,7 +98,6 @@ public final class PlanBuilder {
             }
         }
         assignments.sort(Comparator.comparingInt(Assignment::reference));
-        Limits limits = targets.limits().restrictTo(draft.formatVersion());
         return new Delta(
                 new Plan(urgent, limits.equals(draft.limits()) ? null : limits, newKeys, assignments), complete);
     }

@@ -8,8 +8,10 @@ import io.edgetopk.protocol.planner.SlackAllocator.Allocation;
 import io.edgetopk.protocol.planner.SlackAllocator.Constraints;
 import io.edgetopk.protocol.planner.Targets.Target;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -25,13 +27,21 @@ import java.util.stream.IntStream;
  * <p>A poor decision costs bytes or time, never a wrong answer: the verifier does not trust the planner.
  */
 public final class Planner {
+    /** How often the planner looks for savings. An allocation takes about as long as a verification. */
     private static final long REVIEW_INTERVAL_MS = 5000;
 
     /** Savings are counted over at most this many ticks, and must exceed the plan's cost. */
     private static final double MAX_PAYBACK_TICKS = 100;
 
-    /** The targets, which are {@code urgent} if the sites that lack them must report again at once. */
-    public record Decision(Targets targets, boolean urgent) {}
+    /** Below this multiple of the borders' sum, a rank of the prefix is left to the noise of the untracked keys. */
+    private static final double MIN_PREFIX_BORDER_RATIO = 2;
+
+    /**
+     * The targets, which are {@code urgent} if the sites that lack them must report again at once.
+     *
+     * @param unprovedKeys what a round is for. If there are any, it needs only the sites that are not exact for them.
+     */
+    public record Decision(Targets targets, boolean urgent, Set<Key> unprovedKeys) {}
 
     private final TrendTracker trendTracker = new TrendTracker();
     private final BorderPolicy borderPolicy = new BorderPolicy();
@@ -44,16 +54,16 @@ public final class Planner {
     private long reviewedAtMs = Long.MIN_VALUE;
 
     public Decision update(PlannerInput input) {
-        Map<Key, Trend> trends = trendTracker.update(input);
         Limits limits = borderPolicy.chooseLimits(input, targets.limits());
+        Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasResolving = resolving;
         resolving = !input.reachableResult().isProved();
         if (!input.reachableResult().borderProved()
                 || input.getReachableCertificates().isEmpty()) {
-            // Every key is in doubt, and which ones matter shows only when the borders are down.
-            targets = new Targets(limits, targets.watchList());
-            return new Decision(targets, resolving);
+            // Which keys matter at rank k shows only when the borders are down.
+            targets = new Targets(limits, addPrefixKeys(input, limits));
+            return new Decision(targets, resolving, Set.of());
         }
         List<VerificationResult> results = selectResults(input);
         List<Forecast> forecasts = IntStream.range(0, results.size())
@@ -63,14 +73,14 @@ public final class Planner {
         if (input.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
             // Every unwatched count is exact already. Watching more would only take a lost site's capacity at its
             // return.
-            exactKeys.retainAll(targets.watchList().keySet());
+            exactKeys.removeIf(key -> !targets.watchList().containsKey(key) && !isDormant(key, trends));
         }
 
         boolean roundNeeded = !input.isProved() && !exactKeys.stream().allMatch(this::isExact);
         boolean planNeeded = !limits.equals(targets.limits())
                 || (!watchListFull && (roundNeeded || forecasts.stream().anyMatch(this::isSlackRunningOut)));
         if (!planNeeded && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
-            return new Decision(targets, !input.isProved());
+            return new Decision(targets, !input.isProved(), exactKeys);
         }
         reviewedAtMs = input.nowMs();
 
@@ -85,7 +95,7 @@ public final class Planner {
         double savedBytes = (allocator.estimateCurrentBytes(trends) - allocation.reportBytes())
                 * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
         if (!planNeeded && !roundNeeded && savedBytes < allocation.planBytes()) {
-            return new Decision(targets, !input.isProved());
+            return new Decision(targets, !input.isProved(), exactKeys);
         }
         if (borderPolicy.prefersLowerBorder(input, limits, allocation.newKeysPerSite())) {
             targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList());
@@ -93,10 +103,10 @@ public final class Planner {
             targets = new Targets(limits, allocation.watchList());
             watchListFull = allocation.truncated();
         }
-        return new Decision(targets, roundNeeded || resolving);
+        return new Decision(targets, roundNeeded || resolving, exactKeys);
     }
 
-    /** The ranking over all sites is left out if it is the same, or if the lost sites' borders make it hopeless. */
+    /** The ranking over all sites is left out if it is the same, or if the lost sites' borders alone leave it unproved. */
     private static List<VerificationResult> selectResults(PlannerInput input) {
         boolean allReachable = input.sites().stream().allMatch(PlannerInput.Site::reachable);
         return allReachable || !input.result().borderProved()
@@ -113,6 +123,34 @@ public final class Planner {
             }
         }
         return keys;
+    }
+
+    /** While a site cannot lower its border, the ranks above the borders are resolved for the prefix. */
+    private Map<Key, Target> addPrefixKeys(PlannerInput input, Limits limits) {
+        VerificationResult result = input.reachableResult().aboveBorder();
+        boolean isBorderStuck = input.getReachableCertificates().stream()
+                .anyMatch(certificate ->
+                        certificate.backlog().growing() || certificate.isAtCapacity(input.maxSiteCapacity()));
+        if (result == null || !isBorderStuck) {
+            return targets.watchList();
+        }
+        Map<Key, Target> watchList = new LinkedHashMap<>(targets.watchList());
+        int freeUnits = limits.capacity() / 2
+                - watchList.keySet().stream().mapToInt(Limits::getCapacityUnits).sum();
+        double minEstimate = MIN_PREFIX_BORDER_RATIO * input.getReachableBorderSum();
+        for (VerificationResult.Bounds bounds : result.getRanking()) {
+            if (bounds.estimate() > minEstimate && result.unprovedKeys().contains(bounds.key())) {
+                freeUnits -= watchList.containsKey(bounds.key()) ? 0 : Limits.getCapacityUnits(bounds.key());
+                if (freeUnits >= 0 || watchList.containsKey(bounds.key())) {
+                    watchList.put(bounds.key(), new Target(SlackLevel.EXACT, null, 0));
+                }
+            }
+        }
+        return watchList;
+    }
+
+    private static boolean isDormant(Key key, Map<Key, Trend> trends) {
+        return Objects.requireNonNull(trends.get(key)).isDormant;
     }
 
     private boolean isSlackRunningOut(Forecast forecast) {

@@ -3,12 +3,14 @@ package io.edgetopk.protocol.planner;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * What the planner knows.
  *
  * @param result what the certificates of all sites prove
  * @param reachableResult what those of the reachable sites prove
+ * @param hasDormantCapacity false if the coordinator may hold no more dormant keys
  */
 public record PlannerInput(
         List<Site> sites,
@@ -16,8 +18,8 @@ public record PlannerInput(
         VerificationResult reachableResult,
         boolean exactCounts,
         int maxSiteCapacity,
+        boolean hasDormantCapacity,
         long nowMs) {
-
     /** A site's latest certificate. */
     public record Site(Certificate certificate, boolean reachable) {}
 
@@ -25,20 +27,32 @@ public record PlannerInput(
         return sites.stream().filter(Site::reachable).map(Site::certificate).toList();
     }
 
+    double getReachableTotal() {
+        return sumReachable(certificate -> certificate.coverage().total());
+    }
+
+    double getReachableBorderSum() {
+        return sumReachable(Certificate::getBorder);
+    }
+
     /** Returns how many ticks of the present load the counts amount to, or 0 if every site is idle. */
     double getAgeTicks() {
-        List<Certificate> certificates = getReachableCertificates();
-        long progressPerTick =
-                certificates.stream().mapToLong(Certificate::progressPerTick).sum();
-        return progressPerTick == 0
-                ? 0
-                : (double) certificates.stream()
-                                .mapToLong(certificate -> certificate.coverage().total())
-                                .sum()
-                        / progressPerTick;
+        double progressPerTick = sumReachable(Certificate::progressPerTick);
+        return progressPerTick == 0 ? 0 : getReachableTotal() / progressPerTick;
+    }
+
+    boolean hasWindow() {
+        return sites.stream().anyMatch(site -> site.certificate().coverage().hasWindow());
     }
 
     boolean isProved() {
         return result.isProved() && reachableResult.isProved();
+    }
+
+    private double sumReachable(ToLongFunction<Certificate> value) {
+        return sites.stream()
+                .filter(Site::reachable)
+                .mapToDouble(site -> (double) value.applyAsLong(site.certificate()))
+                .sum();
     }
 }

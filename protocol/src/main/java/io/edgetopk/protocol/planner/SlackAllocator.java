@@ -19,6 +19,7 @@ import java.util.Set;
  * round. A long horizon makes plans rare but more keys exact, so the allocator takes the cheapest horizon.
  */
 final class SlackAllocator {
+    /** Each is half as long again as the last. A fixed 30 ticks costs 1 to 5 bytes a tick more. */
     private static final int[] HORIZON_TICKS = {8, 12, 18, 27, 40, 60, 90, 135, 200, 300};
 
     /** The part of a gap that each of its two keys gets as a guard when the guards alone keep the order. */
@@ -35,13 +36,18 @@ final class SlackAllocator {
 
     private static final double DISTANT_GUARD_SHARE = 0.01;
 
-    /** A key joins the watch list at the first {@link RankGap#reach}, and leaves it at the second. */
-    private static final double WATCH_REACH = 0.93;
+    /** A key joins the watch list at the first {@link RankGap#unwatchedRatio}, and leaves it at the second. */
+    private static final double WATCH_RATIO = 0.93;
 
-    private static final double UNWATCH_REACH = 0.8;
+    private static final double UNWATCH_RATIO = 0.8;
 
     /** A plan names about this many keys a site, and a quarter of k, before the proof needs them. More would delay it. */
     private static final double MAX_SPECULATIVE_KEYS = 40;
+
+    private static final double MAX_SPECULATIVE_KEYS_PER_RANK = 0.25;
+
+    /** The cost is convex in the horizon apart from noise, so the search ends at this multiple of the best cost. */
+    private static final double MAX_COST_RATIO = 1.2;
 
     /**
      * A watch list with its expected cost.
@@ -85,7 +91,7 @@ final class SlackAllocator {
         Allocation best = allocateForHorizon(constraints, HORIZON_TICKS[0]);
         for (int index = 1; index < HORIZON_TICKS.length && HORIZON_TICKS[index] <= ageTicks; index++) {
             Allocation candidate = allocateForHorizon(constraints, HORIZON_TICKS[index]);
-            if (candidate.truncated() || candidate.getBytesPerTick() > 1.2 * best.getBytesPerTick()) {
+            if (candidate.truncated() || candidate.getBytesPerTick() > MAX_COST_RATIO * best.getBytesPerTick()) {
                 break;
             }
             best = candidate.getBytesPerTick() < best.getBytesPerTick() ? candidate : best;
@@ -113,10 +119,12 @@ final class SlackAllocator {
                 RankGap gap = gaps.get(index);
                 Key key = gap.trend().key;
                 boolean watched = current.containsKey(key);
-                if (index < k || (watched && !constraints.mayWiden())) {
+                boolean needsRule = !gap.trend().isExactUnwatched();
+                if (index < k || (watched && needsRule && !constraints.mayWiden())) {
                     requiredKeys.add(key);
                 }
-                if (requiredKeys.contains(key) || gap.reach() > (watched ? UNWATCH_REACH : WATCH_REACH)) {
+                if (requiredKeys.contains(key)
+                        || (needsRule && gap.unwatchedRatio() > (watched ? UNWATCH_RATIO : WATCH_RATIO))) {
                     int guard = constraints.exactKeys().contains(key) ? SlackLevel.EXACT : findWidestGuard(gaps, index);
                     widestGuards.merge(gap.trend(), guard, Math::min);
                 }
@@ -130,7 +138,9 @@ final class SlackAllocator {
         for (Map.Entry<Trend, Integer> entry : widestGuards.entrySet()) {
             Trend trend = entry.getKey();
             double newShare = current.containsKey(trend.key) ? 0 : 1 - (double) trend.trackingSiteCount / siteCount;
-            if (newShare > 0 && !requiredKeys.contains(trend.key) && newKeysPerSite > MAX_SPECULATIVE_KEYS + k / 4.0) {
+            if (newShare > 0
+                    && !requiredKeys.contains(trend.key)
+                    && newKeysPerSite > MAX_SPECULATIVE_KEYS + MAX_SPECULATIVE_KEYS_PER_RANK * k) {
                 continue;
             }
             remainingCapacity -= Limits.getCapacityUnits(trend.key);
@@ -170,7 +180,7 @@ final class SlackAllocator {
         return forecasts.size() == 1 && !gap.predecessor().key.equals(gap.trend().key);
     }
 
-    /** Keeps the current guard if it is still safe and a wider one would not repay its assignment. */
+    /** Keeps the current guard if it is still safe and a wider one would not repay its assignment and a later one back. */
     private int chooseGuard(Trend trend, int widest, int horizonTicks, boolean mayWiden) {
         int guard = estimateBytes(trend, widest) < estimateBytes(trend, SlackLevel.EXACT) ? widest : SlackLevel.EXACT;
         Target old = current.get(trend.key);

@@ -4,20 +4,28 @@ import io.edgetopk.protocol.Key;
 
 /** One key's sums over the sites, from which the planner projects its total. Rates are per tick. */
 final class Trend {
-    /** Slopes follow the true velocity with about this lag. */
+    /** Slopes follow the true growth with about this lag. */
     private static final double SLOPE_LAG_TICKS = 3;
 
-    /** The variance of a slope, relative to the Poisson variance of one tick. */
+    /** The variance of a slope, relative to that of one tick's growth. */
     private static final double SLOPE_ERROR = 0.1;
 
     final Key key;
 
-    /** The sum of the estimates at reachable sites. */
+    /** The sum of the estimates and offsets at reachable sites, and that of the entries' upper bounds. */
     double estimate;
 
-    double velocity;
-
+    double entryUpper;
     int trackingSiteCount;
+    boolean isDormant;
+
+    /** The weight that a tick adds, and its variance. */
+    double growth;
+
+    double variance;
+
+    /** The share of the total that leaves a window in a tick, on average. */
+    double decay;
 
     /** The sum of the deviations: the slack that one unit of width takes at all reachable sites together. */
     double deviationSum;
@@ -27,37 +35,53 @@ final class Trend {
 
     double untrackedVelocity;
 
-    /** The upper bound that the reachable sites would certify if the key were not watched. */
-    double unwatchedUpper;
+    /** How far the bounds of the sites that track the key would exceed its estimates if it were not watched. */
+    double unwatchedSlack;
 
     /** The bounds that the unreachable sites have certified. */
     double lostLower;
 
     double lostUpper;
 
-    /** The variance of the change of the velocity in one tick. */
+    /** The variance of the change of the growth in one tick. */
     double accelerationVariance;
 
     Trend(Key key) {
         this.key = key;
     }
 
+    /** Returns true if the sites keep the key's total exact without a rule. */
+    boolean isExactUnwatched() {
+        return unwatchedSlack == 0 && untracked == 0;
+    }
+
+    /** Returns about the weight of one event. */
+    double getDispersion() {
+        return growth == 0 ? 1 : Math.max(1, variance / growth);
+    }
+
     double getLower(double ticks, double deviations, boolean includeLost) {
-        return estimate + velocity * ticks - deviations * getUncertainty(ticks) + (includeLost ? lostLower : 0);
+        return estimate
+                + (growth - decay * estimate) * ticks
+                - deviations * getUncertainty(ticks)
+                + (includeLost ? lostLower : 0);
     }
 
     double getUpper(double ticks, double deviations, boolean includeLost) {
-        return estimate
-                + untracked
-                + (velocity + untrackedVelocity) * ticks
+        double upper = estimate + untracked;
+        return upper
+                + (growth + untrackedVelocity - decay * upper) * ticks
                 + deviations * getUncertainty(ticks)
                 + (includeLost ? lostUpper : 0);
     }
 
-    /** Returns the standard deviation of the projection: Poisson noise, slope error, and a random walk of the velocity. */
+    /**
+     * Returns the standard deviation of the projection: noise, slope error, and a random walk of the growth. What leaves
+     * a window is as noisy as what enters it.
+     */
     private double getUncertainty(double ticks) {
         double walkTicks = ticks + SLOPE_LAG_TICKS;
-        return Math.sqrt(velocity * ticks * (1 + SLOPE_ERROR * ticks)
+        return Math.sqrt(variance * ticks * ((decay > 0 ? 2 : 1) + SLOPE_ERROR * ticks)
                 + accelerationVariance * walkTicks * walkTicks * walkTicks / 3);
     }
 }

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
 import io.edgetopk.protocol.certificate.VerificationResult;
+import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,16 @@ import java.util.Objects;
  * the certified slopes, never from differences of bounds, which jump when a guard or a border changes.
  */
 final class TrendTracker {
+    /** A key's volatility is the mean of about ten samples. */
     private static final double SMOOTHING = 0.1;
+
+    /** Less than the shortest tick, so that each tick is sampled once and its rounds are not. */
     private static final long MIN_SAMPLE_INTERVAL_MS = 900;
 
-    /** A watched key's share of all events at the last sample, and the mean square of its relative change. */
+    /** Keys further below rank k than this have no history, and take the median volatility. */
+    private static final int MAX_HISTORIES_BELOW_K = 1300;
+
+    /** A key's share of all progress at the last sample, and the mean square of its relative change. */
     private record History(double share, double volatility) {}
 
     private Map<Key, History> histories = new HashMap<>();
@@ -26,21 +33,26 @@ final class TrendTracker {
     private long sampledAtMs = Long.MIN_VALUE;
     private int sampledSiteCount;
 
-    Map<Key, Trend> update(PlannerInput input) {
+    /** {@code allowsDormancy} is true if a key without events would become dormant once it is not watched. */
+    Map<Key, Trend> update(PlannerInput input, boolean allowsDormancy) {
         Map<Key, Trend> trends = new HashMap<>();
         for (VerificationResult result : List.of(input.result(), input.reachableResult())) {
             result.candidates().forEach(bounds -> trends.computeIfAbsent(bounds.key(), Trend::new));
         }
-        Trend borders = new Trend(Key.of("borders"));
         double progressPerTick = 0;
+        double borderVelocity = 0;
+        double lostBorderSum = 0;
         int siteCount = 0;
         for (PlannerInput.Site site : input.sites()) {
+            Certificate certificate = site.certificate();
             if (site.reachable()) {
-                addReachableSite(site.certificate(), trends, borders);
-                progressPerTick += (double) site.certificate().progressPerTick();
+                addReachableSite(certificate, trends, allowsDormancy);
+                progressPerTick += (double) certificate.progressPerTick();
+                borderVelocity += getBorderVelocity(certificate);
                 siteCount++;
             } else {
-                addLostSite(site.certificate(), trends, borders);
+                addLostSite(certificate, trends);
+                lostBorderSum += (double) certificate.getBorder();
             }
         }
         if (progressPerTick > 0 && input.nowMs() - MIN_SAMPLE_INTERVAL_MS >= sampledAtMs) {
@@ -48,25 +60,27 @@ final class TrendTracker {
             sampledAtMs = input.nowMs();
             sampledSiteCount = siteCount;
         }
+        double borderSum = input.getReachableBorderSum();
+        double decay = input.hasWindow() ? 1 / Math.max(1, input.getAgeTicks()) : 0;
         for (Trend trend : trends.values()) {
-            trend.untracked = Math.max(0, trend.untracked + borders.untracked);
-            trend.untrackedVelocity = Math.max(0, trend.untrackedVelocity + borders.untrackedVelocity);
-            trend.unwatchedUpper += borders.untracked;
-            trend.lostUpper += borders.lostUpper;
+            trend.untracked = Math.max(0, trend.untracked + borderSum);
+            trend.untrackedVelocity = Math.max(0, trend.untrackedVelocity + borderVelocity);
+            trend.lostUpper += lostBorderSum;
+            trend.decay = trend.growth > 0 ? decay : 0;
             History history = histories.get(trend.key);
             double volatility = history == null ? medianVolatility : (history.volatility() + medianVolatility) / 2;
-            trend.accelerationVariance = volatility * trend.velocity * trend.velocity;
+            trend.accelerationVariance = volatility * trend.growth * trend.growth;
         }
+        input.reachableResult()
+                .candidates()
+                .forEach(bounds -> addOffsets(bounds, Objects.requireNonNull(trends.get(bounds.key()))));
         return trends;
     }
 
-    /** Each key gets every border in the end, so an entry subtracts that of its site. */
-    private static void addReachableSite(Certificate certificate, Map<Key, Trend> trends, Trend borders) {
+    /** The caller adds all borders to each key, so an entry subtracts that of its site. */
+    private static void addReachableSite(Certificate certificate, Map<Key, Trend> trends, boolean allowsDormancy) {
         double border = (double) certificate.getBorder();
-        double borderVelocity =
-                FixedPointRatio.toDouble(certificate.limits().borderShare()) * certificate.progressPerTick();
-        borders.untracked += border;
-        borders.untrackedVelocity += borderVelocity;
+        double borderVelocity = getBorderVelocity(certificate);
         for (Entry entry : certificate.entries()) {
             Trend trend = trends.get(entry.key());
             if (trend == null) {
@@ -75,44 +89,60 @@ final class TrendTracker {
             double estimate = (double) certificate.getEstimate(entry);
             double deviation = certificate.getDeviation(entry);
             trend.estimate += estimate;
+            trend.entryUpper += (double) certificate.getUpperBound(entry);
             trend.trackingSiteCount++;
-            trend.velocity += certificate.getGrowthPerTick(entry);
+            trend.growth += certificate.getGrowthPerTick(entry);
+            trend.variance += deviation * deviation;
             trend.deviationSum += deviation;
             trend.untracked -= border;
             trend.untrackedVelocity -= borderVelocity;
-            trend.unwatchedUpper += Math.max(0, estimate + certificate.getUnwatchedGuardWidth(entry) - border);
+            if (!(allowsDormancy && entry.slope() == 0)) {
+                trend.unwatchedSlack += Math.max(border - estimate, (double) certificate.getUnwatchedGuardWidth(entry));
+            }
         }
     }
 
-    private static void addLostSite(Certificate certificate, Map<Key, Trend> trends, Trend borders) {
-        long border = certificate.getBorder();
-        borders.lostUpper += (double) border;
+    private static void addLostSite(Certificate certificate, Map<Key, Trend> trends) {
         for (Entry entry : certificate.entries()) {
             Trend trend = trends.get(entry.key());
-            if (trend == null) {
-                continue;
+            if (trend != null) {
+                trend.lostLower += (double) certificate.getLowerBound(entry);
+                trend.lostUpper += (double) (certificate.getUpperBound(entry) - certificate.getBorder());
             }
-            trend.lostLower += (double) certificate.getLowerBound(entry);
-            trend.lostUpper += (double) (certificate.getUpperBound(entry) - border);
         }
+    }
+
+    /** An offset takes the place of its site's border. */
+    private static void addOffsets(Bounds bounds, Trend trend) {
+        if (bounds.dormantTotal() > 0) {
+            double untracked = Math.max(0, (double) (bounds.upper() - bounds.dormantTotal()) - trend.entryUpper);
+            trend.untrackedVelocity *= untracked / Math.max(1, trend.untracked);
+            trend.untracked = untracked;
+            trend.isDormant = true;
+            trend.estimate += (double) bounds.dormantTotal();
+        }
+    }
+
+    private static double getBorderVelocity(Certificate certificate) {
+        return FixedPointRatio.toDouble(certificate.limits().borderShare()) * certificate.progressPerTick();
     }
 
     /** Shares are comparable with the last sample's only over the same sites. */
     private void sampleVolatility(
             VerificationResult result, Map<Key, Trend> trends, double progressPerTick, boolean comparable) {
         Map<Key, History> updated = new HashMap<>();
-        for (VerificationResult.Bounds bounds : result.candidates()) {
+        for (Bounds bounds : result.candidates()) {
             Trend trend = trends.get(bounds.key());
-            if (trend == null || trend.velocity == 0 || updated.size() > 4 * result.k() + 1000) {
+            if (trend == null || trend.growth == 0 || updated.size() > result.k() + MAX_HISTORIES_BELOW_K) {
                 continue;
             }
-            double share = trend.velocity / progressPerTick;
+            double share = trend.growth / progressPerTick;
             History history = histories.getOrDefault(trend.key, new History(share, medianVolatility));
             double change = (share - history.share()) / Math.max(share, history.share());
-            double weight = comparable ? SMOOTHING : 0;
+            double gain = comparable ? SMOOTHING : 0;
             updated.put(
                     trend.key,
-                    new History(share, history.volatility() + weight * (change * change - history.volatility())));
+                    new History(share, history.volatility() + gain * (change * change - history.volatility())));
         }
         histories = updated;
         double[] ranked = result.getRanking().stream()

@@ -60,11 +60,20 @@ public final class CertificateBuilder {
     /** The link carries about this many full byte budgets in a tick. */
     private static final int BUDGETS_PER_TICK = 3;
 
+    /**
+     * A key that wakes by itself costs its bytes again. So each one lets this many more entries stay awake, and that
+     * reserve halves in 700 ticks.
+     */
+    private static final int RESERVED_UNITS_PER_WAKE = 4;
+
+    private static final double RESERVE_RETENTION_PER_TICK = 0.999;
+
     private final LoadMeter loadMeter = new LoadMeter();
     private final LargeKeyFinder finder = new LargeKeyFinder();
     private SiteCertificate latest;
     private double compressionRatio = INITIAL_COMPRESSION_RATIO;
     private long maxByteBudget;
+    private double reservedUnits;
 
     /** The part of the total that the latest certificate has no entry or offset for, and its growth in the last tick. */
     private long untrackedTotal;
@@ -124,8 +133,8 @@ public final class CertificateBuilder {
     /** Returns the changes that make {@code draft} true of {@code cut}. {@code elapsedTicks} is 0 unless that is new. */
     private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, long byteBudget) {
         DormantOffsets offsets = latest.offsets();
-        EntrySelection selection =
-                new EntrySelection(draft, offsets, cut, finder, (long) (byteBudget / compressionRatio));
+        EntrySelection selection = new EntrySelection(
+                draft, offsets, cut, finder, (long) (byteBudget / compressionRatio), (int) reservedUnits);
         long[] counts = selection.counts;
         BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
         List<Integer> evicted = new ArrayList<>();
@@ -151,10 +160,13 @@ public final class CertificateBuilder {
             long offset = offsets.find(added.key());
             if (offset != DormantOffsets.NONE) {
                 wakes.add(new IndexedCount(counts.length + addedKeys.size(), offset));
+                reservedUnits += RESERVED_UNITS_PER_WAKE;
             }
             boolean rising = offset != DormantOffsets.NONE || added.count() >= minRisingCount;
             addedKeys.add(new AddedKey(added.key(), added.count(), rising && draft.formatVersion() > 1));
         }
+        reservedUnits =
+                Math.min(Limits.MAX_CAPACITY, reservedUnits * Math.pow(RESERVE_RETENTION_PER_TICK, elapsedTicks));
         measureUntrackedTotal(draft, selection, elapsedTicks);
         Backlog backlog = new Backlog(
                 selection.raisedBorder,

@@ -57,15 +57,22 @@ final class EntrySelection {
      *
      * @param draft the previous certificate, advanced to the cut
      * @param byteBudget keys are added while this is positive
+     * @param reservedUnits how far the entries may exceed the dormancy threshold
      */
-    EntrySelection(Certificate draft, DormantOffsets offsets, Cut cut, LargeKeyFinder finder, long byteBudget) {
+    EntrySelection(
+            Certificate draft,
+            DormantOffsets offsets,
+            Cut cut,
+            LargeKeyFinder finder,
+            long byteBudget,
+            int reservedUnits) {
         this.draft = draft;
         this.offsets = offsets;
         counts = draft.getKeys().stream().mapToLong(cut::getCount).toArray();
         remainingCapacity = draft.limits().capacity();
         remainingBytes = byteBudget;
         retainRequiredEntries();
-        selectSleepingEntries();
+        selectSleepingEntries(reservedUnits);
         int maxNewKeys = (int) Math.max(0, Math.min(remainingCapacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         wakeKeys(found.exceedingKeys());
@@ -84,10 +91,12 @@ final class EntrySelection {
     }
 
     /** Takes the oldest entries first, because those are the same at all sites. */
-    private void selectSleepingEntries() {
+    private void selectSleepingEntries(int reservedUnits) {
         int threshold = draft.limits().dormancyThreshold();
-        int excessUnits = draft.getCapacityUnits() > threshold
-                ? draft.getCapacityUnits() - (int) (DORMANCY_TARGET_FRACTION * threshold)
+        int maxUnits = Math.max(
+                threshold, Math.min(threshold + reservedUnits, draft.limits().capacity() / 2));
+        int excessUnits = draft.getCapacityUnits() > maxUnits
+                ? draft.getCapacityUnits() - (int) (DORMANCY_TARGET_FRACTION * maxUnits)
                 : 0;
         for (int index = retained.nextClearBit(0);
                 threshold > 0 && index < counts.length;

@@ -51,6 +51,6 @@ class EntrySelectionTest {
         Certificate draft = Certificate.createEmpty(Certificate.FORMAT_VERSION)
                 .adopt(new Plan(true, limits, List.of(), List.of()))
                 .advanceTo(cut.getCoverage(), 0);
-        return new EntrySelection(draft, DormantOffsets.EMPTY, cut, new LargeKeyFinder(), BYTE_BUDGET);
+        return new EntrySelection(draft, DormantOffsets.EMPTY, cut, new LargeKeyFinder(), BYTE_BUDGET, 0);
     }
 }

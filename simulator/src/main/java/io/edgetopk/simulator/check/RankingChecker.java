@@ -30,6 +30,7 @@ public final class RankingChecker {
     private final RankingDefinition definition;
     private final AnswerSeries mainSeries = new AnswerSeries(this::computeRanking);
     private final AnswerSeries reachableSeries = new AnswerSeries(this::computeRanking);
+    private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking);
     private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
 
     RankingChecker(Map<String, Ledger> ledgers, List<Key> keys, RankingDefinition definition) {
@@ -69,13 +70,15 @@ public final class RankingChecker {
         if (reachable != null && reachableSeries.checkNext(reachable)) {
             checkLostLogs(reachable);
         }
-        certificates.forEach(
-                (siteId, check) -> protocol.getCertificate(name, siteId).ifPresent(check::check));
+        Optional.ofNullable(ranking.prefixAnswer()).ifPresent(prefixSeries::checkNext);
+        certificates.forEach((siteId, check) -> protocol.getCertificate(name, siteId)
+                .ifPresent(
+                        certificate -> check.check(certificate, key -> protocol.getUntrackedBound(name, siteId, key))));
     }
 
     /** {@code trueEpochMs} is the time of {@code entry} if all wall clocks are right, and otherwise empty. */
     void checkFreshSites(RankingView ranking, ReplicatedLog.Entry entry, OptionalLong trueEpochMs) {
-        for (Answer answer : Arrays.asList(ranking.answer(), ranking.reachableAnswer())) {
+        for (Answer answer : Arrays.asList(ranking.answer(), ranking.reachableAnswer(), ranking.prefixAnswer())) {
             if (answer != null) {
                 checkStaleFlags(answer, entry.stampedAtUs());
                 trueEpochMs.ifPresent(epochMs -> checkWindowStarts(answer, epochMs));

@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * The premise of every proof: each committed certificate of one site is true of that site's events.
@@ -32,7 +33,7 @@ final class TrueCertificates {
     }
 
     @SuppressWarnings("ReferenceEquality") // It only saves the work of checking an immutable value twice.
-    void check(Certificate certificate) {
+    void check(Certificate certificate, ToLongFunction<Key> untrackedBound) {
         if (certificate == checked) {
             return;
         }
@@ -46,9 +47,9 @@ final class TrueCertificates {
             checkEntry(certificate, entry, counts);
         }
         for (int keyId = 0; keyId < counts.length; keyId++) {
-            if (!tracked[keyId] && counts[keyId] > certificate.getBorder()) {
+            if (!tracked[keyId] && counts[keyId] > 0 && counts[keyId] > untrackedBound.applyAsLong(keys.get(keyId))) {
                 throw createViolation("untracked key=" + keys.get(keyId) + " has count=" + counts[keyId]
-                        + ", above border=" + certificate.getBorder());
+                        + ", above its bound=" + untrackedBound.applyAsLong(keys.get(keyId)));
             }
         }
     }

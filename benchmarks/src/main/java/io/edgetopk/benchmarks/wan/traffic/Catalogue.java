@@ -3,22 +3,25 @@ package io.edgetopk.benchmarks.wan.traffic;
 import io.edgetopk.protocol.Key;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
  * The modelled keys, and the mean rate of each at each site.
  *
- * <p>Keys are identified by index: first the Zipf keys with the largest share in any region, then the extra keys. All
+ * <p>Keys are identified by index: first the Zipf keys with the largest share in any region, then the extra keys, then new content. All
  * other keys form the tail, which only advances the watermark.
  */
 public final class Catalogue {
     private static final int CANDIDATES_PER_MODELLED_KEY = 50;
     private static final int NEAR_BOUNDARY_KEY_COUNT = 200;
+    private static final int JUST_BELOW_KEY_COUNT = 5_000;
 
     private final TrafficSpec spec;
-    private final Key[] keys;
+    private final List<Key> keys = new ArrayList<>();
     private final Object2IntOpenHashMap<Key> indexes = new Object2IntOpenHashMap<>();
     private final double[] siteRates;
     private final float[][] keyRates;
@@ -27,11 +30,9 @@ public final class Catalogue {
 
     Catalogue(TrafficSpec spec, SplittableRandom random) {
         this.spec = spec;
-        keys = new Key[spec.modelledKeyCount + getExtraKeyCount(spec)];
         indexes.defaultReturnValue(-1);
-        for (int i = 0; i < keys.length; i++) {
-            keys[i] = KeyNames.draw(random, spec.keyLength);
-            indexes.put(keys[i], i);
+        while (keys.size() < spec.modelledKeyCount + getExtraKeyCount(spec)) {
+            addKey(KeyNames.draw(random, spec.keyLength));
         }
         siteRates = drawSiteRates(random);
 
@@ -44,26 +45,26 @@ public final class Catalogue {
         boolean hasTail = spec.modelledKeyCount < spec.catalogueSize;
         maxTailShare = hasTail ? scores[selection[spec.modelledKeyCount]] : 0;
 
-        keyRates = new float[spec.siteCount][keys.length];
+        keyRates = new float[spec.siteCount][keys.size()];
         tailRates = new double[spec.siteCount];
         for (int site = 0; site < spec.siteCount; site++) {
             double modelledShare = 0;
             for (int i = 0; i < spec.modelledKeyCount; i++) {
                 double share = regionShares[selection[i]][site % spec.regionCount] * drawFactor(random, spec.siteSigma);
-                keyRates[site][i] = (float) (share * siteRates[site]);
+                keyRates[site][i] = (float) (share * siteRates[site] * (1 - spec.videoShare));
                 modelledShare += share;
             }
-            tailRates[site] = hasTail ? Math.max(0, 1 - modelledShare) * siteRates[site] : 0;
+            tailRates[site] = hasTail ? Math.max(0, 1 - modelledShare) * siteRates[site] * (1 - spec.videoShare) : 0;
         }
         drawExtraKeyRates(random);
     }
 
     public int getKeyCount() {
-        return keys.length;
+        return keys.size();
     }
 
     public Key getKey(int index) {
-        return keys[index];
+        return keys.get(index);
     }
 
     /** Returns the index of {@code key}, or -1 if it is not modelled. */
@@ -74,6 +75,17 @@ public final class Catalogue {
     /** Returns the share of a region's events that the most popular key of the tail has. */
     public double getMaxTailShare() {
         return maxTailShare;
+    }
+
+    /** Returns the index of {@code key}, which has no rate here. */
+    int addKey(Key key) {
+        indexes.put(key, keys.size());
+        keys.add(key);
+        return keys.size() - 1;
+    }
+
+    double getSiteRate(int site) {
+        return siteRates[site];
     }
 
     float[] getKeyRates(int site) {
@@ -102,6 +114,7 @@ public final class Catalogue {
             case NONE -> 0;
             case FLASH_CROWD -> FlashCrowd.KEY_COUNT;
             case SINGLE_SITE, EVENLY_SPREAD -> NEAR_BOUNDARY_KEY_COUNT;
+            case JUST_BELOW_RANK_K -> JUST_BELOW_KEY_COUNT;
             case LIVE_SEGMENTS -> (int) spec.extraKeysDurationSeconds;
         };
     }
@@ -127,10 +140,13 @@ public final class Catalogue {
 
     private void drawExtraKeyRates(SplittableRandom random) {
         double boundaryRate = findBoundaryRate();
-        for (int key = spec.modelledKeyCount; key < keys.length; key++) {
-            double totalRate = boundaryRate * drawFactor(random, 0.5);
+        for (int key = spec.modelledKeyCount; key < keys.size(); key++) {
+            double totalRate = boundaryRate
+                    * (spec.extraKeys == TrafficSpec.ExtraKeys.JUST_BELOW_RANK_K
+                            ? random.nextDouble(0.7, 0.98)
+                            : drawFactor(random, 0.5));
             double[] weights = switch (spec.extraKeys) {
-                case SINGLE_SITE -> createUnitVector(random.nextInt(spec.siteCount));
+                case SINGLE_SITE, JUST_BELOW_RANK_K -> createUnitVector(random.nextInt(spec.siteCount));
                 case EVENLY_SPREAD -> siteRates;
                 default -> drawRegionalWeights(random);
             };
@@ -148,7 +164,7 @@ public final class Catalogue {
             Arrays.setAll(totals, key -> totals[key] + rates[key]);
         }
         Arrays.sort(totals);
-        return totals[totals.length - spec.k];
+        return totals[Math.max(0, totals.length - spec.k)];
     }
 
     private double[] createUnitVector(int site) {

@@ -13,6 +13,8 @@ public final class TrafficSpec {
         FLASH_CROWD,
         /** 200 keys with totals near rank k, each requested at one site only. */
         SINGLE_SITE,
+        /** 5,000 keys with 70 to 98% of the total at rank k, each requested at one site only. */
+        JUST_BELOW_RANK_K,
         /** 200 keys with totals near rank k, each with the same share at every site. */
         EVENLY_SPREAD,
         /** A new key every second, hot for a few seconds, with a total near that of rank k at the start. */
@@ -49,4 +51,28 @@ public final class TrafficSpec {
     public ExtraKeys extraKeys = ExtraKeys.NONE;
     public double extraKeysStartSeconds = 120;
     public double extraKeysDurationSeconds = 600;
+
+    /** The share of the events that are for segments of live channels, and how many of those start in a second. */
+    public double videoShare;
+
+    public double segmentsPerSecond;
+
+    /** The ratio of the largest channel's audience to that of the smallest. */
+    public double audienceSpread = 1;
+
+    /** The share of the channels that are watched in one region only. */
+    public double regionalChannelShare;
+
+    /** Each site gets this many keys with one event each, for {@link #singleUseSeconds} from time 0. */
+    public double singleUseKeysPerSecond;
+
+    public double singleUseSeconds;
+
+    /** Of the objects' sizes, by which they are ranked; 0 to rank them by count. */
+    public double objectSizeSigma;
+
+    /** The ranking's sliding window, or 0 for all time. */
+    public int windowSeconds;
+
+    public int stepSeconds;
 }

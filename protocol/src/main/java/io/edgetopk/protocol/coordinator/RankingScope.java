@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
@@ -8,20 +9,63 @@ import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
 import java.util.List;
 
-/** A set of sites, all or only the reachable ones, with what their certificates prove. */
-record Scope(List<RankedSite> sites, VerificationResult result, int siteCapacity) {
+/**
+ * A set of sites, all or only the reachable ones, with what their certificates prove.
+ *
+ * @param sites has no site that is merged into another
+ * @param limitReached true if the totals are too large to prove anything
+ */
+record RankingScope(
+        List<RankedSite> sites,
+        MergedSites mergedSites,
+        VerificationResult result,
+        boolean limitReached,
+        int siteCapacity) {
+    static final RankingScope EMPTY =
+            new RankingScope(List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), false, 1);
+
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
 
     /** {@code verifier} has the certificates of {@code sites}. */
-    static Scope verify(List<RankedSite> sites, Verifier verifier, CoordinatorSettings settings, int registeredCount) {
-        return new Scope(
+    static RankingScope verify(
+            List<RankedSite> sites,
+            MergedSites mergedSites,
+            Verifier verifier,
+            CoordinatorSettings settings,
+            int registeredCount) {
+        return new RankingScope(
                 sites,
+                mergedSites,
                 verifier.verify(settings.k(), settings.exactCounts()),
+                verifier.isLimitReached(),
                 Limits.divideCapacity(settings.maxTrackedEntries(), registeredCount));
     }
 
+    boolean isProved() {
+        return result.isProved() && mergedSites.conflictingSiteIds().isEmpty();
+    }
+
+    List<VerificationResult.Bounds> getProvedPrefix() {
+        return mergedSites.conflictingSiteIds().isEmpty() ? result.getProvedPrefix() : List.of();
+    }
+
     Blockage explainBlockage() {
+        if (!mergedSites.conflictingSiteIds().isEmpty()) {
+            return new Blockage(BlockedReason.MERGE_CONFLICT, mergedSites.conflictingSiteIds());
+        } else if (limitReached) {
+            return new Blockage(
+                    BlockedReason.TOTAL_LIMIT,
+                    getIds(sites.stream()
+                            .filter(site -> site.certificate.coverage().stopped())
+                            .toList()));
+        }
+        List<RankedSite> flooded = sites.stream()
+                .filter(site -> site.isReachable() && site.certificate.backlog().growing())
+                .toList();
+        if (!flooded.isEmpty()) {
+            return new Blockage(BlockedReason.LINK_LIMIT, getIds(flooded));
+        }
         List<RankedSite> imprecise =
                 sites.stream().filter(site -> isImprecise(site.certificate)).toList();
         List<RankedSite> unreachable =
@@ -67,7 +111,8 @@ record Scope(List<RankedSite> sites, VerificationResult result, int siteCapacity
                 }
             }
         }
-        return certificate.getBorder() > 0
+        boolean mayHaveOffsets = certificate.limits().dormancyThreshold() > 0;
+        return (certificate.getBorder() > 0 || mayHaveOffsets)
                 && trackedCount < result.unprovedKeys().size();
     }
 

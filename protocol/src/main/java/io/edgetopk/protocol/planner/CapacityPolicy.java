@@ -1,0 +1,76 @@
+package io.edgetopk.protocol.planner;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Limits;
+
+/**
+ * Chooses how many entries each site may track, and from how many on it makes keys dormant.
+ *
+ * <p>The capacity grows ahead of the need, except where more keys would prove nothing: in a flood that the links cannot
+ * carry, and once a tie at rank k is decided by key.
+ */
+final class CapacityPolicy {
+    /** Before a k-th count is known, each site sends this many times k of its largest keys. */
+    private static final int COLD_START_KEYS_PER_RANK = 3;
+
+    /** Skewed traffic takes about 3 entries a rank, and 10 with a regional crowd. */
+    private static final int MIN_UNITS_PER_RANK = 16;
+
+    /** The leader verifies this many entries in about 20 ms, so up to here nothing needs to be saved. */
+    private static final int CHEAP_TOTAL_UNITS = 400_000;
+
+    /** What a flood can make a site send before it is recognized: about 100 kB. */
+    private static final int MAX_INITIAL_UNITS = 4096;
+
+    /** A site checks this many entries in about 5 ms. */
+    private static final int MAX_DORMANCY_THRESHOLD = 16_384;
+
+    /** The capacity is a power of two of 1.5 to 3 times the largest certificate, and falls once it is 8 times that. */
+    private static final int HEADROOM = 3;
+
+    private static final int SHRINK_RATIO = 8;
+
+    private CapacityPolicy() {}
+
+    /** Allows for the longest keys if fewer than k keys have filled a site. */
+    static int chooseColdStartCapacity(PlannerInput input) {
+        int keyCount = COLD_START_KEYS_PER_RANK * input.result().k();
+        boolean hasLongKeys = input.getReachableCertificates().stream()
+                .anyMatch(certificate -> certificate.getCapacityUnits() > keyCount
+                        || (certificate.backlog().raisedBorder() > 0 && certificate.isAtCapacity(keyCount)));
+        return Math.min(input.maxSiteCapacity(), hasLongKeys ? keyCount * Limits.MAX_KEY_UNITS : keyCount);
+    }
+
+    static int chooseCapacity(PlannerInput input, int current) {
+        int initial = getBaseUnits(input, MAX_INITIAL_UNITS);
+        int needed = Integer.highestOneBit(Math.max(initial, HEADROOM * getMaxUnits(input)));
+        boolean isFlooded = current > initial / 2
+                && input.getReachableCertificates().stream()
+                        .anyMatch(certificate -> certificate.backlog().growing());
+        boolean isTieDecided = input.isProved()
+                && input.getReachableBorderSum() >= input.reachableResult().getKthEstimate();
+        boolean grows = needed > current && !isFlooded && !isTieDecided;
+        return Math.min(input.maxSiteCapacity(), grows || needed < current / SHRINK_RATIO ? needed : current);
+    }
+
+    /** A window has no dormant keys, because nothing would remove them when they expire. */
+    static int chooseDormancyThreshold(PlannerInput input, int current) {
+        int threshold = Math.min(getBaseUnits(input, MAX_DORMANCY_THRESHOLD), input.maxSiteCapacity() / 2);
+        boolean isNeeded = current > 0 || getMaxUnits(input) > threshold;
+        boolean isFlooded = input.getReachableCertificates().stream()
+                .anyMatch(certificate -> certificate.backlog().growing());
+        return isNeeded && !isFlooded && input.hasDormantCapacity() && !input.hasWindow() ? threshold : 0;
+    }
+
+    private static int getBaseUnits(PlannerInput input, int limit) {
+        int cheapUnits = Integer.highestOneBit(CHEAP_TOTAL_UNITS / input.sites().size());
+        return Math.max(MIN_UNITS_PER_RANK * input.result().k(), Math.min(limit, cheapUnits));
+    }
+
+    private static int getMaxUnits(PlannerInput input) {
+        return input.getReachableCertificates().stream()
+                .mapToInt(Certificate::getCapacityUnits)
+                .max()
+                .orElse(0);
+    }
+}
