@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,11 +38,11 @@ final class SiteCommand implements Callable<Integer> {
 
     @Option(
             names = "--memory-limit",
-            defaultValue = "1GiB",
             converter = SizeConverter.class,
             paramLabel = "SIZE",
-            description = "Resident memory at which cold keys move to disk. Default: ${DEFAULT-VALUE}.")
-    private long memoryLimitBytes;
+            description = "Resident memory at which cold keys move to disk. Default: 1GiB, or 60%% of a smaller"
+                    + " machine or container.")
+    private @Nullable Long memoryLimitBytes;
 
     @Option(
             names = "--link-kbit",
@@ -67,7 +68,7 @@ final class SiteCommand implements Callable<Integer> {
         var settings = new SiteServerSettings(
                 new SiteSettings(node.getId(), linkBytesPerSecond),
                 node.getDataDirectory(),
-                StoreSettings.forMemoryLimit(memoryLimitBytes),
+                StoreSettings.forMemoryLimit(MemoryLimits.chooseLimit(memoryLimitBytes)),
                 node.getTlsDirectory(),
                 coordinators.stream().map(Addresses::parse).toList(),
                 mirrors.stream().map(Addresses::parse).toList(),

@@ -1,0 +1,38 @@
+package io.edgetopk.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.File;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ContainerTest {
+    @Test
+    void defaultMemoryLimitFitsASmallContainer() {
+        assertThat(MemoryLimits.chooseLimit(null, 500_000_000)).isEqualTo(300_000_000);
+        assertThat(MemoryLimits.chooseLimit(null, 64L << 30)).isEqualTo(1L << 30);
+        assertThat(MemoryLimits.chooseLimit(400_000_000L, 500_000_000)).isEqualTo(400_000_000);
+    }
+
+    @Test
+    void kubernetesExampleHasValidArguments() throws IOException {
+        List<JsonNode> documents = new YAMLMapper()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(new File("../examples/container/kubernetes.yaml"))
+                .readAll();
+        assertThat(documents.stream()
+                        .flatMap(document -> document.findValues("args").stream())
+                        .map(arguments ->
+                                arguments.valueStream().map(JsonNode::asText).toArray(String[]::new))
+                        .map(arguments -> Main.createCommandLine(Map.of())
+                                .parseArgs(arguments)
+                                .subcommand()
+                                .commandSpec()
+                                .name()))
+                .containsExactly("coordinator", "site", "ship");
+    }
+}

@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""Prints each key that enters a ranking, as a cache pre-warmer would fetch it.
+
+Usage: watch_entries.py RANKING COORDINATOR_URL...
+After a reconnect, every ranked key enters again. For HTTPS, set SSL_CERT_FILE=ca.crt and EDGETOPK_TOKEN.
+"""
+
+import http.client
+import itertools
+import json
+import os
+import sys
+import time
+import urllib.error
+import urllib.request
+
+
+def print_entries(coordinator_url: str, ranking: str) -> None:
+    request = urllib.request.Request(f"{coordinator_url}/v1/rankings/{ranking}/stream?changes=true")
+    if token := os.environ.get("EDGETOPK_TOKEN"):
+        request.add_header("Authorization", f"Bearer {token}")
+    with urllib.request.urlopen(request, timeout=5) as response:  # A healthy stream has a heartbeat every second.
+        for line in response:
+            if line.startswith(b"data:") and line.endswith(b"\n"):
+                for entry in json.loads(line.removeprefix(b"data:"))["entered"]:
+                    print(entry["rank"], json.dumps(entry["key"]), flush=True)
+
+
+if __name__ == "__main__":
+    for url in itertools.cycle(sys.argv[2:]):
+        try:
+            print_entries(url, sys.argv[1])
+        except (OSError, http.client.HTTPException) as error:
+            if isinstance(error, urllib.error.HTTPError) and error.code < 500 and error.code != 429:
+                sys.exit(error.read().decode())
+            print(f"{url}: {error}", file=sys.stderr)
+        time.sleep(0.2)
