@@ -13,6 +13,8 @@ import java.util.zip.GZIPOutputStream;
 /** A way to write events in a request body. */
 enum BodyForm {
     KEYS("text/plain", "", "", ""),
+    /** Keys, with a new connection for each batch, as a script around curl sends them. */
+    RECONNECT("text/plain", "", "", ""),
     GZIP("text/plain", "", "", ""),
     NDJSON("application/x-ndjson", "", Fields.JSON_PREFIX, Fields.JSON_SUFFIX),
     JSON("application/json", "", Fields.JSON_PREFIX, Fields.JSON_SUFFIX),

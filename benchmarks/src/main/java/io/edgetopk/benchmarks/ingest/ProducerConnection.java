@@ -20,21 +20,21 @@ import java.util.UUID;
 final class ProducerConnection implements AutoCloseable {
     private static final String LENGTH_HEADER = "content-length:";
 
-    private final Socket socket;
-    private final InputStream input;
+    private final URI site;
     private final BodyForm form;
     private final KeyFormat keys;
     private final String producerId = UUID.randomUUID().toString();
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private final ByteArrayOutputStream request = new ByteArrayOutputStream();
+    private Socket socket;
+    private InputStream input;
     private long sequence;
 
     ProducerConnection(URI site, BodyForm form, KeyFormat keys) throws IOException {
         this.form = form;
         this.keys = keys;
-        socket = new Socket(site.getHost(), site.getPort());
-        socket.setTcpNoDelay(true);
-        input = new BufferedInputStream(socket.getInputStream());
+        this.site = site;
+        connect();
     }
 
     /** Encodes the next request, so that sending it later takes no other work. */
@@ -50,6 +50,10 @@ final class ProducerConnection implements AutoCloseable {
 
     /** Sends the prepared request until it is acknowledged, and returns the number of retries. */
     int sendBatch() throws IOException {
+        if (form == BodyForm.RECONNECT) {
+            socket.close();
+            connect();
+        }
         for (int retryCount = 0; ; retryCount++) {
             request.writeTo(socket.getOutputStream());
             String statusLine = readLine();
@@ -72,6 +76,12 @@ final class ProducerConnection implements AutoCloseable {
     @Override
     public void close() throws IOException {
         socket.close();
+    }
+
+    private void connect() throws IOException {
+        socket = new Socket(site.getHost(), site.getPort());
+        socket.setTcpNoDelay(true);
+        input = new BufferedInputStream(socket.getInputStream());
     }
 
     private String readLine() throws IOException {
