@@ -30,6 +30,36 @@ The spread is mostly the point of the tick at which the fault comes, so the firs
 run, the first election failed and the second began 1.35 s later. In the 3.65 s run, the new leader took 1.9 s from its
 election to a live answer. No phase without a fault had an election, up to a load average of 85.
 
+## Detecting the leader's silence on time
+
+Ratis's follower sleeps a whole timeout between checks, so a silence of 300 ms is noticed after up to 1 s. A replica now checks
+every 10 ms, and starts the usual pre-vote after 400 ms, or 500 ms if it has the higher id of two followers. Fixed turns avoid
+the split votes that a narrow random range would give. Time in which the follower itself was paused does not count.
+
+Three replicas and one site, six kills and six pauses with each build, both builds at once at a load average of 30 to 90:
+
+| Build | Fault to new leader, mean and longest, s | Fault to live answer, mean and longest, s |
+|---|---|---|
+| Ratis's timer alone | 0.65, 1.09 | 0.84, 1.16 |
+| With the check | 0.54, 0.88 | 0.71, 1.03 |
+
+The longest case of each build needed a second election. The gap between fresh answers adds the age of the last one, up to a
+tick of 1.5 s, so it can still exceed 2 s.
+
+## A healed replica
+
+A follower was cut off for 7 to 16 s by dropping its packets, five times with each build. The time from the heal to its first read:
+
+| Build | Seconds |
+|---|---|
+| Reset after 2 s, through Ratis's public method | 2.3, 2.8, 4.0, 4.3, 5.9 |
+| Abort at once, and probe every 100 ms while a member is missing | 0.42, 0.46, 0.49, 0.55, 0.79 |
+
+The two changes were not timed alone. The leader's streams sat in TCP's retransmission backoff. Ratis's reset waits 3 s for the open
+streams of each of two channels, which was also the cause of the late cuts above. The channels are now closed directly, by reflection.
+
+A restarted replica served reads after 3.1 to 3.9 s at a load average of 20, without a class archive. Most of that is the JVM's start.
+
 ## Not tried
 
 A follower could start an election as soon as the leader's connection is reset, or retry a failed election at once. Ratis

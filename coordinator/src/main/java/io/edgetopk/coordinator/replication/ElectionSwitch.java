@@ -18,6 +18,7 @@ final class ElectionSwitch {
     private final long maxCandidacyMs;
     private final Method startAsPeer;
     private final Method changeToFollower;
+    private final Method changeToCandidate;
     private boolean isPaused;
     private long candidacyTerm = -1;
     private long candidacyStartMs;
@@ -33,6 +34,7 @@ final class ElectionSwitch {
         this.setPausedInRatis = setPausedInRatis;
         this.maxCandidacyMs = maxCandidacyMs;
         startAsPeer = resolveMethod("startAsPeer", RaftPeerRole.class);
+        changeToCandidate = resolveMethod("changeToCandidate", boolean.class);
         changeToFollower = resolveMethod("changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
     }
 
@@ -71,6 +73,20 @@ final class ElectionSwitch {
         }
     }
 
+    /**
+     * Starts a pre-vote if the leader has been silent for {@code timeoutMs}. Ratis's own timer sleeps a whole timeout
+     * between its checks, and so takes up to twice as long.
+     */
+    synchronized void startElectionIfLeaderIsSilent(long timeoutMs) {
+        if (!isPaused && isLeaderSilent(timeoutMs)) {
+            synchronized (division) {
+                if (isLeaderSilent(timeoutMs)) {
+                    invokeMethod(changeToCandidate, false);
+                }
+            }
+        }
+    }
+
     /** Keeps the term, and so writes nothing. */
     void becomeFollowerIf(Predicate<DivisionInfo> condition, String reason) {
         synchronized (division) {
@@ -78,6 +94,15 @@ final class ElectionSwitch {
                 invokeMethod(changeToFollower, division.getInfo().getCurrentTerm(), false, reason);
             }
         }
+    }
+
+    private boolean isLeaderSilent(long timeoutMs) {
+        DivisionInfo info = division.getInfo();
+        if (!info.isFollower() || info.getLeaderId() == null) {
+            return false;
+        }
+        var follower = info.getRoleInfoProto().getFollowerInfo();
+        return follower.getOutstandingOp() == 0 && follower.getLeaderInfo().getLastRpcElapsedTimeMs() >= timeoutMs;
     }
 
     private Method resolveMethod(String name, Class<?>... parameterTypes) {

@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,22 +86,14 @@ final class PeerMonitor {
                 report.term(),
                 report.lastEntry().index());
         Long sinceMs = silentSinceMs.remove(id);
-        if (sinceMs == null || MonotonicClock.getNowMs() - sinceMs < OUTAGE_MS) {
-            blockingExecutor.execute(() -> node.warmUpVotePath(id));
-        } else if (node.getLeadership().isSelf()) {
-            // A leader usually reconnects by itself, and a reset would interrupt the follower's catch-up.
-            CompletableFuture.delayedExecutor(OUTAGE_MS, TimeUnit.MILLISECONDS, blockingExecutor)
-                    .execute(() -> renewConnections(id));
-        } else {
-            blockingExecutor.execute(() -> renewConnections(id));
-        }
-    }
-
-    private void renewConnections(String id) {
-        if (node.isAlive() && !node.isReplicatingTo(id, OUTAGE_MS)) {
-            node.resetConnections(id);
-        }
-        node.warmUpVotePath(id);
+        boolean wasOutage = sinceMs != null && MonotonicClock.getNowMs() - sinceMs >= OUTAGE_MS;
+        blockingExecutor.execute(() -> {
+            // If the leader has reconnected by itself, a reset would interrupt the follower's catch-up.
+            if (wasOutage && node.isAlive() && !node.isReplicatingTo(id, OUTAGE_MS)) {
+                node.resetConnections(id);
+            }
+            node.warmUpVotePath(id);
+        });
     }
 
     private void recordSilence(String id, String address, Throwable error) {

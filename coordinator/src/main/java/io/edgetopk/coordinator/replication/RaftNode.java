@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.replication;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -32,9 +33,11 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpcWithProxy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.ProtoUtils;
@@ -54,6 +57,7 @@ final class RaftNode implements Closeable {
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("edgetopk".getBytes(StandardCharsets.UTF_8)));
 
     private final ClientId clientId = ClientId.randomId();
+    private final List<Field> channelFields = resolveChannelFields();
     private final Map<String, String> configuredAddresses;
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
@@ -206,6 +210,10 @@ final class RaftNode implements Closeable {
         electionSwitch.restartStalledCandidate();
     }
 
+    void startElectionIfLeaderIsSilent(long timeoutMs) {
+        electionSwitch.startElectionIfLeaderIsSilent(timeoutMs);
+    }
+
     /** Gives up the leadership, if this replica has it. */
     void stepDown(String reason) {
         electionSwitch.becomeFollowerIf(DivisionInfo::isLeader, reason);
@@ -213,6 +221,17 @@ final class RaftNode implements Closeable {
 
     /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
     void resetConnections(String peerId) {
+        // Ratis would wait 3 s for the open streams of each of its two channels.
+        try {
+            Object peerClient = ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc())
+                    .getProxies()
+                    .getProxy(RaftPeerId.valueOf(peerId));
+            for (Field channel : channelFields) {
+                ((ManagedChannel) channel.get(peerClient)).shutdownNow();
+            }
+        } catch (IOException | IllegalAccessException | RuntimeException e) {
+            LOG.debug("Cannot abort the connections to replica {}", peerId, e);
+        }
         server.getServerRpc().handleException(RaftPeerId.valueOf(peerId), new IOException("peer restarted"), true);
     }
 
@@ -289,6 +308,17 @@ final class RaftNode implements Closeable {
             return request.get();
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static List<Field> resolveChannelFields() {
+        try {
+            Class<?> type = Class.forName("org.apache.ratis.grpc.server.GrpcServerProtocolClient");
+            Field[] fields = {type.getDeclaredField("channel"), type.getDeclaredField("hbChannel")};
+            Field.setAccessible(fields, true);
+            return List.of(fields);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis keeps its gRPC channels elsewhere", e);
         }
     }
 

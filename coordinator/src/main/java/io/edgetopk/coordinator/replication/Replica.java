@@ -70,6 +70,8 @@ public final class Replica implements Closeable {
     private volatile Leadership leadership = Leadership.NONE;
 
     private volatile boolean isClosed;
+    private long lastPollMs;
+    private long runningSinceMs;
 
     /**
      * Locks the data directory. Nothing runs until {@link #start}.
@@ -341,6 +343,7 @@ public final class Replica implements Closeable {
         Optional<String> shortage = diskSpace.findShortage();
         candidacyGuard.updateElections(shortage.isEmpty());
         shortage.ifPresent(node::stepDown);
+        detectLeaderFailure();
         Leadership current = node.getLeadership();
         Leadership previous = leadership;
         if (current.equals(previous)) {
@@ -355,6 +358,24 @@ public final class Replica implements Closeable {
         stateMachine.handleLeadershipChanged(current);
         var cause = new UnavailableException("leader " + previous.leaderId() + " was lost");
         cancellers.forEach(canceller -> canceller.accept(cause));
+    }
+
+    /** The followers take turns in id order, so that they do not split the vote. */
+    private void detectLeaderFailure() {
+        long nowMs = MonotonicClock.getNowMs();
+        int turnMs = settings.electionTimeoutMs() / 3;
+        if (nowMs - lastPollMs > turnMs) {
+            runningSinceMs = nowMs; // The leader was not silent while this process was paused.
+        }
+        lastPollMs = nowMs;
+        long turn = 1
+                + node.getMembership().current().keySet().stream()
+                        .filter(id -> id.compareTo(settings.id()) < 0 && !id.equals(leadership.leaderId()))
+                        .count();
+        long timeoutMs = settings.electionTimeoutMs() + turn * turnMs;
+        if (nowMs - runningSinceMs >= timeoutMs) {
+            node.startElectionIfLeaderIsSilent(timeoutMs);
+        }
     }
 
     private void runProbeRound() {
@@ -374,7 +395,9 @@ public final class Replica implements Closeable {
             // The entry also starts the catch-up: an idle Ratis leader does not repair a shortened log.
             Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("Not caught up", error));
         }
-        boolean isSettled = recovery.isRecovered() && leadership.leaderId() != null;
+        boolean isSettled = recovery.isRecovered()
+                && leadership.leaderId() != null
+                && reports.size() + 1 >= self.collectMembers().size();
         long delayMs = isSettled ? PROBE_INTERVAL_MS : RECOVERY_PROBE_INTERVAL_MS;
         var unused = probeThread.schedule(() -> runOrFail(this::runProbeRound), delayMs, TimeUnit.MILLISECONDS);
     }

@@ -1,0 +1,39 @@
+# Storing past answers
+
+## Problem
+
+Each ranking's answer is kept once a minute for 30 days, in at most 100 MB at 400 sites, and a query may take 100 ms. That is
+43,200 answers at 2.3 kB each. An answer has about 70 kB of JSON, and its 400 watermarks alone have 1.6 kB as plain 4-byte
+differences. History must also survive a failover and an empty disk.
+
+## Options
+
+Only the last was built. The others were judged by that arithmetic.
+
+| Option | Why not |
+|---|---|
+| In the replicated state | Every snapshot would carry up to 3 GB for 32 rankings |
+| A row for each answer in SQLite, H2's MVStore or RocksDB | Rows compress one by one, so each repeats the site ids and key texts. The size needs differences between answers, and a key's series needs a layout by key. The store would hold one blob an hour |
+| The leader samples, and commits each sample | A second copy of each answer in the log, when every replica has it already |
+| **A file for each ranking and hour, laid out by key and by site** | Chosen |
+
+With blobs of an hour, the file system gives what a store would: an atomic replacement, retention by deletion, a backup by
+copying, and a unit to fetch from a peer. It adds no native library, which a `noexec` temporary directory would refuse.
+
+Samples are a function of the log, so replicas need no agreement, and a merge is a union by time. A site's `lag_ms` is dropped:
+it is noise of about a byte a site, a fifth of the budget.
+
+## Measurements
+
+`java -cp benchmarks/target/benchmarks.jar io.edgetopk.benchmarks.coordinator.HistoryBenchmark DIRECTORY NEW_KEYS`: 30 days of a
+5-minute window with 400 sites, whose loads vary by 2% a minute, and keys of 61 bytes with 8 random ones. One run a row, at a
+load average of 29 to 36 on 32 cores, with the files in the page cache. Times are medians of 21, with JSON encoding.
+
+| New keys a minute | Size, MB | Answer at a time, ms | One key over 1, 7 and 30 days, ms | Adding to a full hour, ms |
+|---|---|---|---|---|
+| 2 | 89.9 | 12 | 6, 21, 68 | 24 |
+| 10 | 96.4 | 13 | 9, 46, 176 | 26 |
+| 100 | 169.9 | 24 | 59, 309, 1,465 | 74 |
+
+A ranking whose keys are all new every minute misses both targets: 4.3 million distinct keys have 35 MB of random bytes alone, and a
+key query inflates every hour's list of keys.
