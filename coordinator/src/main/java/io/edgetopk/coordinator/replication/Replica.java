@@ -37,12 +37,15 @@ import org.slf4j.LoggerFactory;
  * with {@link UnavailableException}; a command whose future failed may still be committed.
  */
 public final class Replica implements Closeable {
-    /** Ratis has no callback for a follower's loss of its leader. This adds at most 1% to a failover. */
-    private static final long LEADERSHIP_POLL_MS = 10;
-
+    /** While a member or the leader is missing, a probe's delay adds to the outage. */
     private static final long RECOVERY_PROBE_INTERVAL_MS = 100;
+
+    /** Otherwise probes only refresh the status. */
     private static final long PROBE_INTERVAL_MS = 1_000;
+
+    /** Several elections long. */
     private static final long COMMIT_TIMEOUT_MS = 5_000;
+
     private static final long MEMBERSHIP_TIMEOUT_MS = RaftNode.STAGING_TIMEOUT_MS + COMMIT_TIMEOUT_MS;
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
@@ -60,6 +63,7 @@ public final class Replica implements Closeable {
     private final Recovery recovery;
     private final RaftNode node;
     private final CandidacyGuard candidacyGuard;
+    private final RoleMonitor role;
     private final PeerMonitor monitor;
     private final ReadIndex readIndex;
     private final Set<Consumer<Throwable>> readCancellers = ConcurrentHashMap.newKeySet();
@@ -67,11 +71,7 @@ public final class Replica implements Closeable {
     private final ScheduledExecutorService probeThread = createScheduler("raft-probe");
     private final ExecutorService blockingExecutor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("raft-reconnect", true));
-    private volatile Leadership leadership = Leadership.NONE;
-
     private volatile boolean isClosed;
-    private long lastPollMs;
-    private long runningSinceMs;
 
     /**
      * Locks the data directory. Nothing runs until {@link #start}.
@@ -110,6 +110,7 @@ public final class Replica implements Closeable {
                 stateMachine,
                 (builder, types) -> addServices(builder, interceptors));
         candidacyGuard = new CandidacyGuard(node, settings.id());
+        role = new RoleMonitor(settings, node, candidacyGuard, diskSpace, this::handleLeadershipChanged);
         monitor = new PeerMonitor(settings, node, client, blockingExecutor);
         readIndex = new ReadIndex(settings, node, gate, client);
     }
@@ -133,16 +134,16 @@ public final class Replica implements Closeable {
                 },
                 stateMachine::handleFatalError);
         var unused = leadershipThread.scheduleWithFixedDelay(
-                () -> runOrFail(this::refreshLeadership), 0, LEADERSHIP_POLL_MS, TimeUnit.MILLISECONDS);
+                () -> runOrFail(role::pollRole), 0, RoleMonitor.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     public Leadership getLeadership() {
-        return leadership;
+        return role.getLeadership();
     }
 
     /** Returns why this replica cannot serve a read, as far as it knows without asking a peer. */
     public Optional<String> getUnavailableReason() {
-        return findNoLeaderReason(leadership)
+        return findNoLeaderReason(getLeadership())
                 .or(() -> recovery.isRecovered()
                         ? Optional.empty()
                         : Optional.of("replica " + settings.id() + " is catching up"));
@@ -198,7 +199,7 @@ public final class Replica implements Closeable {
      * @return empty if this way proves nothing now: use {@link #awaitBarrier} then
      */
     public CompletableFuture<Optional<ReadPoint>> awaitReadPoint() {
-        Leadership current = leadership;
+        Leadership current = getLeadership();
         return current.leaderId() == null
                         || !recovery.isRecovered()
                         || diskSpace.findShortage().isPresent()
@@ -282,7 +283,7 @@ public final class Replica implements Closeable {
             Q request,
             Function<Q, CompletableFuture<CommitResult>> localMethod,
             long timeoutMs) {
-        Leadership current = leadership;
+        Leadership current = getLeadership();
         Optional<String> noLeaderReason = findNoLeaderReason(current);
         if (noLeaderReason.isPresent()) {
             return Futures.failAsUnavailable(noLeaderReason.get());
@@ -334,48 +335,12 @@ public final class Replica implements Closeable {
                 .whenComplete((result, error) -> readCancellers.remove(canceller));
     }
 
-    private void refreshLeadership() {
-        if (!node.isAlive()) {
-            leadershipThread.shutdown();
-            throw new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed");
-        }
-        diskSpace.refresh();
-        Optional<String> shortage = diskSpace.findShortage();
-        candidacyGuard.updateElections(shortage.isEmpty());
-        shortage.ifPresent(node::stepDown);
-        detectLeaderFailure();
-        Leadership current = node.getLeadership();
-        Leadership previous = leadership;
-        if (current.equals(previous)) {
-            return;
-        }
+    /** Fails the reads in progress, which wait for the previous leader. */
+    private void handleLeadershipChanged(Leadership previous, Leadership current) {
         List<Consumer<Throwable>> cancellers = List.copyOf(readCancellers);
-        leadership = current;
-        LOG.info(
-                "Term {}: {}",
-                current.term(),
-                current.leaderId() == null ? "no leader" : current.leaderId() + " leads");
         stateMachine.handleLeadershipChanged(current);
         var cause = new UnavailableException("leader " + previous.leaderId() + " was lost");
         cancellers.forEach(canceller -> canceller.accept(cause));
-    }
-
-    /** The followers take turns in id order, so that they do not split the vote. */
-    private void detectLeaderFailure() {
-        long nowMs = MonotonicClock.getNowMs();
-        int turnMs = settings.electionTimeoutMs() / 3;
-        if (nowMs - lastPollMs > turnMs) {
-            runningSinceMs = nowMs; // The leader was not silent while this process was paused.
-        }
-        lastPollMs = nowMs;
-        long turn = 1
-                + node.getMembership().current().keySet().stream()
-                        .filter(id -> id.compareTo(settings.id()) < 0 && !id.equals(leadership.leaderId()))
-                        .count();
-        long timeoutMs = settings.electionTimeoutMs() + turn * turnMs;
-        if (nowMs - runningSinceMs >= timeoutMs) {
-            node.startElectionIfLeaderIsSilent(timeoutMs);
-        }
     }
 
     private void runProbeRound() {
@@ -396,14 +361,14 @@ public final class Replica implements Closeable {
             Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("Not caught up", error));
         }
         boolean isSettled = recovery.isRecovered()
-                && leadership.leaderId() != null
+                && getLeadership().leaderId() != null
                 && reports.size() + 1 >= self.collectMembers().size();
         long delayMs = isSettled ? PROBE_INTERVAL_MS : RECOVERY_PROBE_INTERVAL_MS;
         var unused = probeThread.schedule(() -> runOrFail(this::runProbeRound), delayMs, TimeUnit.MILLISECONDS);
     }
 
     private void checkProgress(ReplicaReport self, Map<String, ReplicaReport> peers) {
-        Leadership current = leadership;
+        Leadership current = getLeadership();
         ReplicaReport leader =
                 findNoLeaderReason(current).isPresent() ? null : peers.getOrDefault(current.leaderId(), self);
         long leaderLastIndex =
@@ -411,7 +376,7 @@ public final class Replica implements Closeable {
         watchdog.checkProgress(node.getAppliedIndex(), leaderLastIndex, MonotonicClock.getNowMs());
     }
 
-    /** An executor would swallow the exception and end the periodic task. */
+    /** An executor would end the periodic task silently. */
     private void runOrFail(Runnable task) {
         try {
             task.run();
@@ -419,6 +384,7 @@ public final class Replica implements Closeable {
             if (!isClosed) {
                 stateMachine.handleFatalError(e);
             }
+            throw e;
         }
     }
 

@@ -1,0 +1,85 @@
+package io.edgetopk.coordinator.replication;
+
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the replica's role, and corrects it where Ratis does not: it starts and pauses elections, and steps down on a
+ * full disk. It polls, because Ratis has no callback for a follower's loss of its leader.
+ */
+final class RoleMonitor {
+    /** Adds about 1% to a failover. */
+    static final long POLL_INTERVAL_MS = 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RoleMonitor.class);
+
+    private final ReplicaSettings settings;
+    private final RaftNode node;
+    private final CandidacyGuard candidacyGuard;
+    private final DiskSpaceMonitor diskSpace;
+    private final BiConsumer<Leadership, Leadership> onChange;
+    private volatile Leadership leadership = Leadership.NONE;
+    private long lastPollMs;
+    private long runningSinceMs;
+
+    /** @param onChange takes the previous and the current leadership */
+    RoleMonitor(
+            ReplicaSettings settings,
+            RaftNode node,
+            CandidacyGuard candidacyGuard,
+            DiskSpaceMonitor diskSpace,
+            BiConsumer<Leadership, Leadership> onChange) {
+        this.settings = settings;
+        this.node = node;
+        this.candidacyGuard = candidacyGuard;
+        this.diskSpace = diskSpace;
+        this.onChange = onChange;
+    }
+
+    /** Thread-safe. */
+    Leadership getLeadership() {
+        return leadership;
+    }
+
+    /** Call it on one thread. Blocks. */
+    void pollRole() {
+        if (!node.isAlive()) {
+            throw new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed");
+        }
+        diskSpace.refresh();
+        Optional<String> shortage = diskSpace.findShortage();
+        candidacyGuard.updateElections(shortage.isEmpty());
+        shortage.ifPresent(node::stepDown);
+        detectLeaderFailure();
+
+        Leadership previous = leadership;
+        Leadership current = node.getLeadership();
+        if (!current.equals(previous)) {
+            leadership = current;
+            LOG.info(
+                    "Term {}: {}",
+                    current.term(),
+                    current.leaderId() == null ? "no leader" : current.leaderId() + " leads");
+            onChange.accept(previous, current);
+        }
+    }
+
+    /** The followers start their elections in id order, so that they do not split the vote. */
+    private void detectLeaderFailure() {
+        long nowMs = MonotonicClock.getNowMs();
+        int stepMs = settings.electionTimeoutMs() / 3;
+        if (nowMs - lastPollMs > stepMs) {
+            runningSinceMs = nowMs; // The leader was not silent while this process was paused.
+        }
+        lastPollMs = nowMs;
+        long earlierCount = node.getMembership().current().keySet().stream()
+                .filter(id -> id.compareTo(settings.id()) < 0 && !id.equals(leadership.leaderId()))
+                .count();
+        long timeoutMs = settings.electionTimeoutMs() + (earlierCount + 1) * stepMs;
+        if (nowMs - runningSinceMs >= timeoutMs) {
+            node.startElectionIfLeaderIsSilent(timeoutMs);
+        }
+    }
+}
