@@ -50,7 +50,7 @@ public final class CoordinatorServer implements Closeable {
     private final LinkCounters linkCounters = new LinkCounters();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final StateHistory history = new StateHistory();
-    private final ProtocolDriver driver;
+    private final CoordinatorProtocolDriver driver;
     private final Replica replica;
     private final ConsistentReader reader;
     private final StreamHub streams;
@@ -66,7 +66,8 @@ public final class CoordinatorServer implements Closeable {
         credentials =
                 NodeCredentials.load(settings.tlsDirectory(), new NodeIdentity(NodeRole.COORDINATOR, settings.id()));
         advertisedSiteAddress = chooseSiteAddress(settings);
-        driver = new ProtocolDriver(new CoordinatorProtocol(settings.ranking()), history, new DriverEnvironment());
+        driver = new CoordinatorProtocolDriver(
+                new CoordinatorProtocol(settings.ranking()), history, new DriverEnvironment());
         replica = new Replica(createReplicaSettings(settings, credentials), driver, this::createDetails);
         reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, history);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
@@ -187,7 +188,7 @@ public final class CoordinatorServer implements Closeable {
                 credentials.createTrustManager(NodeRole.COORDINATOR));
     }
 
-    private final class DriverEnvironment implements ProtocolDriver.Environment {
+    private final class DriverEnvironment implements CoordinatorProtocolDriver.Environment {
         private final Map<String, AnswerLog> answerLogs = new HashMap<>();
 
         @Override

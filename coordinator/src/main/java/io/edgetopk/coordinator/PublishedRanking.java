@@ -5,19 +5,19 @@ import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
-import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One ranking as of an applied entry, with the encodings of its answers. An answer is null until its first version. */
 record PublishedRanking(
         String name,
-        RankingView view,
+        RankingStatus view,
         @Nullable PublishedAnswer answer,
         @Nullable PublishedAnswer reachableAnswer) {
 
     /** An answer that is unchanged since {@code previous} keeps its encodings. */
-    static PublishedRanking capture(String name, RankingView view, @Nullable PublishedRanking previous) {
+    static PublishedRanking capture(String name, RankingStatus view, @Nullable PublishedRanking previous) {
         PublishedRanking base = previous != null && previous.view.id() == view.id()
                 ? previous
                 : new PublishedRanking(name, view, null, null);

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.coordinator.replication.UnavailableException;
 import io.edgetopk.protocol.coordinator.Answer;
-import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Addresses;
@@ -125,7 +125,7 @@ class StreamHubTest {
         AppliedState initial = AppliedState.INITIAL;
         var ranking = PublishedRanking.capture(
                 "r",
-                new RankingView(
+                new RankingStatus(
                         1, RankingDefinition.createDefault(1, false), answer, null, null, EventCounts.ZERO, true),
                 null);
         return new AppliedState(

@@ -6,7 +6,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
-import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RankingPlan;
@@ -144,7 +144,7 @@ final class ScenarioInterpreter {
 
     private List<String> describeAnswer(String name) {
         cluster.commit(Commands.barrier());
-        RankingView ranking = cluster.coordinator.getRankings().get(name);
+        RankingStatus ranking = cluster.coordinator.getRankings().get(name);
         if (ranking == null || ranking.answer() == null) {
             return List.of(ranking == null ? "no such ranking" : cluster.coordinator.getUnavailableReason());
         }

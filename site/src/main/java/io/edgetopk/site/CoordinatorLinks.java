@@ -25,8 +25,8 @@ final class CoordinatorLinks {
         relay = new RelayConnector(address -> client.connectThroughRelay(address, inbox), new SecureRandom());
     }
 
-    ProtocolDriver createDriver(SiteProtocol protocol, SiteLog log) {
-        return new ProtocolDriver(protocol, log, new CutReaders(log, wakeup), inbox, relay, directLinks.size());
+    SiteProtocolDriver createDriver(SiteProtocol protocol, SiteLog log) {
+        return new SiteProtocolDriver(protocol, log, new CutReaders(log, wakeup), inbox, relay, directLinks.size());
     }
 
     /** Ends all links for good. Writer thread only. */

@@ -53,7 +53,7 @@ public final class SiteServer {
     private final WakeupSignal wakeup = new WakeupSignal();
     private final IngestQueue queue = new IngestQueue(wakeup);
     private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
-    private volatile @Nullable SiteMonitor monitor;
+    private volatile @Nullable SiteStatusReader monitor;
 
     public SiteServer(SiteServerSettings settings) {
         this.settings = settings;
@@ -121,8 +121,8 @@ public final class SiteServer {
     }
 
     /** Throws 503 until the log is open. */
-    private SiteMonitor getMonitor() {
-        SiteMonitor current = monitor;
+    private SiteStatusReader getMonitor() {
+        SiteStatusReader current = monitor;
         if (current == null) {
             throw new HttpException(503, "not_ready", queue.getRefusal().orElse(IngestQueue.RECOVERING));
         }
@@ -176,9 +176,9 @@ public final class SiteServer {
     private void runWriter(SiteStore store, Committer committer, CoordinatorLinks links) throws InterruptedException {
         LOG.info("Opened {} at watermark={}", settings.dataDirectory(), store.getWatermark());
         var protocol = new SiteProtocol(settings.protocol(), store, System::currentTimeMillis, SiteWriter.getNowMs());
-        ProtocolDriver driver = links.createDriver(protocol, store);
+        SiteProtocolDriver driver = links.createDriver(protocol, store);
         var writer = new SiteWriter(store, committer, queue, driver, wakeup);
-        var started = new SiteMonitor(siteId, store.getLogId(), queue, writer, driver, wan);
+        var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);
         monitor = started;
         var unused = stopRequested.thenRun(writer::requestStop);

@@ -16,13 +16,14 @@ final class SiteWriter {
     private final SiteStore store;
     private final Committer committer;
     private final IngestQueue queue;
-    private final ProtocolDriver driver;
+    private final SiteProtocolDriver driver;
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
 
-    SiteWriter(SiteStore store, Committer committer, IngestQueue queue, ProtocolDriver driver, WakeupSignal wakeup) {
+    SiteWriter(
+            SiteStore store, Committer committer, IngestQueue queue, SiteProtocolDriver driver, WakeupSignal wakeup) {
         this.store = store;
         this.committer = committer;
         this.queue = queue;

@@ -10,14 +10,14 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
-import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
-import io.edgetopk.simulator.cluster.ReplicatedLog;
+import io.edgetopk.simulator.cluster.SimulatedRaftLog;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
@@ -273,7 +273,7 @@ final class ProtocolRun implements ClusterObserver {
 
     @Override
     public void handleApplied(
-            CoordinatorNode replica, CoordinatorProtocol protocol, long index, ReplicatedLog.Entry entry) {
+            CoordinatorNode replica, CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry) {
         if (replica != cluster.getLog().getLeader()) {
             return;
         }
@@ -286,7 +286,7 @@ final class ProtocolRun implements ClusterObserver {
                     : Double.POSITIVE_INFINITY;
         });
         Optional.ofNullable(protocol.getRankings().get(RankingDefinition.DEFAULT_NAME))
-                .map(RankingView::prefixAnswer)
+                .map(RankingStatus::prefixAnswer)
                 .ifPresent(answer -> {
                     prefixMonitor.check(answer, stampSeconds, getNowSeconds());
                     prefixLength = answer.k();

@@ -167,12 +167,12 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     /** Returns the rankings by name. */
-    public SortedMap<String, RankingView> getRankings() {
-        SortedMap<String, RankingView> views = new TreeMap<>();
+    public SortedMap<String, RankingStatus> getRankings() {
+        SortedMap<String, RankingStatus> views = new TreeMap<>();
         for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
             views.put(
                     entry.name(),
-                    RankingView.capture(state.rankings.get(entry.id()), state.rankings.getDefinition(entry)));
+                    RankingStatus.capture(state.rankings.get(entry.id()), state.rankings.getDefinition(entry)));
         }
         return views;
     }

@@ -3,9 +3,9 @@ package io.edgetopk.simulator.check;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
-import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.ranking.RankingCatalog;
-import io.edgetopk.simulator.cluster.ReplicatedLog;
+import io.edgetopk.simulator.cluster.SimulatedRaftLog;
 import io.edgetopk.simulator.core.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class AnswerChecker {
     public static final long FRESHNESS_BOUND_US = 2 * Scheduler.SECOND_US;
 
-    private final Map<String, Ledger> ledgers;
+    private final Map<String, ExpectedLog> expectedLogs;
     private final List<Key> keys;
-    private final List<Map<String, RankingView>> rankingsByIndex = new ArrayList<>();
+    private final List<Map<String, RankingStatus>> rankingsByIndex = new ArrayList<>();
 
     /** By ranking id, deleted rankings too. */
-    private final Map<Integer, RankingChecker> checkers = new HashMap<>();
+    private final Map<Integer, RankingInvariants> checkers = new HashMap<>();
 
     /** The highest version under each name. */
     private final Map<String, Long> maxVersions = new HashMap<>();
@@ -37,19 +37,19 @@ public final class AnswerChecker {
     private long term;
     private long expiryMs;
 
-    /** {@code ledgers} is by site id, and {@code keys} by key id. */
-    public AnswerChecker(Map<String, Ledger> ledgers, List<Key> keys) {
-        this.ledgers = ledgers;
+    /** {@code expectedLogs} is by site id, and {@code keys} by key id. */
+    public AnswerChecker(Map<String, ExpectedLog> expectedLogs, List<Key> keys) {
+        this.expectedLogs = expectedLogs;
         this.keys = keys;
         RankingCatalog.Entry builtIn = RankingCatalog.INITIAL.entries().get(0);
-        checkers.put(builtIn.id(), new RankingChecker(ledgers, keys, builtIn.definition()));
+        checkers.put(builtIn.id(), new RankingInvariants(expectedLogs, keys, builtIn.definition()));
     }
 
     /** Checks {@code protocol} after it has applied {@code entry}, which is at {@code index}. */
-    public void checkEntry(CoordinatorProtocol protocol, long index, ReplicatedLog.Entry entry) {
-        Map<String, RankingView> rankings = protocol.getRankings();
+    public void checkEntry(CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry) {
+        Map<String, RankingStatus> rankings = protocol.getRankings();
         if (index < rankingsByIndex.size()) {
-            Map<String, RankingView> expected = rankingsByIndex.get(Math.toIntExact(index));
+            Map<String, RankingStatus> expected = rankingsByIndex.get(Math.toIntExact(index));
             if (!rankings.equals(expected)) {
                 throw new PromiseViolation(
                         "P3: replicas differ after index=" + index + ":\n" + rankings + "\n" + expected);
@@ -83,17 +83,17 @@ public final class AnswerChecker {
     }
 
     /** Returns the rankings of the last entry, by name. */
-    public Map<String, RankingView> getRankings() {
+    public Map<String, RankingStatus> getRankings() {
         return rankingsByIndex.isEmpty() ? Map.of() : rankingsByIndex.get(rankingsByIndex.size() - 1);
     }
 
     /** Returns the checker of the ranking that no fault deletes. */
-    public RankingChecker getDefault() {
+    public RankingInvariants getDefault() {
         return Objects.requireNonNull(checkers.get(RankingCatalog.BUILT_IN_ID));
     }
 
     /** Returns the checkers of the current rankings whose sites must become fresh once the faults have ended. */
-    public List<RankingChecker> getLiveRankings() {
+    public List<RankingInvariants> getLiveRankings() {
         return Stream.concat(
                         Stream.of(getDefault()), getRankings().values().stream().map(this::getChecker))
                 .filter(checker -> areClocksRight || checker.getWindow().isAllTime())
@@ -103,12 +103,13 @@ public final class AnswerChecker {
 
     public long getCheckedCount() {
         return checkers.values().stream()
-                .mapToLong(RankingChecker::getCheckedCount)
+                .mapToLong(RankingInvariants::getCheckedCount)
                 .sum();
     }
 
-    private RankingChecker getChecker(RankingView ranking) {
-        return checkers.computeIfAbsent(ranking.id(), id -> new RankingChecker(ledgers, keys, ranking.definition()));
+    private RankingInvariants getChecker(RankingStatus ranking) {
+        return checkers.computeIfAbsent(
+                ranking.id(), id -> new RankingInvariants(expectedLogs, keys, ranking.definition()));
     }
 
     /** Versions under a name do not go back when it is deleted and created again. */

@@ -17,16 +17,20 @@ import java.util.function.ToLongFunction;
  */
 final class TrueCertificates {
     private final String siteId;
-    private final Ledger ledger;
+    private final ExpectedLog expectedLog;
     private final RecordProjection projection;
     private final List<Key> keys;
     private final Map<Key, Integer> keyIds;
     private Certificate checked = Certificate.EMPTY;
 
     TrueCertificates(
-            String siteId, Ledger ledger, RecordProjection projection, List<Key> keys, Map<Key, Integer> keyIds) {
+            String siteId,
+            ExpectedLog expectedLog,
+            RecordProjection projection,
+            List<Key> keys,
+            Map<Key, Integer> keyIds) {
         this.siteId = siteId;
-        this.ledger = ledger;
+        this.expectedLog = expectedLog;
         this.projection = projection;
         this.keys = keys;
         this.keyIds = keyIds;
@@ -40,7 +44,7 @@ final class TrueCertificates {
         checked = certificate;
         var counts = new long[keys.size()];
         Coverage coverage = certificate.coverage();
-        ledger.addCounts(counts, projection, coverage.first(), coverage.watermark(), coverage.windowStartMs());
+        expectedLog.addCounts(counts, projection, coverage.first(), coverage.watermark(), coverage.windowStartMs());
         var tracked = new boolean[keys.size()];
         for (Entry entry : certificate.entries()) {
             tracked[getKeyId(entry)] = true;

@@ -24,7 +24,7 @@ public final class Cluster {
     private final ClusterObserver observer;
     private final long clusterId;
     private final Network network;
-    private final ReplicatedLog log;
+    private final SimulatedRaftLog log;
     private final List<CoordinatorNode> coordinators = new ArrayList<>();
     private final List<SiteNode> sites = new ArrayList<>();
 
@@ -35,7 +35,7 @@ public final class Cluster {
         this.observer = observer;
         this.clusterId = random.nextLong() | 1;
         this.network = new Network(scheduler, random);
-        this.log = new ReplicatedLog(scheduler, random, commitLatencyUs);
+        this.log = new SimulatedRaftLog(scheduler, random, commitLatencyUs);
     }
 
     /** Adds a coordinator that is not started. Add all of them before any site starts. */
@@ -92,7 +92,7 @@ public final class Cluster {
         return Collections.unmodifiableList(sites);
     }
 
-    public ReplicatedLog getLog() {
+    public SimulatedRaftLog getLog() {
         return log;
     }
 

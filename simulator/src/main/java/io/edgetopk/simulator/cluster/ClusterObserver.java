@@ -6,7 +6,7 @@ import io.edgetopk.simulator.network.Host;
 /** Watches a simulated cluster without influencing it. */
 public interface ClusterObserver {
     /** Called after {@code protocol}, the state machine of {@code replica}, has applied the entry at {@code index}. */
-    void handleApplied(CoordinatorNode replica, CoordinatorProtocol protocol, long index, ReplicatedLog.Entry entry);
+    void handleApplied(CoordinatorNode replica, CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry);
 
     default void handleFrameSent(Host sender, long linkId, byte[] frame) {}
 

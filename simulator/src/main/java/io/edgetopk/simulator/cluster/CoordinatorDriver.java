@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a coordinator replica: its state machine, its position in the log and its belief about the leader. */
-final class CoordinatorDriver extends ProtocolDriver<CoordinatorProtocol> {
+final class CoordinatorDriver extends NodeDriver<CoordinatorProtocol> {
     private static final long SUBMISSION_TIMEOUT_US = 2 * SECOND_US;
     private static final long MIN_LEADER_TIMEOUT_US = 300 * MILLISECOND_US;
     private static final long MAX_LEADER_TIMEOUT_US = 3 * SECOND_US;
@@ -65,11 +65,11 @@ final class CoordinatorDriver extends ProtocolDriver<CoordinatorProtocol> {
         callProtocol(nowMs -> protocol.handleLeaderChanged(term, leaderId, leader == node, nowMs));
     }
 
-    ReplicatedLog.Snapshot createSnapshot() {
-        return new ReplicatedLog.Snapshot(appliedCount, protocol.createSnapshot());
+    SimulatedRaftLog.Snapshot createSnapshot() {
+        return new SimulatedRaftLog.Snapshot(appliedCount, protocol.createSnapshot());
     }
 
-    void restoreSnapshot(ReplicatedLog.Snapshot snapshot) {
+    void restoreSnapshot(SimulatedRaftLog.Snapshot snapshot) {
         protocol.restoreSnapshot(snapshot.state());
         appliedCount = snapshot.entryCount();
     }
@@ -80,13 +80,13 @@ final class CoordinatorDriver extends ProtocolDriver<CoordinatorProtocol> {
 
     /** Applies the log up to {@code entryCount} entries, starting with a snapshot if the next entry is compacted. */
     void applyEntries(long entryCount) {
-        ReplicatedLog.Snapshot snapshot = cluster.getLog().findSnapshotCovering(appliedCount);
+        SimulatedRaftLog.Snapshot snapshot = cluster.getLog().findSnapshotCovering(appliedCount);
         if (snapshot != null) {
             restoreSnapshot(snapshot);
         }
         while (appliedCount < entryCount) {
             long index = appliedCount++;
-            ReplicatedLog.Entry entry = cluster.getLog().getEntry(index);
+            SimulatedRaftLog.Entry entry = cluster.getLog().getEntry(index);
             callProtocol(nowMs -> protocol.handleCommitted(entry.stamp(), entry.command(), nowMs));
             observer.handleApplied(node, protocol, index, entry);
             Consumer<CoordinatorProtocol> applyHandler = applyHandlers.remove(entry.command());

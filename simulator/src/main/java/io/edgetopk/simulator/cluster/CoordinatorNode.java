@@ -10,14 +10,14 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A coordinator machine, which runs the production {@link CoordinatorProtocol} on the {@link ReplicatedLog}. */
+/** A coordinator machine, which runs the production {@link CoordinatorProtocol} on the {@link SimulatedRaftLog}. */
 public final class CoordinatorNode extends Node {
     /** An apply delay with which a replica keeps its links and votes, but applies nothing. */
     public static final long NEVER_APPLY = Long.MAX_VALUE;
 
     private final Cluster cluster;
     private @Nullable CoordinatorDriver driver;
-    private ReplicatedLog.@Nullable Snapshot savedSnapshot;
+    private SimulatedRaftLog.@Nullable Snapshot savedSnapshot;
     private @Nullable CoordinatorSettings settings;
     private boolean isolated;
     private long maxApplyDelayUs;

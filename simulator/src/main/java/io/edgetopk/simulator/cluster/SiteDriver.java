@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a site: it keeps a link to every replica, and one through a relay while the protocol needs that. */
-final class SiteDriver extends ProtocolDriver<SiteProtocol> {
+final class SiteDriver extends NodeDriver<SiteProtocol> {
     private static final long MIN_RECONNECT_DELAY_US = 100 * MILLISECOND_US;
     private static final long MAX_RECONNECT_DELAY_US = 500 * MILLISECOND_US;
     private static final long RELAY_CHECK_INTERVAL_US = 250 * MILLISECOND_US;

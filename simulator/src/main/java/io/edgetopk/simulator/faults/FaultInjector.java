@@ -1,9 +1,9 @@
 package io.edgetopk.simulator.faults;
 
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
-import static io.edgetopk.simulator.faults.Draws.drawChance;
-import static io.edgetopk.simulator.faults.Draws.drawElement;
-import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
+import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
+import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
+import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
@@ -34,7 +34,7 @@ final class FaultInjector {
     private static final int MAX_FAULT_DURATION_MS = 15_000;
     private static final int MAX_CLOCK_STEP_MS = 100_000_000;
 
-    private final World world;
+    private final SimulationContext context;
     private final RandomGenerator random;
     private final List<FaultKind> kinds;
     private final long maxIntervalUs;
@@ -45,9 +45,9 @@ final class FaultInjector {
     private boolean stopped;
     private int faultCount;
 
-    FaultInjector(World world) {
-        this.world = world;
-        random = world.random;
+    FaultInjector(SimulationContext context) {
+        this.context = context;
+        random = context.random;
         double enabledShare = random.nextDouble(0.1, 0.7);
         kinds = Arrays.stream(FaultKind.values())
                 .filter(kind -> drawChance(random, enabledShare))
@@ -64,7 +64,7 @@ final class FaultInjector {
     }
 
     void start() {
-        world.scheduler.schedule(random.nextLong(maxIntervalUs), () -> {
+        context.scheduler.schedule(random.nextLong(maxIntervalUs), () -> {
             if (!stopped && !kinds.isEmpty()) {
                 injectFault(drawElement(random, kinds));
                 faultCount++;
@@ -77,25 +77,26 @@ final class FaultInjector {
     void stop() {
         stopped = true;
         List.copyOf(repairs).forEach(this::runRepair);
-        world.cluster.getCoordinators().forEach(world::startCoordinator);
-        world.getServers().forEach(StorageServer::start);
+        context.cluster.getCoordinators().forEach(context::startCoordinator);
+        context.getServers().forEach(StorageServer::start);
     }
 
     private void injectFault(FaultKind kind) {
-        SimulatedSite site = drawElement(random, world.sites);
-        CoordinatorNode leader = world.cluster.getLog().getLeader();
-        CoordinatorNode replica =
-                leader != null && random.nextBoolean() ? leader : drawElement(random, world.cluster.getCoordinators());
+        SimulatedSite site = drawElement(random, context.sites);
+        CoordinatorNode leader = context.cluster.getLog().getLeader();
+        CoordinatorNode replica = leader != null && random.nextBoolean()
+                ? leader
+                : drawElement(random, context.cluster.getCoordinators());
         StorageServer server = drawElement(random, site.getServers());
         String name = kind + " (" + server.getNode().getId() + ", " + replica.getId() + ")";
-        world.trace(() -> "FAULT " + name);
+        context.trace(() -> "FAULT " + name);
         Runnable ending = beginFault(kind, site, server, replica);
         Runnable repair = () -> {
-            world.trace(() -> "END OF " + name);
+            context.trace(() -> "END OF " + name);
             ending.run();
         };
         repairs.add(repair);
-        world.scheduler.schedule(
+        context.scheduler.schedule(
                 drawLogUniform(random, 10, MAX_FAULT_DURATION_MS) * MILLISECOND_US, () -> runRepair(repair));
     }
 
@@ -146,10 +147,10 @@ final class FaultInjector {
             case COORDINATOR_LAG ->
                 enableUntilRepair(lag -> replica.setMaxApplyDelayUs(lag ? 3_000 * MILLISECOND_US : 0));
             case COORDINATOR_SNAPSHOT -> runOnce(() -> saveSnapshot(replica));
-            case COMMIT_STALL -> enableUntilRepair(stalled -> world.addCommitStalls(stalled ? 1 : -1));
+            case COMMIT_STALL -> enableUntilRepair(stalled -> context.addCommitStalls(stalled ? 1 : -1));
             case SUBMISSION_DELAY ->
                 enableUntilRepair(late -> replica.setMaxSubmissionDelayUs(late ? 6_000 * MILLISECOND_US : 0));
-            case LEADER_CHANGE -> runOnce(world.cluster.getLog()::deposeLeader);
+            case LEADER_CHANGE -> runOnce(context.cluster.getLog()::deposeLeader);
             case WALL_CLOCK_STEP -> runOnce(() -> stepClock(random.nextBoolean() ? replica : site.getNode()));
             case SETTINGS_CHANGE -> changeSettings(replica);
             case POWER_LOSS_EVERYWHERE -> cutAllPower();
@@ -216,7 +217,7 @@ final class FaultInjector {
             List<StorageServer> servers = random.nextBoolean() ? List.of(server) : site.getServers();
             return servers.stream().map(peer -> peer.getNode().getHost()).toList();
         }
-        List<CoordinatorNode> replicas = random.nextBoolean() ? List.of(replica) : world.cluster.getCoordinators();
+        List<CoordinatorNode> replicas = random.nextBoolean() ? List.of(replica) : context.cluster.getCoordinators();
         return replicas.stream().map(Node::getHost).toList();
     }
 
@@ -258,7 +259,7 @@ final class FaultInjector {
             replica.deleteSnapshot();
         }
         replica.kill(powerLoss);
-        return () -> world.startCoordinator(replica);
+        return () -> context.startCoordinator(replica);
     }
 
     private void saveSnapshot(CoordinatorNode replica) {
@@ -268,19 +269,19 @@ final class FaultInjector {
     }
 
     private void stepClock(Node node) {
-        world.checker.handleClockStep();
+        context.checker.handleClockStep();
         node.getClock().stepEpoch((random.nextBoolean() ? 1L : -1L) * drawLogUniform(random, 1, MAX_CLOCK_STEP_MS));
     }
 
     private Runnable changeSettings(CoordinatorNode replica) {
-        world.redrawSettings();
+        context.redrawSettings();
         return crashCoordinator(replica, false);
     }
 
     private Runnable cutAllPower() {
         List<Runnable> starts = new ArrayList<>();
-        world.cluster.getCoordinators().forEach(replica -> starts.add(crashCoordinator(replica, true)));
-        world.getServers().forEach(server -> starts.add(crashServer(server, true)));
+        context.cluster.getCoordinators().forEach(replica -> starts.add(crashCoordinator(replica, true)));
+        context.getServers().forEach(server -> starts.add(crashServer(server, true)));
         return () -> starts.forEach(Runnable::run);
     }
 

@@ -39,22 +39,22 @@ final class IdleMessageCheck {
         initialMissingLinkCount = Math.max(0, replicaCount - host.getSockets().size());
     }
 
-    /** Runs {@code world} for the time of the observation, and checks every site. */
-    static void checkSites(World world) {
-        int replicaCount = world.cluster.getCoordinators().size();
-        List<IdleMessageCheck> checks = world.sites.stream()
+    /** Runs {@code context} for the time of the observation, and checks every site. */
+    static void checkSites(SimulationContext context) {
+        int replicaCount = context.cluster.getCoordinators().size();
+        List<IdleMessageCheck> checks = context.sites.stream()
                 .map(site -> new IdleMessageCheck(site, replicaCount))
                 .toList();
-        long initialTickUs = getTickUs(world);
-        world.setFrameListener((sender, frame) -> checks.forEach(check -> check.recordFrame(sender, frame)));
-        world.scheduler.runFor(OBSERVATION_US);
-        world.setFrameListener((sender, frame) -> {});
-        long maxTickCount = OBSERVATION_US / Math.min(initialTickUs, getTickUs(world)) + 1;
+        long initialTickUs = getTickUs(context);
+        context.setFrameListener((sender, frame) -> checks.forEach(check -> check.recordFrame(sender, frame)));
+        context.scheduler.runFor(OBSERVATION_US);
+        context.setFrameListener((sender, frame) -> {});
+        long maxTickCount = OBSERVATION_US / Math.min(initialTickUs, getTickUs(context)) + 1;
         checks.forEach(check -> check.checkCounts(maxTickCount));
     }
 
-    private static long getTickUs(World world) {
-        return world.getLeader().getProtocol().getStatistics().tickMs() * MILLISECOND_US;
+    private static long getTickUs(SimulationContext context) {
+        return context.getLeader().getProtocol().getStatistics().tickMs() * MILLISECOND_US;
     }
 
     private void recordFrame(Host sender, byte[] frame) {

@@ -6,7 +6,7 @@ import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.PromiseViolation;
-import io.edgetopk.simulator.check.RankingChecker;
+import io.edgetopk.simulator.check.RankingInvariants;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.network.Socket;
 import java.util.HashMap;
@@ -29,24 +29,24 @@ final class Liveness {
     private static final long OBSERVATION_US = 6 * SECOND_US;
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
 
-    private final World world;
+    private final SimulationContext context;
 
-    Liveness(World world) {
-        this.world = world;
+    Liveness(SimulationContext context) {
+        this.context = context;
     }
 
     /** Returns whether the latest answer of each ranking lists every site, none of them stale. */
     boolean isLive() {
         return holdsForAll(ranking -> ranking.getLatest()
-                .filter(answer -> answer.sites().size() == world.sites.size()
+                .filter(answer -> answer.sites().size() == context.sites.size()
                         && answer.sites().stream().noneMatch(Answer.Site::stale))
                 .isPresent());
     }
 
     /** Waits for live answers that were made after this call. */
     void waitUntilLive(String cause, long timeoutUs) {
-        Map<RankingChecker, Optional<Answer>> before = new HashMap<>();
-        world.checker.getLiveRankings().forEach(ranking -> before.put(ranking, ranking.getLatest()));
+        Map<RankingInvariants, Optional<Answer>> before = new HashMap<>();
+        context.checker.getLiveRankings().forEach(ranking -> before.put(ranking, ranking.getLatest()));
         waitUntil(
                 "a live answer " + cause,
                 timeoutUs,
@@ -58,9 +58,9 @@ final class Liveness {
         waitUntil(
                 "an answer with every acknowledged event",
                 RECOVERY_TIMEOUT_US,
-                () -> world.sites.stream().noneMatch(SimulatedSite::hasPendingBatches)
+                () -> context.sites.stream().noneMatch(SimulatedSite::hasPendingBatches)
                         && holdsForAll(
-                                ranking -> findOmission(ranking, ranking.getLatest(), world.sites, Long.MAX_VALUE)
+                                ranking -> findOmission(ranking, ranking.getLatest(), context.sites, Long.MAX_VALUE)
                                         .isEmpty()));
     }
 
@@ -70,15 +70,15 @@ final class Liveness {
      */
     void checkFreshness(List<SimulatedSite> sites) {
         for (long elapsedUs = 0; elapsedUs < OBSERVATION_US && !hasLowLimit(); elapsedUs += POLL_INTERVAL_US) {
-            world.scheduler.runFor(POLL_INTERVAL_US);
-            for (RankingChecker ranking : world.checker.getLiveRankings()) {
+            context.scheduler.runFor(POLL_INTERVAL_US);
+            for (RankingInvariants ranking : context.checker.getLiveRankings()) {
                 Optional<Answer> answer =
-                        sites.size() == world.sites.size() ? ranking.getLatest() : ranking.getLatestReachable();
+                        sites.size() == context.sites.size() ? ranking.getLatest() : ranking.getLatestReachable();
                 Optional<String> omission = findOmission(
-                        ranking, answer, sites, world.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US);
+                        ranking, answer, sites, context.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US);
                 if (omission.isPresent()) {
                     throw new PromiseViolation("P4 delay: " + omission.get() + ", acknowledged over 2 s ago: "
-                            + ranking.getWindow() + " " + answer.map(World::summarize));
+                            + ranking.getWindow() + " " + answer.map(SimulationContext::summarize));
                 }
             }
         }
@@ -87,13 +87,13 @@ final class Liveness {
     /** P5: while no site has events, each sends little more than its keepalive. */
     void checkSilence() {
         if (!hasLowLimit()) {
-            IdleMessageCheck.checkSites(world);
+            IdleMessageCheck.checkSites(context);
         }
     }
 
     /** No site keeps a relay, which costs a follower's work and a hop, while all its direct links are intact. */
     void checkDirectLinks() {
-        for (SimulatedSite site : world.sites) {
+        for (SimulatedSite site : context.sites) {
             List<Socket> sockets = site.getNode().getHost().getSockets();
             if (sockets.stream().anyMatch(Socket::isRelayed) && sockets.stream().noneMatch(Socket::isBroken)) {
                 throw new PromiseViolation("liveness: site=" + site.getNode().getId() + " still uses a relay");
@@ -106,16 +106,16 @@ final class Liveness {
             if (elapsedUs >= Math.max(timeoutUs, hasLowLimit() ? RECOVERY_TIMEOUT_US : 0)) {
                 throw new PromiseViolation(
                         "liveness: expected " + expectation + " within " + elapsedUs / MILLISECOND_US + " ms: "
-                                + world.checker.getLiveRankings().stream()
-                                        .map(ranking -> ranking.getLatest().map(World::summarize))
+                                + context.checker.getLiveRankings().stream()
+                                        .map(ranking -> ranking.getLatest().map(SimulationContext::summarize))
                                         .toList());
             }
-            world.scheduler.runFor(POLL_INTERVAL_US);
+            context.scheduler.runFor(POLL_INTERVAL_US);
         }
     }
 
     private Optional<String> findOmission(
-            RankingChecker ranking, Optional<Answer> answer, List<SimulatedSite> sites, long timeUs) {
+            RankingInvariants ranking, Optional<Answer> answer, List<SimulatedSite> sites, long timeUs) {
         return sites.stream()
                 .map(site -> site.getNode().getId())
                 .flatMap(siteId -> ranking.findOmission(answer, siteId, timeUs).stream())
@@ -123,8 +123,8 @@ final class Liveness {
     }
 
     /** A ranking at the limit is exempt. One that was never proved has no answer in which to name the limit. */
-    private boolean holdsForAll(Predicate<RankingChecker> condition) {
-        return world.checker.getLiveRankings().stream()
+    private boolean holdsForAll(Predicate<RankingInvariants> condition) {
+        return context.checker.getLiveRankings().stream()
                 .allMatch(ranking -> condition.test(ranking)
                         || (hasLowLimit()
                                 && ranking.getLatest()
@@ -133,7 +133,7 @@ final class Liveness {
     }
 
     private boolean hasLowLimit() {
-        CoordinatorNode leader = world.cluster.getLog().getLeader();
-        return leader != null && leader.getSettings().maxTrackedEntries() < world.getMaxEntryCount();
+        CoordinatorNode leader = context.cluster.getLog().getLeader();
+        return leader != null && leader.getSettings().maxTrackedEntries() < context.getMaxEntryCount();
     }
 }

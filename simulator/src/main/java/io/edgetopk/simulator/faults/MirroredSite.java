@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A site with one or two mirrors, which runs the production {@link PrimaryProtocol}. Its ledger never branches: no
+ * A site with one or two mirrors, which runs the production {@link PrimaryProtocol}. Its expected log never branches: no
  * saved event may be lost while at most one of the disks is.
  */
 final class MirroredSite extends SimulatedSite {
@@ -40,12 +40,12 @@ final class MirroredSite extends SimulatedSite {
     /** The operator skips once for each loss of a mirror's disk, so that a site that waits without cause stalls the run. */
     private boolean isSkipPermitted;
 
-    MirroredSite(SiteNode node, World world, int mirrorCount) {
-        super(node, world);
-        network = world.cluster.getNetwork();
+    MirroredSite(SiteNode node, SimulationContext context, int mirrorCount) {
+        super(node, context);
+        network = context.cluster.getNetwork();
         lanHost = new Host(node.getId() + "-lan", LAN);
         for (int i = 1; i <= mirrorCount; i++) {
-            mirrors.add(new SimulatedMirror(world.cluster.createNode(node.getId() + ".m" + i), node.getId(), random));
+            mirrors.add(new SimulatedMirror(context.cluster.createNode(node.getId() + ".m" + i), node.getId(), random));
         }
     }
 
@@ -119,7 +119,7 @@ final class MirroredSite extends SimulatedSite {
     }
 
     /** Connects one process's protocol to the mirrors and to a timer. */
-    private final class Driver implements Committer {
+    private final class Driver implements SimulatedCommitter {
         private final SimulatedProcess process;
         private final PrimaryProtocol protocol;
         private final DeadlineTimer timer;

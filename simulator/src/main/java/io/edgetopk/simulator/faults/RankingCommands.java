@@ -1,8 +1,8 @@
 package io.edgetopk.simulator.faults;
 
-import static io.edgetopk.simulator.faults.Draws.drawChance;
-import static io.edgetopk.simulator.faults.Draws.drawElement;
-import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
+import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
+import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
+import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.ranking.RankingDefinition;

@@ -2,11 +2,11 @@ package io.edgetopk.simulator.faults;
 
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
-import static io.edgetopk.simulator.faults.Draws.drawChance;
-import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
+import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
+import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
 import io.edgetopk.simulator.check.Event;
-import io.edgetopk.simulator.check.Ledger;
+import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
@@ -21,22 +21,22 @@ import java.util.function.Supplier;
 abstract class SimulatedSite extends StorageServer {
     private static final double RESPONSE_LOSS_RATE = 0.05;
 
-    final Ledger ledger;
-    final Producer producer;
+    final ExpectedLog expectedLog;
+    final SimulatedProducer producer;
     private final SiteNode node;
     private final Supplier<Event> eventSupplier;
     private final long maxBatchIntervalUs;
     private final int maxBatchSize;
     private boolean producing = true;
 
-    SimulatedSite(SiteNode node, World world) {
-        super(node, world.random);
+    SimulatedSite(SiteNode node, SimulationContext context) {
+        super(node, context.random);
         this.node = node;
-        int index = world.sites.size();
-        eventSupplier = () -> world.streams.drawEvent(
-                index, world.scheduler.getNowUs(), node.getClock().getEpochMs());
-        ledger = new Ledger(node.getId());
-        producer = new Producer(ledger, world.streams.getKeys());
+        int index = context.sites.size();
+        eventSupplier = () -> context.streams.drawEvent(
+                index, context.scheduler.getNowUs(), node.getClock().getEpochMs());
+        expectedLog = new ExpectedLog(node.getId());
+        producer = new SimulatedProducer(expectedLog, context.streams.getKeys());
         maxBatchIntervalUs = drawLogUniform(random, 200, 3_000) * MILLISECOND_US;
         maxBatchSize = drawChance(random, 0.05) ? 0 : drawLogUniform(random, 1, 300);
     }
@@ -73,14 +73,14 @@ abstract class SimulatedSite extends StorageServer {
     }
 
     /** Checks the recovered {@code store}, and then runs the protocol and the producer on it. */
-    final void serve(SimulatedProcess process, SiteStore store, Committer committer) {
-        ledger.checkRecovery(store.getWatermark());
-        node.runProtocol(new ObservedLog(store, cut -> ledger.recordCut(cut.getWatermark())));
+    final void serve(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
+        expectedLog.checkRecovery(store.getWatermark());
+        node.runProtocol(new ObservedLog(store, cut -> expectedLog.recordCut(cut.getWatermark())));
         scheduleCommit(process, store, committer);
         process.repeat(SECOND_US, store::maintain);
     }
 
-    private void scheduleCommit(SimulatedProcess process, SiteStore store, Committer committer) {
+    private void scheduleCommit(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
         process.schedule(random.nextLong(maxBatchIntervalUs), () -> {
             for (int i = producing && maxBatchSize > 0 ? random.nextInt(1, 3) : 0; i > 0; i--) {
                 producer.addBatch(
@@ -100,13 +100,13 @@ abstract class SimulatedSite extends StorageServer {
         });
     }
 
-    private void appendPendingBatches(SimulatedProcess process, SiteStore store, Committer committer) {
-        List<Producer.Request> requests = producer.getPendingRequests();
+    private void appendPendingBatches(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
+        List<SimulatedProducer.Request> requests = producer.getPendingRequests();
         List<AppendResult> results = new ArrayList<>();
         boolean hasWeightedRanking = store.getRegistration().stream()
                 .flatMap(registration -> registration.catalog().entries().stream())
                 .anyMatch(entry -> entry.definition().projection().equals(Event.WEIGHTED));
-        for (Producer.Request request : requests) {
+        for (SimulatedProducer.Request request : requests) {
             store.append(producer.encode(request, hasWeightedRanking), result -> {
                 results.add(result);
                 if (results.size() == requests.size()) {

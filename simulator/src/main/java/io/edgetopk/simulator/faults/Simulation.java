@@ -2,8 +2,8 @@ package io.edgetopk.simulator.faults;
 
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
-import static io.edgetopk.simulator.faults.Draws.drawChance;
-import static io.edgetopk.simulator.faults.Draws.drawElement;
+import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
+import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
 
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
@@ -54,7 +54,7 @@ public final class Simulation {
     /** The amount of work in a run. Two runs of one seed have equal summaries. */
     public record Summary(long eventCount, int faultCount, long checkedAnswerCount, long simulatedSeconds) {}
 
-    private final World world;
+    private final SimulationContext context;
     private final FaultInjector injector;
     private final Liveness liveness;
     private long nextOperatorActionUs;
@@ -65,9 +65,9 @@ public final class Simulation {
     }
 
     Simulation(long seed, StoreFactory storeFactory, @Nullable Consumer<String> traceWriter) {
-        world = new World(seed, storeFactory, traceWriter);
-        injector = new FaultInjector(world);
-        liveness = new Liveness(world);
+        context = new SimulationContext(seed, storeFactory, traceWriter);
+        injector = new FaultInjector(context);
+        liveness = new Liveness(context);
     }
 
     /**
@@ -76,87 +76,87 @@ public final class Simulation {
      * @throws PromiseViolation if a check fails. Any other exception is a failed invariant of the product.
      */
     public Summary run() {
-        world.trace(() -> world + ", faults " + injector.getKinds());
-        world.cluster.getCoordinators().forEach(world::startCoordinator);
-        world.getServers()
-                .forEach(server -> world.scheduler.schedule(world.random.nextLong(4 * SECOND_US), server::start));
-        CoordinatorNode firstLeader = world.cluster.initialize(List.of());
-        for (int remaining = world.random.nextInt(-2, 4); remaining > 0; remaining--) {
-            firstLeader.submit(RankingCommands.drawCreation(world.random), applied -> {}, () -> {});
+        context.trace(() -> context + ", faults " + injector.getKinds());
+        context.cluster.getCoordinators().forEach(context::startCoordinator);
+        context.getServers()
+                .forEach(server -> context.scheduler.schedule(context.random.nextLong(4 * SECOND_US), server::start));
+        CoordinatorNode firstLeader = context.cluster.initialize(List.of());
+        for (int remaining = context.random.nextInt(-2, 4); remaining > 0; remaining--) {
+            firstLeader.submit(RankingCommands.drawCreation(context.random), applied -> {}, () -> {});
         }
-        new Reader(world).start();
+        new SimulatedReader(context).start();
         injector.start();
-        world.scheduler.runFor(world.random.nextLong(5, 40) * SECOND_US);
+        context.scheduler.runFor(context.random.nextLong(5, 40) * SECOND_US);
         injector.stop();
         recoverFromFaults();
-        liveness.checkFreshness(world.sites);
-        boolean replicated = world.cluster.getCoordinators().size() > 1;
+        liveness.checkFreshness(context.sites);
+        boolean replicated = context.cluster.getCoordinators().size() > 1;
         runSometimes(
                 "rebuild", Collections.disjoint(injector.getKinds(), FAULTS_WITHOUT_REBUILD), this::rebuildCluster);
-        runSometimes("loss of a site", world.sites.size() > 1, this::loseSite);
+        runSometimes("loss of a site", context.sites.size() > 1, this::loseSite);
         runSometimes("partition from the leader", replicated, this::partitionFromLeader);
         runSometimes("power loss of a follower", replicated, this::restartFollower);
         runSometimes("failover", replicated, this::failOver);
-        world.trace(() -> "PHASE no more events");
-        world.sites.forEach(site -> site.setProducing(false));
+        context.trace(() -> "PHASE no more events");
+        context.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();
         runSometimes("silence", true, () -> {
-            world.scheduler.runFor(
-                    SETTLING_US + (world.checker.getRankings().size() > 1 ? RankingCommands.MAX_WINDOW_US : 0));
+            context.scheduler.runFor(
+                    SETTLING_US + (context.checker.getRankings().size() > 1 ? RankingCommands.MAX_WINDOW_US : 0));
             liveness.checkSilence();
             liveness.checkDirectLinks();
         });
         return new Summary(
-                world.scheduler.getEventCount(),
+                context.scheduler.getEventCount(),
                 injector.getFaultCount(),
-                world.checker.getCheckedCount(),
-                world.scheduler.getNowUs() / SECOND_US);
+                context.checker.getCheckedCount(),
+                context.scheduler.getNowUs() / SECOND_US);
     }
 
     private void runSometimes(String name, boolean possible, Runnable phase) {
-        if (possible && drawChance(world.random, SINGLE_FAULT_PROBABILITY)) {
-            world.trace(() -> "PHASE " + name);
+        if (possible && drawChance(context.random, SINGLE_FAULT_PROBABILITY)) {
+            context.trace(() -> "PHASE " + name);
             phase.run();
         }
     }
 
     /** Waits for a live answer. The operator resets the sites that it reports as having lost their logs. */
     private void recoverFromFaults() {
-        world.trace(() -> "PHASE recovery");
-        world.scheduler.runFor(OPERATOR_INTERVAL_US); // Until then the latest answer can be older than the faults.
+        context.trace(() -> "PHASE recovery");
+        context.scheduler.runFor(OPERATOR_INTERVAL_US); // Until then the latest answer can be older than the faults.
         liveness.waitUntil("a live answer after the faults", Liveness.RECOVERY_TIMEOUT_US, () -> {
-            if (world.scheduler.getNowUs() >= nextOperatorActionUs) {
-                nextOperatorActionUs = world.scheduler.getNowUs() + OPERATOR_INTERVAL_US;
+            if (context.scheduler.getNowUs() >= nextOperatorActionUs) {
+                nextOperatorActionUs = context.scheduler.getNowUs() + OPERATOR_INTERVAL_US;
                 resetLostSites();
-                world.sites.forEach(SimulatedSite::repairMirrors);
+                context.sites.forEach(SimulatedSite::repairMirrors);
             }
             return liveness.isLive();
         });
         repairMirrorsPeriodically();
-        world.scheduler.runFor(SETTLING_US);
+        context.scheduler.runFor(SETTLING_US);
     }
 
     /** A site can notice a mirror's lost disk after the answer is live, and then waits for the operator. */
     private void repairMirrorsPeriodically() {
-        world.scheduler.schedule(OPERATOR_INTERVAL_US, () -> {
-            world.sites.forEach(SimulatedSite::repairMirrors);
+        context.scheduler.schedule(OPERATOR_INTERVAL_US, () -> {
+            context.sites.forEach(SimulatedSite::repairMirrors);
             repairMirrorsPeriodically();
         });
     }
 
     private void resetLostSites() {
-        CoordinatorNode leader = world.cluster.getLog().getLeader();
+        CoordinatorNode leader = context.cluster.getLog().getLeader();
         for (Answer.Site site :
-                world.checker.getDefault().getLatest().map(Answer::sites).orElse(List.of())) {
+                context.checker.getDefault().getLatest().map(Answer::sites).orElse(List.of())) {
             // A retired site keeps its state when it returns with another log, and only says so itself.
-            boolean refusing = world.sites.stream()
+            boolean refusing = context.sites.stream()
                     .anyMatch(candidate -> candidate.getNode().getId().equals(site.id())
-                            && candidate.ledger.hasSeveralBranches()
+                            && candidate.expectedLog.hasSeveralBranches()
                             && candidate.getNode().getIngestRefusal().isPresent());
             boolean lost =
                     site.state() == Answer.SiteState.LOG_LOST || (site.state() == Answer.SiteState.RETIRED && refusing);
             if (leader != null && lost) {
-                world.trace(() -> "the operator resets " + site.id());
+                context.trace(() -> "the operator resets " + site.id());
                 leader.submit(Commands.reset(site.id()), applied -> {}, () -> {});
             }
         }
@@ -164,52 +164,52 @@ public final class Simulation {
 
     /** Destroys the disks of all coordinators, and forms the cluster again from its id and its roster. */
     private void rebuildCluster() {
-        Set<String> names = world.checker.getRankings().keySet();
-        world.cluster.eraseCoordinators();
-        world.checker.handleLogErased();
-        world.cluster.getCoordinators().forEach(world::startCoordinator);
-        world.cluster.initialize(
-                world.sites.stream().map(site -> site.getNode().getId()).toList());
+        Set<String> names = context.checker.getRankings().keySet();
+        context.cluster.eraseCoordinators();
+        context.checker.handleLogErased();
+        context.cluster.getCoordinators().forEach(context::startCoordinator);
+        context.cluster.initialize(
+                context.sites.stream().map(site -> site.getNode().getId()).toList());
         liveness.waitUntil(
                 "the rankings " + names + " after the rebuild",
                 Liveness.RECOVERY_TIMEOUT_US,
-                () -> world.checker.getRankings().keySet().equals(names));
+                () -> context.checker.getRankings().keySet().equals(names));
         liveness.waitUntilLive("after the rebuild", Liveness.RECOVERY_TIMEOUT_US);
-        world.scheduler.runFor(SETTLING_US);
+        context.scheduler.runFor(SETTLING_US);
     }
 
     private void loseSite() {
-        SimulatedSite lost = drawElement(world.random, world.sites);
+        SimulatedSite lost = drawElement(context.random, context.sites);
         lost.crash(true);
-        world.scheduler.runFor(SETTLING_US);
+        context.scheduler.runFor(SETTLING_US);
         liveness.checkFreshness(
-                world.sites.stream().filter(site -> site != lost).toList());
+                context.sites.stream().filter(site -> site != lost).toList());
         lost.start();
         liveness.waitUntilLive("after the return of a site", SITE_RETURN_TIMEOUT_US);
     }
 
     private void partitionFromLeader() {
-        Host site = drawElement(world.random, world.sites).getNode().getHost();
-        Host leader = world.getLeader().getHost();
-        Runnable healing = FaultInjector.partitionHosts(site, List.of(leader), world.random);
-        world.scheduler.runFor(RELAY_TIMEOUT_US);
-        liveness.checkFreshness(world.sites);
+        Host site = drawElement(context.random, context.sites).getNode().getHost();
+        Host leader = context.getLeader().getHost();
+        Runnable healing = FaultInjector.partitionHosts(site, List.of(leader), context.random);
+        context.scheduler.runFor(RELAY_TIMEOUT_US);
+        liveness.checkFreshness(context.sites);
         healing.run();
-        world.scheduler.runFor(SETTLING_US);
+        context.scheduler.runFor(SETTLING_US);
     }
 
     /** The sites' idle links to the follower die unnoticed. Its restart barrier must make the sites find that out. */
     private void restartFollower() {
-        CoordinatorNode leader = world.getLeader();
-        List<CoordinatorNode> followers = world.cluster.getCoordinators().stream()
+        CoordinatorNode leader = context.getLeader();
+        List<CoordinatorNode> followers = context.cluster.getCoordinators().stream()
                 .filter(replica -> replica != leader)
                 .toList();
-        CoordinatorNode follower = drawElement(world.random, followers);
+        CoordinatorNode follower = drawElement(context.random, followers);
         List<Socket> brokenBefore = findBrokenLinks();
         follower.kill(/* powerLoss= */ true);
-        world.scheduler.runFor(world.random.nextLong(SETTLING_US));
-        world.startCoordinator(follower);
-        long restartUs = world.scheduler.getNowUs();
+        context.scheduler.runFor(context.random.nextLong(SETTLING_US));
+        context.startCoordinator(follower);
+        long restartUs = context.scheduler.getNowUs();
         List<Socket> exemptLinks = new ArrayList<>(brokenBefore);
         findBrokenLinks().stream().filter(Socket::isRetransmitting).forEach(exemptLinks::add);
         liveness.waitUntil(
@@ -218,32 +218,34 @@ public final class Simulation {
                 () -> exemptLinks.containsAll(findBrokenLinks()));
         liveness.waitUntil(
                 "the end of the retransmitting links to a restarted replica",
-                restartUs + Socket.USER_TIMEOUT_US - world.scheduler.getNowUs(),
+                restartUs + Socket.USER_TIMEOUT_US - context.scheduler.getNowUs(),
                 () -> brokenBefore.containsAll(findBrokenLinks()));
-        world.scheduler.runFor(SETTLING_US);
+        context.scheduler.runFor(SETTLING_US);
     }
 
     private List<Socket> findBrokenLinks() {
-        return world.sites.stream()
+        return context.sites.stream()
                 .flatMap(site -> site.findBrokenLinks().stream())
                 .toList();
     }
 
     private void failOver() {
-        CoordinatorNode leader = world.getLeader();
-        long term = world.cluster.getLog().getTerm();
+        CoordinatorNode leader = context.getLeader();
+        long term = context.cluster.getLog().getTerm();
         boolean hasBrokenLink = !findBrokenLinks().isEmpty();
         long deadlineUs =
-                world.scheduler.getNowUs() + FAILOVER_TIMEOUT_US + (hasBrokenLink ? BROKEN_LINK_TIMEOUT_US : 0);
-        if (world.random.nextBoolean()) {
+                context.scheduler.getNowUs() + FAILOVER_TIMEOUT_US + (hasBrokenLink ? BROKEN_LINK_TIMEOUT_US : 0);
+        if (context.random.nextBoolean()) {
             leader.getProcess().pause();
             // A paused leader's kernel keeps acknowledging reports, so only a probe can reveal the broken link.
             deadlineUs += hasBrokenLink ? IDLE_PROBE_TIMEOUT_US : 0;
         } else {
-            leader.kill(world.random.nextBoolean());
+            leader.kill(context.random.nextBoolean());
         }
         liveness.waitUntil(
-                "an election", FAILOVER_TIMEOUT_US, () -> world.cluster.getLog().getTerm() > term);
-        liveness.waitUntilLive("after a failover", deadlineUs - world.scheduler.getNowUs());
+                "an election",
+                FAILOVER_TIMEOUT_US,
+                () -> context.cluster.getLog().getTerm() > term);
+        liveness.waitUntilLive("after a failover", deadlineUs - context.scheduler.getNowUs());
     }
 }

@@ -1,7 +1,7 @@
 package io.edgetopk.simulator.faults;
 
-import static io.edgetopk.simulator.faults.Draws.drawChance;
-import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
+import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
+import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
 import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.core.SimulatedProcess;

@@ -18,8 +18,8 @@ final class UnmirroredSite extends SimulatedSite {
     private final StoreFactory storeFactory;
     private boolean diskReplaced;
 
-    UnmirroredSite(SiteNode node, World world, StoreFactory storeFactory) {
-        super(node, world);
+    UnmirroredSite(SiteNode node, SimulationContext context, StoreFactory storeFactory) {
+        super(node, context);
         this.storeFactory = storeFactory;
     }
 
@@ -30,10 +30,10 @@ final class UnmirroredSite extends SimulatedSite {
         checkRecoveryIsDurable(disk, settings, store.getWatermark());
         if (diskReplaced) {
             diskReplaced = false;
-            ledger.startBranch(store.getWatermark(), process.getScheduler().getNowUs());
+            expectedLog.startBranch(store.getWatermark(), process.getScheduler().getNowUs());
             producer.restart();
         }
-        serve(process, store, new Committer() {
+        serve(process, store, new SimulatedCommitter() {
             @Override
             public boolean canAppend() {
                 return true;

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.function.LongFunction;
 
 /** Connects one instance of a protocol class to sockets and a timer, for the lifetime of one process. */
-abstract class ProtocolDriver<P extends LinkProtocol> {
+abstract class NodeDriver<P extends LinkProtocol> {
     static final int MAX_FRAME_BYTES = 4 << 20;
 
     final P protocol;
@@ -24,7 +24,7 @@ abstract class ProtocolDriver<P extends LinkProtocol> {
     private long lastLinkId;
     private long busyNanos;
 
-    ProtocolDriver(P protocol, Host host, SimulatedProcess process, ClusterObserver observer) {
+    NodeDriver(P protocol, Host host, SimulatedProcess process, ClusterObserver observer) {
         this.protocol = protocol;
         this.host = host;
         this.process = process;

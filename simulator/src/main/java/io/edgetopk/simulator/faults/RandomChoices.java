@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Distributions that {@link RandomGenerator} lacks. */
-final class Draws {
-    private Draws() {}
+final class RandomChoices {
+    private RandomChoices() {}
 
     static <T> T drawElement(RandomGenerator random, List<T> elements) {
         return elements.get(random.nextInt(elements.size()));

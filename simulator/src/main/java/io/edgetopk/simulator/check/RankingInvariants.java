@@ -4,10 +4,10 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
-import io.edgetopk.protocol.coordinator.RankingView;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
-import io.edgetopk.simulator.cluster.ReplicatedLog;
+import io.edgetopk.simulator.cluster.SimulatedRaftLog;
 import io.edgetopk.workload.check.Oracle;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,11 +21,11 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Checks the answers and certificates of one ranking, from its creation until its deletion. */
-public final class RankingChecker {
+public final class RankingInvariants {
     /** The drift of the monotonic clocks over one session, and the rounding of the leader's wall clock. */
     private static final long MAX_CLOCK_ERROR_MS = 150;
 
-    private final Map<String, Ledger> ledgers;
+    private final Map<String, ExpectedLog> expectedLogs;
     private final List<Key> keys;
     private final RankingDefinition definition;
     private final AnswerSeries mainSeries = new AnswerSeries(this::computeRanking);
@@ -33,14 +33,14 @@ public final class RankingChecker {
     private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking);
     private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
 
-    RankingChecker(Map<String, Ledger> ledgers, List<Key> keys, RankingDefinition definition) {
-        this.ledgers = ledgers;
+    RankingInvariants(Map<String, ExpectedLog> expectedLogs, List<Key> keys, RankingDefinition definition) {
+        this.expectedLogs = expectedLogs;
         this.keys = keys;
         this.definition = definition;
         Map<Key, Integer> keyIds = new HashMap<>();
         keys.forEach(key -> keyIds.put(key, keyIds.size()));
-        ledgers.forEach((siteId, ledger) ->
-                certificates.put(siteId, new TrueCertificates(siteId, ledger, definition.projection(), keys, keyIds)));
+        expectedLogs.forEach((siteId, expectedLog) -> certificates.put(
+                siteId, new TrueCertificates(siteId, expectedLog, definition.projection(), keys, keyIds)));
     }
 
     public Window getWindow() {
@@ -59,7 +59,7 @@ public final class RankingChecker {
         return mainSeries.getCheckedCount() + reachableSeries.getCheckedCount();
     }
 
-    void checkState(CoordinatorProtocol protocol, String name, RankingView ranking) {
+    void checkState(CoordinatorProtocol protocol, String name, RankingStatus ranking) {
         Answer answer = ranking.answer();
         Optional<Answer> previous = mainSeries.getLatest();
         if (answer != null && mainSeries.checkNext(answer)) {
@@ -77,7 +77,7 @@ public final class RankingChecker {
     }
 
     /** {@code trueEpochMs} is the time of {@code entry} if all wall clocks are right, and otherwise empty. */
-    void checkFreshSites(RankingView ranking, ReplicatedLog.Entry entry, OptionalLong trueEpochMs) {
+    void checkFreshSites(RankingStatus ranking, SimulatedRaftLog.Entry entry, OptionalLong trueEpochMs) {
         for (Answer answer : Arrays.asList(ranking.answer(), ranking.reachableAnswer(), ranking.prefixAnswer())) {
             if (answer != null) {
                 checkStaleFlags(answer, entry.stampedAtUs());
@@ -105,7 +105,7 @@ public final class RankingChecker {
     private List<Oracle.KeyCount> computeRanking(Answer answer) {
         var counts = new long[keys.size()];
         for (Answer.Site site : answer.sites()) {
-            getLedger(site.id())
+            getExpectedLog(site.id())
                     .addCounts(counts, definition.projection(), site.first(), site.watermark(), site.windowStartMs());
         }
         return IntStream.range(0, counts.length)
@@ -123,13 +123,14 @@ public final class RankingChecker {
         long watermark = answer.flatMap(present -> findSite(present, siteId))
                 .map(Answer.Site::watermark)
                 .orElse(0L);
-        Ledger ledger = getLedger(siteId);
-        return ledger.findOmission(ledger.findBatch(watermark), timeUs)
+        ExpectedLog expectedLog = getExpectedLog(siteId);
+        return expectedLog
+                .findOmission(expectedLog.findBatch(watermark), timeUs)
                 .map(batch -> "site=" + siteId + " at watermark=" + watermark + " omits positions " + batch.getFirst()
                         + ".." + batch.getWatermark());
     }
 
-    /** Within a generation the covered positions only grow, on one branch of the ledger, and the window never goes back. */
+    /** Within a generation the covered positions only grow, on one branch of the expected log, and the window never goes back. */
     private void checkSameBranches(Answer older, Answer answer) {
         for (Answer.Site before : older.sites()) {
             Answer.Site after = findSite(answer, before.id())
@@ -141,9 +142,10 @@ public final class RankingChecker {
                 throw new PromiseViolation("P3: version=" + answer.version() + " has " + after
                         + ", which starts elsewhere than " + before);
             }
-            Ledger ledger = getLedger(before.id());
+            ExpectedLog expectedLog = getExpectedLog(before.id());
             if (after.generation() == before.generation()
-                    && !ledger.includes(ledger.findBatch(after.watermark()), ledger.findBatch(before.watermark()))) {
+                    && !expectedLog.includes(
+                            expectedLog.findBatch(after.watermark()), expectedLog.findBatch(before.watermark()))) {
                 throw new PromiseViolation(
                         "P3: version=" + answer.version() + " has " + after + ", which lacks events of " + before);
             }
@@ -153,14 +155,14 @@ public final class RankingChecker {
     private void checkLostLogs(Answer answer) {
         for (Answer.Site site : answer.sites()) {
             if (site.state() == Answer.SiteState.LOG_LOST
-                    && !getLedger(site.id()).hasSeveralBranches()) {
+                    && !getExpectedLog(site.id()).hasSeveralBranches()) {
                 throw new PromiseViolation("P1: " + site + " has never had its disk replaced");
             }
         }
     }
 
     private void checkStaleFlags(Answer answer, long stampedAtUs) {
-        for (String siteId : ledgers.keySet()) {
+        for (String siteId : expectedLogs.keySet()) {
             Optional<Answer.Site> site = findSite(answer, siteId);
             if (!site.map(Answer.Site::stale).orElse(answer.excludedSites().contains(siteId))) {
                 findOmission(Optional.of(answer), siteId, stampedAtUs - AnswerChecker.FRESHNESS_BOUND_US)
@@ -176,7 +178,7 @@ public final class RankingChecker {
         return answer.sites().stream().filter(site -> site.id().equals(siteId)).findFirst();
     }
 
-    private Ledger getLedger(String siteId) {
-        return Objects.requireNonNull(ledgers.get(siteId), siteId);
+    private ExpectedLog getExpectedLog(String siteId) {
+        return Objects.requireNonNull(expectedLogs.get(siteId), siteId);
     }
 }

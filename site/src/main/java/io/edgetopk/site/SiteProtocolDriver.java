@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the {@link SiteProtocol} over the coordinator links, on the writer thread. Only reads of cuts leave it. */
-final class ProtocolDriver implements LinkListener {
-    private static final Logger LOG = LoggerFactory.getLogger(ProtocolDriver.class);
+final class SiteProtocolDriver implements LinkListener {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteProtocolDriver.class);
     private static final long RELAY_POLL_INTERVAL_MS = 100;
 
     private final SiteProtocol protocol;
@@ -43,7 +43,7 @@ final class ProtocolDriver implements LinkListener {
             boolean isRelayed,
             @Nullable String refusal) {}
 
-    ProtocolDriver(
+    SiteProtocolDriver(
             SiteProtocol protocol,
             SiteLog log,
             CutReaders readers,

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * entries and loses the rest. A replica learns of a new term late, so a deposed leader keeps acting as one. A new
  * leader can learn of its election before it has applied the entries of earlier terms.
  */
-public final class ReplicatedLog {
+public final class SimulatedRaftLog {
     private static final long HEARTBEAT_INTERVAL_US = 50 * MILLISECOND_US;
     private static final long MIN_ELECTION_TIMEOUT_US = 250 * MILLISECOND_US;
     private static final long MAX_ELECTION_TIMEOUT_US = 700 * MILLISECOND_US;
@@ -45,7 +45,7 @@ public final class ReplicatedLog {
     private long term;
     private long electionTimeUs;
 
-    ReplicatedLog(Scheduler scheduler, RandomGenerator random, LongSupplier commitLatencyUs) {
+    SimulatedRaftLog(Scheduler scheduler, RandomGenerator random, LongSupplier commitLatencyUs) {
         this.scheduler = scheduler;
         this.random = random;
         this.commitLatencyUs = commitLatencyUs;

@@ -7,17 +7,17 @@ import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 
 /** Clients that read from random replicas behind a barrier. P3: none gets a version older than one already read. */
-final class Reader {
-    private final World world;
+final class SimulatedReader {
+    private final SimulationContext context;
     private long newestVersion = Long.MIN_VALUE;
 
-    Reader(World world) {
-        this.world = world;
+    SimulatedReader(SimulationContext context) {
+        this.context = context;
     }
 
     void start() {
-        world.scheduler.schedule(world.random.nextLong(SECOND_US), () -> {
-            read(Draws.drawElement(world.random, world.cluster.getCoordinators()));
+        context.scheduler.schedule(context.random.nextLong(SECOND_US), () -> {
+            read(RandomChoices.drawElement(context.random, context.cluster.getCoordinators()));
             start();
         });
     }

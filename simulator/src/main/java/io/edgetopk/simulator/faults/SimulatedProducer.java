@@ -2,7 +2,7 @@ package io.edgetopk.simulator.faults;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.simulator.check.Event;
-import io.edgetopk.simulator.check.Ledger;
+import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
@@ -17,20 +17,20 @@ import java.util.stream.Stream;
  * The only client of one site. It pipelines a few batches and resends each until it is acknowledged, so the position of
  * every batch is known in advance, and a lost or repeated batch shows in the next acknowledgement.
  */
-final class Producer {
+final class SimulatedProducer {
     private static final int MAX_PENDING_BATCHES = 3;
 
     /** A batch with its producer sequence, and the site's time, which is not before that of any of its events. */
-    record Request(String producerId, long sequence, Ledger.Batch batch, long timeMs) {}
+    record Request(String producerId, long sequence, ExpectedLog.Batch batch, long timeMs) {}
 
-    private final Ledger ledger;
+    private final ExpectedLog expectedLog;
     private final List<Key> keys;
     private final List<Request> pending = new ArrayList<>();
     private int instanceNumber;
     private long lastSequence;
 
-    Producer(Ledger ledger, List<Key> keys) {
-        this.ledger = ledger;
+    SimulatedProducer(ExpectedLog expectedLog, List<Key> keys) {
+        this.expectedLog = expectedLog;
         this.keys = keys;
     }
 
@@ -38,9 +38,10 @@ final class Producer {
     void addBatch(int minSize, Supplier<Event> eventSupplier, long timeMs) {
         if (pending.size() < MAX_PENDING_BATCHES) {
             List<Event> events = Stream.generate(eventSupplier)
-                    .limit(ledger.findUnusedSize(minSize))
+                    .limit(expectedLog.findUnusedSize(minSize))
                     .toList();
-            pending.add(new Request("producer-" + instanceNumber, ++lastSequence, ledger.addBatch(events), timeMs));
+            pending.add(
+                    new Request("producer-" + instanceNumber, ++lastSequence, expectedLog.addBatch(events), timeMs));
         }
     }
 
@@ -87,12 +88,12 @@ final class Producer {
     void handleResults(List<Request> requests, List<AppendResult> results, boolean delivered, long nowUs) {
         boolean afterRefusal = false;
         for (int i = 0; i < requests.size(); i++) {
-            Ledger.Batch batch = requests.get(i).batch();
+            ExpectedLog.Batch batch = requests.get(i).batch();
             AppendResult result = results.get(i);
             if (result instanceof AppendResult.Saved saved
                     && saved.first() == batch.getFirst()
                     && saved.watermark() == batch.getWatermark()) {
-                ledger.recordAcknowledgement(batch, nowUs);
+                expectedLog.recordAcknowledgement(batch, nowUs);
                 if (delivered && !afterRefusal) {
                     pending.remove(requests.get(i));
                 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventCounts summed over the sites, each up to five seconds old
  * @param adopted true once every reachable site that can report this ranking has done so
  */
-public record RankingView(
+public record RankingStatus(
         int id,
         RankingDefinition definition,
         @Nullable Answer answer,
@@ -19,7 +19,7 @@ public record RankingView(
         @Nullable Answer prefixAnswer,
         EventCounts eventCounts,
         boolean adopted) {
-    static RankingView capture(RankingState ranking, RankingDefinition definition) {
+    static RankingStatus capture(RankingState ranking, RankingDefinition definition) {
         EventCounts eventCounts = EventCounts.ZERO;
         boolean adopted = true;
         for (RankedSite site : ranking.sites.values()) {
@@ -28,7 +28,7 @@ public record RankingView(
                     reported == null ? EventCounts.createComplete(site.certificate.coverage()) : reported);
             adopted &= !site.isReachable() || site.sequence > 0;
         }
-        return new RankingView(
+        return new RankingStatus(
                 ranking.id,
                 definition,
                 ranking.publication.getAnswer(),

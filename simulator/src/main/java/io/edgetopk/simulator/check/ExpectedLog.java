@@ -13,7 +13,7 @@ import java.util.Optional;
  * <p>Replacing the site's disk starts a new branch at an earlier position, so the history is a tree. The producer gives
  * no two batches the same watermark, and a watermark in an answer therefore identifies its events on any branch.
  */
-public final class Ledger {
+public final class ExpectedLog {
     private static final long NEVER = Long.MAX_VALUE;
 
     /** A sequence of batches from position 0. It shares the batches before its fork with an older branch. */
@@ -56,7 +56,7 @@ public final class Ledger {
 
     private long branchStartedAtUs = Long.MIN_VALUE;
 
-    public Ledger(String siteId) {
+    public ExpectedLog(String siteId) {
         this.siteId = siteId;
         var root = new Batch(0, 0, List.of(), 0);
         batchesByWatermark.put(0L, root);

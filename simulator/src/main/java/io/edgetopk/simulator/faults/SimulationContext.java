@@ -1,9 +1,9 @@
 package io.edgetopk.simulator.faults;
 
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
-import static io.edgetopk.simulator.faults.Draws.drawChance;
-import static io.edgetopk.simulator.faults.Draws.drawElement;
-import static io.edgetopk.simulator.faults.Draws.drawLogUniform;
+import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
+import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
+import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.coordinator.Answer;
@@ -12,11 +12,11 @@ import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.simulator.check.AnswerChecker;
-import io.edgetopk.simulator.check.Ledger;
+import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
-import io.edgetopk.simulator.cluster.ReplicatedLog;
+import io.edgetopk.simulator.cluster.SimulatedRaftLog;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.network.DatagramFaults;
@@ -36,7 +36,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster, the workload and the settings that one seed selects, with the checks that follow every log entry. */
-final class World implements ClusterObserver {
+final class SimulationContext implements ClusterObserver {
     private static final double BLOCKED_UDP_PROBABILITY = 0.25;
     private static final int MAX_SITE_COUNT = 12;
     private static final long MAX_COMMIT_LATENCY_US = 25 * MILLISECOND_US;
@@ -56,7 +56,7 @@ final class World implements ClusterObserver {
     private int commitStallCount;
     private BiConsumer<Host, byte[]> frameListener = (sender, frame) -> {};
 
-    World(long seed, StoreFactory storeFactory, @Nullable Consumer<String> traceWriter) {
+    SimulationContext(long seed, StoreFactory storeFactory, @Nullable Consumer<String> traceWriter) {
         this.traceWriter = traceWriter;
         random = new SplittableRandom(seed);
         cluster = new Cluster(scheduler, random, this::drawCommitLatencyUs, this);
@@ -65,7 +65,7 @@ final class World implements ClusterObserver {
         for (int i = 1, count = drawElement(random, List.of(1, 3, 3, 3, 3, 5)); i <= count; i++) {
             cluster.addCoordinator("c" + i).setMaxApplyDelayUs(random.nextLong(5 * MILLISECOND_US));
         }
-        Map<String, Ledger> ledgers = new LinkedHashMap<>();
+        Map<String, ExpectedLog> expectedLogs = new LinkedHashMap<>();
         double mirroredShare = drawChance(random, 0.3) ? 0.6 : 0;
         int maxRoundTripMs = drawLogUniform(random, 2, 300);
         for (int i = 0, count = drawLogUniform(random, 1, MAX_SITE_COUNT); i < count; i++) {
@@ -79,9 +79,9 @@ final class World implements ClusterObserver {
                     ? new MirroredSite(node, this, random.nextInt(1, 3))
                     : new UnmirroredSite(node, this, storeFactory);
             sites.add(site);
-            ledgers.put(site.getNode().getId(), site.ledger);
+            expectedLogs.put(site.getNode().getId(), site.expectedLog);
         }
-        checker = new AnswerChecker(ledgers, streams.getKeys());
+        checker = new AnswerChecker(expectedLogs, streams.getKeys());
         maxEntryCount = sites.size()
                 * streams.getKeys().stream().mapToLong(Limits::getCapacityUnits).sum();
     }
@@ -139,11 +139,11 @@ final class World implements ClusterObserver {
 
     @Override
     public void handleApplied(
-            CoordinatorNode replica, CoordinatorProtocol protocol, long index, ReplicatedLog.Entry entry) {
+            CoordinatorNode replica, CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry) {
         if (replica == cluster.getLog().getLeader()) {
             trace(() -> replica.getId() + " applies index=" + index + " term="
                     + entry.stamp().term() + ": "
-                    + protocol.getAnswer().map(World::summarize).orElse("no answer"));
+                    + protocol.getAnswer().map(SimulationContext::summarize).orElse("no answer"));
         }
         checker.checkEntry(protocol, index, entry);
     }

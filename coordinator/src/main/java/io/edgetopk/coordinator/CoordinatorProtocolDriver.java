@@ -31,12 +31,12 @@ import org.slf4j.LoggerFactory;
  * Runs the pure {@link CoordinatorProtocol} on one thread: feeds it link events, committed entries and timers, and
  * performs its outputs. That thread never blocks, so Raft's thread can wait for it.
  */
-final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, AutoCloseable {
+final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkListener, AutoCloseable {
     /** Above this backlog, a link that delivers a frame is not read again until the frame has been handled. */
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
     private static final int FRAME_OVERHEAD_BYTES = 256;
-    private static final Logger LOG = LoggerFactory.getLogger(ProtocolDriver.class);
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorProtocolDriver.class);
 
     /** The driver's effects on the rest of the server. No method may block. */
     interface Environment {
@@ -64,7 +64,7 @@ final class ProtocolDriver implements ReplicatedStateMachine, LinkListener, Auto
     private long timerDeadlineMs = Long.MAX_VALUE;
     private long proposalCount;
 
-    ProtocolDriver(CoordinatorProtocol protocol, StateHistory history, Environment environment) {
+    CoordinatorProtocolDriver(CoordinatorProtocol protocol, StateHistory history, Environment environment) {
         this.history = history;
         this.protocol = protocol;
         this.environment = environment;

@@ -9,12 +9,12 @@ import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
 /** The status and metrics of a site that has recovered its log. Thread-safe. */
-record SiteMonitor(
-        String siteId, long logId, IngestQueue queue, SiteWriter writer, ProtocolDriver driver, LinkCounters wan) {
+record SiteStatusReader(
+        String siteId, long logId, IngestQueue queue, SiteWriter writer, SiteProtocolDriver driver, LinkCounters wan) {
 
     /** Returns the response of {@code GET /v1/status}. */
     Response getStatus() {
-        ProtocolDriver.Status coordinator = driver.getStatus();
+        SiteProtocolDriver.Status coordinator = driver.getStatus();
         Optional<String> notReadyReason = queue.getNotReadyReason();
         return Response.ofJson(200, json -> {
             json.writeStartObject();
@@ -51,7 +51,7 @@ record SiteMonitor(
     void registerMetrics(Metrics metrics) {
         metrics.addGauge("edgetopk_site_watermark", "Events saved in the log.", queue::getWatermark);
         metrics.addGauge("edgetopk_site_reporting", "1 if a leader receives this site's reports.", () -> {
-            ProtocolDriver.Status status = driver.getStatus();
+            SiteProtocolDriver.Status status = driver.getStatus();
             return status.leaderId() != null && status.refusal() == null ? 1 : 0;
         });
         addGauge(metrics, "disk_full", "1 if the last write to the data directory failed.", s -> s.diskFull() ? 1 : 0);

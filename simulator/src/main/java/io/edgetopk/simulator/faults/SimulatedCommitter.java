@@ -1,7 +1,7 @@
 package io.edgetopk.simulator.faults;
 
 /** Saves the groups of batches that a site has appended to its store. */
-interface Committer {
+interface SimulatedCommitter {
     /** Returns true if the next group may be appended. */
     boolean canAppend();
 
