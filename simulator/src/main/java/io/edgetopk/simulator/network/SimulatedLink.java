@@ -34,6 +34,9 @@ public final class SimulatedLink {
         this.process = process;
         this.listener = listener;
         end = socket.isClient() ? new SiteEnd(!socket.isRelayed()) : new CoordinatorEnd(0, socket.getRandom());
+        if (!socket.isClient()) {
+            socket.leaveKeepalivesToPeer();
+        }
         timer = new DeadlineTimer(process, () -> callEnd(end::handleTimer));
         peerAddress = socket.getRoute().destination().getAddress();
         socket.setDatagramListener((datagram, source) -> process.execute(() -> handleDatagram(datagram, source)));

@@ -29,6 +29,7 @@ public final class Socket {
 
     public static final long USER_TIMEOUT_US = 4 * SECOND_US;
     public static final long KEEPALIVE_IDLE_US = 120 * SECOND_US;
+    private static final long PASSIVE_KEEPALIVE_IDLE_US = 900 * SECOND_US;
     private static final long MIN_RETRANSMISSION_TIMEOUT_US = 200 * MILLISECOND_US;
     private static final long NOT_WAITING = -1;
 
@@ -43,6 +44,7 @@ public final class Socket {
     private final ArrayDeque<Segment> sendQueue = new ArrayDeque<>();
     private @Nullable Listener listener;
     private ObjIntConsumer<byte[]> datagramListener = (datagram, sourceAddress) -> {};
+    private long keepaliveIdleUs = KEEPALIVE_IDLE_US;
     private boolean closed;
     private boolean blackHoled;
     private boolean timedOut;
@@ -57,6 +59,11 @@ public final class Socket {
         this.isClient = peer == null;
         this.lastReceivedUs = scheduler.getNowUs();
         this.peer = peer != null ? peer : new Socket(scheduler, random, route.reverse(), this);
+    }
+
+    /** As a coordinator does. Call it before {@link #open}. */
+    void leaveKeepalivesToPeer() {
+        keepaliveIdleUs = PASSIVE_KEEPALIVE_IDLE_US;
     }
 
     boolean isClient() {
@@ -82,7 +89,7 @@ public final class Socket {
         if (route.relay() != null) {
             route.relay().host().addSocket(this);
         }
-        scheduler.schedule(KEEPALIVE_IDLE_US, this::handleKeepaliveTimer);
+        scheduler.schedule(keepaliveIdleUs, this::handleKeepaliveTimer);
     }
 
     /** Sends the last flight of the handshake. {@code acceptance} runs at the peer before any frame arrives. */
@@ -264,13 +271,13 @@ public final class Socket {
             return;
         }
         long nowUs = scheduler.getNowUs();
-        if (nowUs - lastReceivedUs >= KEEPALIVE_IDLE_US) {
+        if (nowUs - lastReceivedUs >= keepaliveIdleUs) {
             lastReceivedUs = nowUs;
             enqueue(
                     route.transmit(nowUs, WireCost.PACKET_HEADER_BYTES),
                     () -> peer.route.transmit(scheduler.getNowUs(), WireCost.PACKET_HEADER_BYTES));
         }
-        scheduler.scheduleAt(lastReceivedUs + KEEPALIVE_IDLE_US, this::handleKeepaliveTimer);
+        scheduler.scheduleAt(lastReceivedUs + keepaliveIdleUs, this::handleKeepaliveTimer);
     }
 
     private void sendReset() {
