@@ -33,9 +33,11 @@ final class RoundTripEstimator {
     void addSample(long reportAgeMs) {
         samples[sampleCount++ % WINDOW] = reportAgeMs;
         if (sampleCount == WINDOW) {
+            // One repaired schedule among hundreds would shorten every site's tick, so a rise must be measured twice.
+            long confirmedMs = estimateMs.isPresent() ? Math.min(baselineMs, getWindowMinimum()) : getWindowMinimum();
             baselineMs = getWindowMinimum();
             estimateMs =
-                    baselineMs > MAX_PLAUSIBLE_MS ? OptionalLong.empty() : OptionalLong.of(Math.max(0, baselineMs));
+                    baselineMs > MAX_PLAUSIBLE_MS ? OptionalLong.empty() : OptionalLong.of(Math.max(0, confirmedMs));
         }
     }
 
@@ -46,6 +48,7 @@ final class RoundTripEstimator {
     boolean needsSchedule() {
         return sampleCount >= WINDOW
                 && ((baselineMs > TickSchedule.MAX_HARMLESS_ROUND_TRIP_MS && sampleCount >= retrySampleCount)
+                        || baselineMs - estimateMs.orElse(baselineMs) > MAX_DRIFT_MS / 2
                         || Math.abs(getWindowMinimum() - baselineMs) > MAX_DRIFT_MS
                         || getWindowMinimum() < -MAX_DRIFT_MS
                         || (baselineMs > MAX_PLAUSIBLE_MS && sampleCount >= IMPLAUSIBLE_RETRY_SAMPLES));
