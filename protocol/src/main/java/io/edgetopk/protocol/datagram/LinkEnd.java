@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * #getNextDeadlineMs()}. See docs/internals/datagrams.md.
  *
  * <p>A datagram is not acknowledged by a packet of its own. The end that misses something sends a request on both
- * paths, and the peer repeats its unacknowledged frames on each. When several requests in a row get no datagram in
- * response, both ends stop using datagrams, and repeat those frames on TLS.
+ * paths, and the peer repeats its unacknowledged frames on each. When several requests in a row get a response only
+ * on TLS, both ends stop using datagrams, and repeat those frames on TLS.
  */
 public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     static final long NEVER = Long.MAX_VALUE;
@@ -25,7 +25,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     static final long HEARTBEAT_INTERVAL_MS = 10_000;
 
     /** At 5% loss each way, one repair in 10,000 fails so often. */
-    static final int MAX_UNANSWERED_REQUESTS = 4;
+    static final int MAX_FAILED_REQUESTS = 4;
 
     /** A missing frame may have been overtaken by this much, without being lost. */
     private static final long REORDERING_MS = 20;
@@ -58,6 +58,10 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     private long requestedAtMs;
     private long nextRequestMs = Long.MIN_VALUE;
     private int unansweredRequestCount;
+
+    /** Those of the unanswered requests that timed out while TLS worked. */
+    private int failedRequestCount;
+
     private boolean isStreamRequestPending;
 
     private int linkBytesPerSecond = Integer.MAX_VALUE;
@@ -127,7 +131,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
             if (unansweredRequestCount == 1) { // Otherwise it is not known which request this answers.
                 timeout.addSample(nowMs - requestedAtMs);
             }
-            unansweredRequestCount = 0;
+            resetRequests();
         }
         handlePacket(packet, true, nowMs);
         return codec.getHighestReceived() > highestReceived ? Receipt.NEWEST : Receipt.REORDERED;
@@ -142,7 +146,8 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         if (nowMs < getRepairDeadlineMs()) {
             return;
         }
-        if (unansweredRequestCount >= MAX_UNANSWERED_REQUESTS) {
+        // While TLS is silent too, the whole link is down, and datagrams will recover sooner than TCP's backoff.
+        if (unansweredRequestCount > 0 && !isStreamRequestPending && ++failedRequestCount >= MAX_FAILED_REQUESTS) {
             fallBack(nowMs);
             return;
         }
@@ -189,12 +194,12 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
 
     final void installKeys(DatagramCodec codec) {
         datagramCodec = codec;
-        unansweredRequestCount = 0;
+        resetRequests();
     }
 
     void startDatagrams(long nowMs) {
         usesDatagrams = datagramCodec != null;
-        unansweredRequestCount = 0;
+        resetRequests();
         nextRequestMs = Long.MIN_VALUE;
     }
 
@@ -255,6 +260,11 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         if (unansweredRequestCount == 0 && getMissingSinceMs() > nowMs) {
             nextRequestMs = Long.MIN_VALUE;
         }
+    }
+
+    private void resetRequests() {
+        unansweredRequestCount = 0;
+        failedRequestCount = 0;
     }
 
     private long getMissingSinceMs() {

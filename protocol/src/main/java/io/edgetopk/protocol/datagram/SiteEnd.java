@@ -60,6 +60,8 @@ public final class SiteEnd extends LinkEnd {
             // paused.
             if (lastReportMs >= silenceDeadlineMs - SILENCE_TIMEOUT_MS) {
                 failure = Optional.of(Failure.TIMED_OUT);
+            } else if (usesDatagrams()) {
+                fallBack(nowMs);
             }
             silenceDeadlineMs = NEVER;
         } else if (nowMs >= nextPathTestMs) {
@@ -115,7 +117,7 @@ public final class SiteEnd extends LinkEnd {
     }
 
     private void testPath(long nowMs) {
-        if (getUnansweredRequestCount() < MAX_UNANSWERED_REQUESTS) {
+        if (getUnansweredRequestCount() < MAX_FAILED_REQUESTS) {
             requestByDatagram(nowMs);
             nextPathTestMs = nowMs + timeout.getMs();
         } else {

@@ -45,6 +45,18 @@ final class LinkEndTest {
     }
 
     @Test
+    void recoversFromAnOutageWithoutWaitingForTcp() {
+        link.runFor(1 + ONE_WAY_MS);
+        link.site.cutOff();
+        link.site.send(new byte[1], Delivery.ROUTINE);
+        link.runFor(1000);
+        link.site.blockDatagrams(false);
+        link.runFor(600);
+        assertThat(link.coordinator.receivedFrames).hasSameSizeAs(link.site.sentFrames);
+        assertThat(link.coordinatorEnd.usesDatagrams()).isTrue();
+    }
+
+    @Test
     void repeatsUrgentFrameWhoseCopiesAreBothLost() {
         link.runTicks(1);
         link.runFor(1);
