@@ -43,7 +43,7 @@ final class CheckCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--threads=" + threadCount + " must be at least 1");
         }
         return report.printReport(
-                HistoryFiles.analyzeFiles(historyFiles, report.createSettings(clockSkew), threadCount),
+                MergedHistory.analyzeFiles(historyFiles, report.createSettings(clockSkew), threadCount),
                 spec.commandLine().getOut());
     }
 }

@@ -163,7 +163,7 @@ class HistoryAnalyzerTest {
 
     private static List<HistoryEntry> readEntries(Path file) throws IOException {
         List<HistoryEntry> entries = new ArrayList<>();
-        try (HistoryFiles history = new HistoryFiles(List.of(file))) {
+        try (MergedHistory history = new MergedHistory(List.of(file))) {
             for (HistoryEntry entry = history.readEntry(); entry != null; entry = history.readEntry()) {
                 entries.add(entry);
             }
@@ -177,10 +177,10 @@ class HistoryAnalyzerTest {
         List<Path> foreign = List.of(Files.writeString(directory.resolve("notes"), "text"));
 
         assertThatIOException()
-                .isThrownBy(() -> new HistoryFiles(files))
+                .isThrownBy(() -> new MergedHistory(files))
                 .withMessageContaining("second has another workload");
         assertThatIOException()
-                .isThrownBy(() -> new HistoryFiles(foreign))
+                .isThrownBy(() -> new MergedHistory(foreign))
                 .withMessageContaining("notes is not a history file");
     }
 
@@ -195,7 +195,7 @@ class HistoryAnalyzerTest {
                 writeFile("reader", null, reader),
                 writeFile("s1", RUN, feeders.get(0)),
                 writeFile("s2", RUN, feeders.get(1)));
-        return HistoryFiles.analyzeFiles(files, settings, 2);
+        return MergedHistory.analyzeFiles(files, settings, 2);
     }
 
     private Path writeFile(String name, RunDescription run, List<HistoryEntry> entries) throws IOException {

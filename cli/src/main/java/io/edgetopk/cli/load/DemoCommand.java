@@ -8,6 +8,8 @@ import io.edgetopk.cli.cluster.NodeSpec;
 import io.edgetopk.cli.cluster.TemporaryDirectory;
 import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.cli.terminal.Section;
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.history.AnalysisSettings;
 import io.edgetopk.workload.history.IntervalStatistics;
@@ -25,6 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
@@ -35,11 +39,12 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "demo",
         description = {
-            "Start a local cluster, send it skewed traffic with a flash crowd, and show the live ranking.",
+            "Start a local cluster, send it skewed traffic with a flash crowd, and show the live ranking of all time and of the last minute.",
             "Every answer is checked. At the end the cluster and its data are removed."
         })
 public final class DemoCommand implements Callable<Integer> {
     private static final int COORDINATOR_COUNT = 3;
+    private static final String WINDOW_RANKING = "last-minute";
     private static final int KEY_COUNT = 1_000_000;
     private static final int KEY_BYTES = 32;
     private static final int PLAIN_ROW_COUNT = 10;
@@ -116,6 +121,8 @@ public final class DemoCommand implements Callable<Integer> {
         List<URI> coordinatorUrls = LoadCommand.getUrls(manifest.coordinators());
         LoadSettings settings = LoadSettings.of(LoadCommand.getUrls(manifest.sites()), coordinatorUrls, workload)
                 .withBatchInterval(BATCH_INTERVAL);
+        new AdminClient(coordinatorUrls, ClientOptions.createDefault())
+                .put("/v1/admin/rankings/" + WINDOW_RANKING, Map.of("window", "1m"), Object.class);
         var hasQuit = new AtomicBoolean();
         try (LoadRun run = LoadRun.start(settings, AnalysisSettings.DEFAULT)) {
             try (var display = RankingDisplay.open(out, PLAIN_ROW_COUNT, () -> hasQuit.set(true))) {
@@ -125,10 +132,13 @@ public final class DemoCommand implements Callable<Integer> {
                         elapsed = elapsed.plus(REFRESH_INTERVAL)) {
                     run.waitUntilElapsed(elapsed);
                     TopK answer = run.getLatestAnswer();
-                    if (answer.version() > shownVersion) {
+                    Optional<TopK> recent = run.findLatestAnswer(WINDOW_RANKING);
+                    if (answer.version() > shownVersion && recent.isPresent()) {
                         shownVersion = answer.version();
                         display.showNotes(formatNotes(coordinatorUrls.get(0), workload, elapsed, run));
-                        display.showSections(List.of(new Section("All time", answer, true)));
+                        display.showSections(List.of(
+                                new Section("All time", answer, true),
+                                new Section("Last minute", recent.get(), false)));
                     }
                 }
             }

@@ -2,16 +2,22 @@ package io.edgetopk.cli.fault;
 
 import static io.edgetopk.cli.process.ProgramRun.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.cluster.NodeSpec;
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ApiException;
+import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.api.MirrorList;
+import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +33,8 @@ class RollingUpgradeIT extends FaultTestBase {
 
     /** Each election has two candidates. This bound only ends a test in which one version never wins. */
     private static final int MAX_ELECTION_COUNT = 40;
+
+    private static final String NEW_RANKING = "new";
 
     private FollowedLog followedLog;
 
@@ -62,7 +70,9 @@ class RollingUpgradeIT extends FaultTestBase {
             log.startShipper(PreviousRelease.JAR);
             checkSteadyState();
             upgradeCoordinators();
+            checkNewRankingListsOldSitesAsStale();
             upgradeMirrorsAndSites();
+            load.waitUntilLive(NEW_RANKING);
             upgradeShipper();
             killAndRestartLeader();
             checkSteadyState();
@@ -83,9 +93,33 @@ class RollingUpgradeIT extends FaultTestBase {
                 checkSteadyState();
             }
             if (remaining.size() == 1) {
+                checkNewRankingIsRefused(upgraded);
                 emptyReplicaDisk(remaining.get(0)); // The previous release replays what the current one has logged.
             }
         }
+    }
+
+    private void checkNewRankingIsRefused(List<String> upgradedIds) throws Exception {
+        electLeader(upgradedIds);
+        assertThatExceptionOfType(ApiException.class)
+                .isThrownBy(this::createRanking)
+                .matches(refusal -> refusal.getStatusCode() == 409);
+    }
+
+    private void checkNewRankingListsOldSitesAsStale() {
+        await("the feature level to rise")
+                .atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(ApiException.class)
+                .until(() -> createRanking() != null);
+        TopK answer = load.waitForRanking(NEW_RANKING, "has an answer", any -> true);
+        assertThat(answer.status()).isNotEqualTo(TopK.Status.LIVE);
+        assertThat(answer.sites()).hasSize(3).allMatch(site -> site.stale() && site.watermark() == 0);
+    }
+
+    /** The shipper's events have no time that the load knows, so this ranking is over all time, from each site's upgrade. */
+    private Object createRanking() throws IOException {
+        return new AdminClient(cluster.getUrls(List.of(cluster.waitForLeader())), ClientOptions.createDefault())
+                .put("/v1/admin/rankings/" + NEW_RANKING, Map.of("k", 10), Object.class);
     }
 
     private void upgradeMirrorsAndSites() throws Exception {

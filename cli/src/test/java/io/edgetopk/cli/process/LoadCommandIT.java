@@ -49,7 +49,13 @@ class LoadCommandIT {
     @Test
     void demoShowsTheRankingAndItsCheckedResult() throws Exception {
         assertThat(runEdgetopk(directory, "demo", "--duration=5s", "--sites=2", "--rate=5000"))
-                .contains("Dashboard  http://127.0.0.1:", ".bin", "Forwarding", "PASSED");
+                .contains(
+                        "Dashboard  http://127.0.0.1:",
+                        "Last minute",
+                        ".bin",
+                        "Ranking      last-minute",
+                        "Forwarding",
+                        "PASSED");
     }
 
     private LocalCluster startCluster() throws IOException, InterruptedException {

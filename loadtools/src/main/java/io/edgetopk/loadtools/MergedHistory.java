@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The history files of all processes of one run, merged by time. */
-public final class HistoryFiles implements Closeable {
+public final class MergedHistory implements Closeable {
     /** The span of history that is read from files while the oracle checks the span before it. */
     private static final long READ_AHEAD_MS = 5000;
 
@@ -29,7 +29,7 @@ public final class HistoryFiles implements Closeable {
     private final RunDescription run;
 
     /** @throws IOException if a file is unreadable, no file is a feeder's, or the feeders' workloads differ */
-    public HistoryFiles(List<Path> files) throws IOException {
+    public MergedHistory(List<Path> files) throws IOException {
         try {
             for (Path file : files) {
                 HistoryReader reader = new HistoryReader(file);
@@ -46,7 +46,7 @@ public final class HistoryFiles implements Closeable {
     /** Replays the seeded streams against the history files of all processes of a run. */
     public static LoadReport analyzeFiles(List<Path> files, AnalysisSettings settings, int threadCount)
             throws IOException {
-        try (HistoryFiles history = new HistoryFiles(files)) {
+        try (MergedHistory history = new MergedHistory(files)) {
             HistoryAnalyzer analyzer = new HistoryAnalyzer(history.getRun(), settings, threadCount);
             CompletableFuture<?> checking = CompletableFuture.completedFuture(null);
             long nextCheckMs = Long.MIN_VALUE;
