@@ -2,6 +2,7 @@ package io.edgetopk.benchmarks.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import io.edgetopk.workload.stream.KeyFormat;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +17,7 @@ enum BodyForm {
     /** Keys, with a new connection for each batch, as a script around curl sends them. */
     RECONNECT("text/plain", "", "", ""),
     GZIP("text/plain", "", "", ""),
+    ZSTD("text/plain", "", "", ""),
     NDJSON("application/x-ndjson", "", Fields.JSON_PREFIX, Fields.JSON_SUFFIX),
     JSON("application/json", "", Fields.JSON_PREFIX, Fields.JSON_SUFFIX),
     COMBINED("text/plain", "?format=combined", Fields.LOG_PREFIX, Fields.LOG_SUFFIX),
@@ -49,14 +51,22 @@ enum BodyForm {
     /** Returns the request line and the headers that describe this form. */
     String getRequestHead() {
         return "POST /v1/events" + query + " HTTP/1.1\r\nHost: localhost\r\nContent-Type: " + contentType + "\r\n"
-                + (this == GZIP ? "Content-Encoding: gzip\r\n" : "");
+                + (this == GZIP || this == ZSTD ? "Content-Encoding: " + name() + "\r\n" : "");
+    }
+
+    private OutputStream openEncoder(OutputStream body) throws IOException {
+        return switch (this) {
+            case GZIP -> new BufferedOutputStream(new GZIPOutputStream(body));
+            case ZSTD -> new BufferedOutputStream(new ZstdOutputStream(body));
+            default -> body;
+        };
     }
 
     void writeBody(KeyFormat keys, int[] keyIds, int count, ByteArrayOutputStream body) throws IOException {
         byte[] start = prefix.getBytes(UTF_8);
         byte[] end = (suffix + "\n").getBytes(UTF_8);
         byte[] record = Arrays.copyOf(start, start.length + keys.getMaxWriteLength() + end.length);
-        try (OutputStream output = this == GZIP ? new BufferedOutputStream(new GZIPOutputStream(body)) : body) {
+        try (OutputStream output = openEncoder(body)) {
             for (int index = 0; index < count; index++) {
                 int keyEnd = keys.writeLine(keyIds[index], record, start.length) - 1;
                 System.arraycopy(end, 0, record, keyEnd, end.length);

@@ -31,8 +31,9 @@ public final class IngestBenchmark implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "FORM:BATCH:CONNECTIONS[:RATE]",
-            defaultValue = "keys:4000:8,keys:1000:8,keys:1000:16:200000,keys:10:256,keys:1:256,"
-                    + "gzip:4000:8,ndjson:4000:8,json:4000:8,combined:4000:8,shipper:4000:8",
+            defaultValue =
+                    "keys:4000:8,keys:1000:8,keys:1000:16:200000,keys:10:256,keys:1:256,"
+                            + "reconnect:2000:1,gzip:4000:8,zstd:4000:8,ndjson:4000:8,json:4000:8,combined:4000:8,shipper:4000:8",
             split = ",",
             description = "Scenarios, run in order. RATE is in events/s; without it the site is saturated.")
     private List<IngestScenario> scenarios;
