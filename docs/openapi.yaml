@@ -430,6 +430,32 @@ paths:
         "503": {$ref: "#/components/responses/RetryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
 
+  /v1/admin/merge:
+    post:
+      operationId: saveMergeStep
+      tags: [site]
+      summary: Save one step of `edgetopk merge`. The body is private to that command, and can change between releases
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object}
+      responses:
+        "200":
+          description: The step is saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  was_merged: {type: boolean, description: An earlier attempt has merged this log.}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
   /metrics:
     get:
       operationId: getMetrics

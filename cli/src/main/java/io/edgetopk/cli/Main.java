@@ -48,6 +48,7 @@ public final class Main {
             SitesCommand.class,
             ReplicasCommand.class,
             MirrorsCommand.class,
+            MergeCommand.class,
             CertsCommand.class,
             ShipCommand.class,
             TopCommand.class,

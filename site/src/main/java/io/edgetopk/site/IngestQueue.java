@@ -1,9 +1,12 @@
 package io.edgetopk.site;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgetopk.site.ingest.BatchSink;
 import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.transport.http.HttpException;
 import java.util.ArrayDeque;
@@ -12,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +41,12 @@ final class IngestQueue implements BatchSink {
     private volatile ActiveProjections projections = ActiveProjections.INITIAL;
     private volatile long watermark;
 
-    private record Entry(EventBatch batch, long submittedNanos, CompletableFuture<AppendResult> result) {}
+    /** Has either a {@code batch} or a {@code mergeStep}. */
+    private record Entry(
+            @Nullable EventBatch batch,
+            @Nullable MergeStep mergeStep,
+            long submittedNanos,
+            CompletableFuture<AppendResult> result) {}
 
     IngestQueue(WakeupSignal wakeup) {
         this.wakeup = wakeup;
@@ -45,7 +54,14 @@ final class IngestQueue implements BatchSink {
 
     @Override
     public CompletableFuture<AppendResult> submitBatch(EventBatch batch) {
-        var entry = new Entry(batch, System.nanoTime(), new CompletableFuture<>());
+        return submitEntry(new Entry(batch, null, System.nanoTime(), new CompletableFuture<>()));
+    }
+
+    CompletableFuture<AppendResult> submitMergeStep(MergeStep step) {
+        return submitEntry(new Entry(null, step, System.nanoTime(), new CompletableFuture<>()));
+    }
+
+    private CompletableFuture<AppendResult> submitEntry(Entry entry) {
         if (!refuseIfUnavailable(entry)) {
             entries.add(entry);
             wakeup.sendSignal();
@@ -105,16 +121,23 @@ final class IngestQueue implements BatchSink {
         while (eventCount < MAX_GROUP_EVENTS) {
             Entry entry = entries.peek();
             if (entry == null
+                    || (entry.mergeStep() != null && eventCount > 0)
                     || (!store.hasCapacity() && System.nanoTime() - entry.submittedNanos() < CAPACITY_TIMEOUT_NANOS)) {
                 break;
             }
             entries.remove();
-            if (!refuseIfUnavailable(entry)) {
-                eventCount += Math.max(1, entry.batch().getEventCount());
-                appendedEntries.add(entry);
-                entry.batch().setTimeMs(System.currentTimeMillis());
-                store.append(entry.batch(), result -> completeEntry(entry, result));
+            if (refuseIfUnavailable(entry)) {
+                continue;
             }
+            appendedEntries.add(entry);
+            EventBatch batch = entry.batch();
+            if (batch == null) {
+                store.appendMergeStep(requireNonNull(entry.mergeStep()), result -> completeEntry(entry, result));
+                return true;
+            }
+            eventCount += Math.max(1, batch.getEventCount());
+            batch.setTimeMs(System.currentTimeMillis());
+            store.append(batch, result -> completeEntry(entry, result));
         }
         return eventCount > 0;
     }

@@ -113,6 +113,7 @@ public final class SiteServer {
                 .addMonitoringRoutes(metrics, queue::getNotReadyReason);
         new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, metrics).register(router);
         mirrorApi.register(router, metrics);
+        MergeApi.register(router, queue);
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestApi.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)
                 .getAddress();

@@ -67,6 +67,11 @@ record SiteStatusReader(
         addCounter(metrics, "spills", "Moves of cold keys to disk.", StoreStatistics::spillCount);
         addCounter(metrics, "cold_lookups", "Keys looked up on disk.", StoreStatistics::coldLookupCount);
         addCounter(metrics, "cold_scans", "Queries that read all cold keys.", StoreStatistics::coldScanCount);
+        addCounter(
+                metrics,
+                "future_events",
+                "Events dated after their acknowledgement.",
+                StoreStatistics::futureEventCount);
     }
 
     private void addGauge(Metrics metrics, String name, String help, ToDoubleFunction<StoreStatistics> value) {

@@ -83,7 +83,7 @@ final class BatchSubmitter {
 
     private static HttpException createError(AppendResult.Refused refused) {
         int status = switch (refused.reason()) {
-            case SEQUENCE_CONFLICT, SEQUENCE_GAP, SEQUENCE_TOO_OLD, OFFSET_TOO_OLD -> 409;
+            case SEQUENCE_CONFLICT, SEQUENCE_GAP, SEQUENCE_TOO_OLD, OFFSET_TOO_OLD, MERGE_CONFLICT -> 409;
             case OVERLOADED -> 429;
             case DISK_FULL, STALE_PROJECTIONS -> 503;
         };

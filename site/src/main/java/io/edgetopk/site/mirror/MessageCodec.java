@@ -13,6 +13,7 @@ import io.edgetopk.site.mirror.Message.Heartbeat;
 import io.edgetopk.site.mirror.Message.Hello;
 import io.edgetopk.site.mirror.Message.State;
 import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.storage.disk.Blocks;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -23,7 +24,8 @@ import java.util.Optional;
 
 /** A type byte, then the fields in {@link java.io.DataOutput} form. {@link Hello} carries the protocol version. */
 final class MessageCodec {
-    private static final int VERSION = 1;
+    /** The versions differ only in the format of the log. A mirror keeps a log in the format that its site writes. */
+    private static final int VERSION = Blocks.FORMAT_VERSION;
 
     private static final int HELLO = 1;
     private static final int STATE = 2;
@@ -130,9 +132,9 @@ final class MessageCodec {
 
     private static Hello readHello(DataInputStream input) throws IOException, TransferException {
         int version = input.readInt();
-        if (version != VERSION) {
-            throw new TransferException(
-                    "the site has mirror protocol version=" + version + ", and the mirror has version=" + VERSION);
+        if (version < Blocks.FIRST_FORMAT_VERSION || version > VERSION) {
+            throw new TransferException("the site has mirror protocol version=" + version
+                    + ", and the mirror has version=" + VERSION + ": upgrade the mirror first");
         }
         return new Hello(readEpoch(input));
     }

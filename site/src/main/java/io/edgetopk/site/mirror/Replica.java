@@ -2,6 +2,7 @@ package io.edgetopk.site.mirror;
 
 import io.edgetopk.site.storage.ReplicaStore;
 import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.storage.RetiredDirectory;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.site.storage.disk.Disk;
@@ -32,12 +33,17 @@ public final class Replica implements Closeable {
     /**
      * Binds the directory to {@code siteId}. {@link #recover()} must be called next.
      *
-     * @throws IOException if the directory belongs to another site
+     * @throws IOException if the directory belongs to another site, or has been merged into one
      */
     public Replica(String siteId, Disk disk, StoreSettings settings, Executor backgroundExecutor) throws IOException {
         this.disk = disk;
         this.settings = settings;
         this.backgroundExecutor = backgroundExecutor;
+        Optional<String> receiver = RetiredDirectory.findReceiver(disk);
+        if (receiver.isPresent()) {
+            throw new IOException("data directory " + disk + " has been merged into site " + receiver.get()
+                    + ", so its new events would not count. If that merge was interrupted, run it again");
+        }
         epochFile = EpochFile.open(disk, siteId);
         staging = new StagingArea(disk);
     }

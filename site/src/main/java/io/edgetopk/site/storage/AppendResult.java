@@ -27,6 +27,8 @@ public sealed interface AppendResult {
         OFFSET_TOO_OLD,
         /** The batch lacks one of the {@link ActiveProjections}. It must be projected and appended again. */
         STALE_PROJECTIONS,
+        /** A {@link MergeStep} contradicts what the log holds. */
+        MERGE_CONFLICT,
         /** The log could not be written. The same batch can be sent again. */
         DISK_FULL,
         /** The memory limit is reached until cold keys have moved to disk. The same batch can be sent again. */

@@ -68,6 +68,10 @@ final class CommitGroup implements SenderStates {
         addResult(producerId == null ? writeBatch(batch) : writeProducerBatch(batch, producerId), callback);
     }
 
+    void addMergeStep(MergeStep step, Consumer<AppendResult> callback) {
+        addResult(new MergeEncoder(state, records).writeStep(step), callback);
+    }
+
     void addResult(AppendResult result, Consumer<AppendResult> callback) {
         completions.add(new Completion(callback, result));
     }

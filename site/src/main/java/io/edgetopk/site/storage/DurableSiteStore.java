@@ -103,17 +103,21 @@ final class DurableSiteStore implements SiteStore {
     @Override
     public void append(EventBatch batch, Consumer<AppendResult> callback) {
         checkPhase(Phase.APPENDING);
-        // While writes fail, a batch could only add keys that have to be logged later.
-        if (writeFailed && !tryWriteFrame(new ByteWriter())) {
-            group.addResult(DISK_FULL, callback);
-        } else if (isAtMemoryLimit()) {
-            group.addResult(isDiskFull() ? DISK_FULL : OVERLOADED, callback);
-        } else {
-            try {
+        try {
+            if (!refuseIfUnavailable(callback)) {
                 group.addBatch(batch, callback);
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot read a sender's state", e);
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read a sender's state", e);
+        }
+    }
+
+    @Override
+    public void appendMergeStep(MergeStep step, Consumer<AppendResult> callback) {
+        checkPhase(Phase.APPENDING);
+        checkNoUnwrittenBatch();
+        if (!refuseIfUnavailable(callback)) {
+            group.addMergeStep(step, callback);
         }
     }
 
@@ -257,6 +261,18 @@ final class DurableSiteStore implements SiteStore {
     @Override
     public void close() throws IOException {
         logged.close();
+    }
+
+    private boolean refuseIfUnavailable(Consumer<AppendResult> callback) {
+        // While writes fail, a batch could only add keys that have to be logged later.
+        if (writeFailed && !tryWriteFrame(new ByteWriter())) {
+            group.addResult(DISK_FULL, callback);
+        } else if (isAtMemoryLimit()) {
+            group.addResult(isDiskFull() ? DISK_FULL : OVERLOADED, callback);
+        } else {
+            return false;
+        }
+        return true;
     }
 
     /** Retries are left to {@link #maintain()}, so that a failing disk is not tried at every commit. */

@@ -2,10 +2,12 @@ package io.edgetopk.site.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.RankingTotals;
 import io.edgetopk.site.storage.dedup.CountedOffsets;
 import io.edgetopk.site.storage.dedup.ProducerState;
 import io.edgetopk.site.storage.dedup.Sender;
@@ -19,6 +21,8 @@ import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.table.KeyArena;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -48,6 +52,8 @@ final class LogRecords {
     private static final int REGISTRATION = 14;
     private static final int WINDOW_START = 15;
     private static final int RANKING_STOP = 16;
+    private static final int MERGE_STEP = 17;
+    private static final int MERGE_COMMIT = 18;
 
     // Only release 0.1.0 writes these.
     private static final int V1_EVENTS = 2;
@@ -153,6 +159,28 @@ final class LogRecords {
         output.writeVarint(rankingNumber);
     }
 
+    static void writeMergeStep(ByteWriter output, long attemptId, long sequence) {
+        output.writeVarint(MERGE_STEP);
+        output.writeLong(attemptId);
+        output.writeVarint(sequence);
+    }
+
+    /** Makes the counts in {@code pane} count, in the rankings that {@code logsByNumber} names. */
+    static void writeMergeCommit(
+            ByteWriter output,
+            List<MergeStep.Log> logs,
+            long pane,
+            Map<Integer, List<Coverage.MergedLog>> logsByNumber) {
+        output.writeVarint(MERGE_COMMIT);
+        MergeState.writeLogs(output, logs);
+        output.writeVarint(pane);
+        output.writeVarint(logsByNumber.size());
+        logsByNumber.forEach((number, coveredLogs) -> {
+            output.writeVarint(number);
+            RankingTotals.writeMergedLogs(output, coveredLogs);
+        });
+    }
+
     static void writeSpill(ByteWriter output, int[] retainedIds) {
         output.writeVarint(SPILL);
         output.writeVarintArray(Arrays.stream(retainedIds).asLongStream().toArray());
@@ -182,6 +210,8 @@ final class LogRecords {
                 case RANKING_STOP ->
                     Optional.ofNullable(counts.findByNumber(input.readVarintAsInt()))
                             .ifPresent(ranking -> ranking.stopAt(state.getWatermark()));
+                case MERGE_STEP -> applyMergeStep(input.readLong(), input.readVarint());
+                case MERGE_COMMIT -> applyMergeCommit(input);
                 case SPILL ->
                     counts.startSpill(Arrays.stream(input.readVarintArray())
                             .mapToInt(Math::toIntExact)
@@ -231,6 +261,25 @@ final class LogRecords {
         Registration registration = History.readRegistration(input, Blocks.FORMAT_VERSION);
         state.getHistory().setRegistration(registration);
         state.getCounts().applyCatalog(registration.catalog(), input.readVarint());
+    }
+
+    private void applyMergeStep(long attemptId, long sequence) {
+        state.getMerges().addStep(attemptId, sequence);
+        if (sequence == 0) {
+            state.getCounts().getRankings().forEach(RankingCounts::discardStagedPane);
+        }
+    }
+
+    private void applyMergeCommit(ByteReader input) {
+        state.getMerges().readLogs(input);
+        long pane = input.readVarint();
+        for (int count = input.readVarintAsInt(); count > 0; count--) {
+            RankingCounts ranking = state.getCounts().findByNumber(input.readVarintAsInt());
+            List<Coverage.MergedLog> logs = RankingTotals.readMergedLogs(input);
+            if (ranking != null) {
+                ranking.commitStagedPane(pane, logs);
+            }
+        }
     }
 
     private RankingCounts readRanking(ByteReader input) {

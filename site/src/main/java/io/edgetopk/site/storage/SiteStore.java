@@ -66,6 +66,12 @@ public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
      */
     void append(EventBatch batch, Consumer<AppendResult> callback);
 
+    /**
+     * Like {@link #append} for a step of a merge, which must be the only member of its group. A result that is a
+     * duplicate means that an earlier attempt has merged the log.
+     */
+    void appendMergeStep(MergeStep step, Consumer<AppendResult> callback);
+
     /** Writes the group to the log. If the disk is full, every batch of the group will be refused. */
     void write();
 

@@ -46,6 +46,9 @@ final class Snapshot {
         this.formatVersion = formatVersion;
         watermark = state.getWatermark();
         state.getHistory().writeTo(history, formatVersion);
+        if (formatVersion != Blocks.FIRST_FORMAT_VERSION) {
+            state.getMerges().writeTo(history);
+        }
         RunSet senderRuns = state.getSenders().getRuns();
         senders = state.getSenders().partitionSenders(maxSenderBytes);
         senderRunName = senderRuns.getNextSpillName();
@@ -150,6 +153,9 @@ final class Snapshot {
         int senderCount = header.readVarintAsInt();
         int keyCount = header.readVarintAsInt();
         state.getHistory().readFrom(header, reader.getFormatVersion());
+        if (!isVersion1) {
+            state.getMerges().readFrom(header);
+        }
         for (int i = 0; i < senderCount; i++) {
             ByteReader input = reader.getInput();
             state.getSenders().putState(Sender.fromBytes(input.readByteArray()), input.readVarintArray());

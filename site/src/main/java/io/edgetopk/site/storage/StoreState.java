@@ -17,6 +17,7 @@ final class StoreState implements Closeable {
     private final long logId;
     private final long hashSeed;
     private final History history = new History();
+    private final MergeState merges = new MergeState();
     private final Counts counts;
     private final SenderTable senders;
     private long watermark;
@@ -39,6 +40,10 @@ final class StoreState implements Closeable {
 
     History getHistory() {
         return history;
+    }
+
+    MergeState getMerges() {
+        return merges;
     }
 
     Counts getCounts() {

@@ -228,7 +228,7 @@ final class MirrorProtocolTest {
         first.protocol.handleConnected(toSite, "s1");
         first.protocol.handleMessage(toSite, hello);
 
-        assertThat(toSite.closeReason).contains("version=2", "version=1");
+        assertThat(toSite.closeReason).contains("version=3", "version=2");
     }
 
     @Test

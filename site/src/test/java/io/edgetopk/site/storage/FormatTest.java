@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
@@ -147,11 +148,22 @@ final class FormatTest {
                 fixture.store.sealCut(0, Coverage.NO_WINDOW);
                 fixture.store.sealCut(1, window.getStartMs(nowMs));
             }
+            if (batchIndex == 9) {
+                mergeLog(fixture);
+            }
             if (batchIndex < 13) {
                 fixture.finishTasks();
             }
         }
         return fixture;
+    }
+
+    private static void mergeLog(StoreFixture fixture) {
+        List<MergeStep.Log> logs = List.of(new MergeStep.Log(77, 20));
+        var chunk = new MergeStep.Chunk(0, List.of("/hot-0".getBytes(UTF_8), new byte[] {'x'}), new long[] {17, 1});
+        var total = new MergeStep.RankingTotal(0, 18, List.of(new Coverage.MergedLog(77, 3, 20)));
+        fixture.commitMergeStep(new MergeStep(5, 0, 1, logs, chunk, null));
+        fixture.commitMergeStep(new MergeStep(5, 1, 1, logs, null, List.of(total)));
     }
 
     private static void checkVersion1Content(StoreFixture fixture, int batchCount, boolean hasSparseSource) {

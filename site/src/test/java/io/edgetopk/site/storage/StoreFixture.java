@@ -110,6 +110,13 @@ public final class StoreFixture {
         return results;
     }
 
+    AppendResult commitMergeStep(MergeStep step) {
+        List<AppendResult> results = new ArrayList<>();
+        store.appendMergeStep(step, results::add);
+        store.commit();
+        return results.get(0);
+    }
+
     AppendResult commitKeys(List<String> keys) {
         return commitGroup(createBatch(keys)).get(0);
     }

@@ -128,7 +128,7 @@ final class CountReader {
         return grown.size() > limit ? Optional.empty() : Optional.of(grown);
     }
 
-    private <T> T readLatestCut(Query<T> query) throws IOException {
+    <T> T readLatestCut(Query<T> query) throws IOException {
         lock.lock();
         try (CountView view = viewOpener.get()) {
             if (!view.scope().equals(scope)) {

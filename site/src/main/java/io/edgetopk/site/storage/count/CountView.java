@@ -1,10 +1,15 @@
 package io.edgetopk.site.storage.count;
 
+import io.edgetopk.site.storage.run.MergingCursor;
 import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.run.RunCursor;
+import io.edgetopk.site.storage.run.RunEntry;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.Delta;
+import io.edgetopk.site.storage.table.HashOrderCursor;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +63,39 @@ record CountView(
         return count;
     }
 
+    /**
+     * Returns the keys with a hash from {@code firstHash} to {@code lastHash}. The values of each are its count at the
+     * cut, and the most that the runs can add to any later cut.
+     */
+    RunCursor openCursor(int firstHash, int lastHash) throws IOException {
+        List<RunCursor> cursors = new ArrayList<>();
+        for (Run run : runs) {
+            cursors.add(evaluateCounts(run.openCursor(firstHash, lastHash), scope));
+        }
+        for (TableCounts table : getTables()) {
+            cursors.add(new HashOrderCursor(table.getDictionary(), firstHash, lastHash, id -> {
+                long count = table.getSealedCounts().getCount(id);
+                return count == 0 ? null : new long[] {count, 0};
+            }));
+        }
+        return new MergingCursor(cursors, (left, right) -> new long[] {left[0] + right[0], left[1] + right[1]});
+    }
+
     @Override
     public void close() throws IOException {
         updates.forEach(update -> update.table().release());
         RunSet.releaseRuns(runs);
+    }
+
+    private static RunCursor evaluateCounts(RunCursor entries, CutScope scope) {
+        return () -> {
+            RunEntry entry = entries.readNext();
+            if (entry == null) {
+                return null;
+            }
+            ColdCount count = ColdCount.fromValues(entry.values());
+            return new RunEntry(
+                    entry.hash(), entry.key(), new long[] {count.getSealed(scope), count.getTotal(scope.firstPane())});
+        };
     }
 }

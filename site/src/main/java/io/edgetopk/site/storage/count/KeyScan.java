@@ -3,14 +3,10 @@ package io.edgetopk.site.storage.count;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.site.Cut;
-import io.edgetopk.site.storage.run.MergingCursor;
-import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.run.RunCursor;
 import io.edgetopk.site.storage.run.RunEntry;
 import io.edgetopk.site.storage.table.Delta;
-import io.edgetopk.site.storage.table.HashOrderCursor;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,18 +87,7 @@ final class KeyScan {
     void readStep(CountView view) throws IOException {
         int firstHash = (int) nextHash;
         int lastHash = (int) Math.min(Integer.MAX_VALUE, nextHash + hashesPerStep - 1);
-        // The values of these cursors are the count at the cut, and the most that the runs can add to any later cut.
-        List<RunCursor> cursors = new ArrayList<>();
-        for (Run run : view.runs()) {
-            cursors.add(evaluateCounts(run.openCursor(firstHash, lastHash), view.scope()));
-        }
-        for (TableCounts table : view.getTables()) {
-            cursors.add(new HashOrderCursor(table.getDictionary(), firstHash, lastHash, id -> {
-                long count = table.getSealedCounts().getCount(id);
-                return count == 0 ? null : new long[] {count, 0};
-            }));
-        }
-        var merged = new MergingCursor(cursors, (left, right) -> new long[] {left[0] + right[0], left[1] + right[1]});
+        RunCursor merged = view.openCursor(firstHash, lastHash);
         for (RunEntry entry = merged.readNext(); entry != null; entry = merged.readNext()) {
             largest.offerKey(entry.key(), entry.values()[0]);
             largestCold.offerKey(entry.key(), entry.values()[1]);
@@ -197,17 +182,5 @@ final class KeyScan {
         long lastAskedCount =
                 keys.size() > query.limit() ? keys.get(query.limit()).count() : 0;
         hasUsefulColdBound = coldBound < Math.max(query.threshold(), lastAskedCount);
-    }
-
-    private static RunCursor evaluateCounts(RunCursor entries, CutScope scope) {
-        return () -> {
-            RunEntry entry = entries.readNext();
-            if (entry == null) {
-                return null;
-            }
-            ColdCount count = ColdCount.fromValues(entry.values());
-            return new RunEntry(
-                    entry.hash(), entry.key(), new long[] {count.getSealed(scope), count.getTotal(scope.firstPane())});
-        };
     }
 }

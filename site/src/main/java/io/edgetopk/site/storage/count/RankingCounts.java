@@ -1,10 +1,13 @@
 package io.edgetopk.site.storage.count;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.run.RunCursor;
+import io.edgetopk.site.storage.run.RunEntry;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.DeltaBuffer;
@@ -29,6 +32,10 @@ public final class RankingCounts {
     public static final String INITIAL_RUN_PREFIX = "counts-";
 
     public static final String RUN_PREFIX = "ranking-";
+
+    public interface CountVisitor {
+        void visitCount(byte[] key, long count) throws IOException;
+    }
 
     private record DeltaMerge(TableCounts table, List<TableCounts.Part> inputs, BackgroundTask<List<Delta>> task) {}
 
@@ -56,7 +63,8 @@ public final class RankingCounts {
     private CountView.@Nullable Growth growth;
     private long growthEpoch;
     private long spilledMaxSum;
-    private boolean hasSpilledSinceCut;
+    /** True if the next cut can grow by counts that are in runs. */
+    private boolean hasUnlistedGrowth;
 
     /**
      * @param number names the ranking in this log. Unlike {@code rankingId}, it is never reused, even in another cluster.
@@ -125,9 +133,7 @@ public final class RankingCounts {
     public synchronized void expirePanes(long windowStartMs) {
         flushBuffer();
         totals.expirePanes(windowStartMs);
-        for (TableCounts counts : listTables()) {
-            droppedEntryCount += counts.removePanes(0, windowStartMs, scope);
-        }
+        removePanes(0, windowStartMs);
     }
 
     /** Replaces the latest cut. It only lists the new deltas: the cut's first query sums them. */
@@ -137,9 +143,9 @@ public final class RankingCounts {
         if (!next.equals(scope)) {
             Map<TableCounts, List<Delta>> added = new LinkedHashMap<>();
             listTables().forEach(counts -> added.put(counts, counts.advanceScope(scope, next)));
-            growth = scope == null || hasSpilledSinceCut ? null : new CountView.Growth(cutProgress, added);
+            growth = scope == null || hasUnlistedGrowth ? null : new CountView.Growth(cutProgress, added);
             growthEpoch += growth == null ? 1 : 0;
-            hasSpilledSinceCut = false;
+            hasUnlistedGrowth = false;
             hasNewDeltas = true;
             scope = next;
             cutProgress = totals.getProgress();
@@ -147,7 +153,36 @@ public final class RankingCounts {
         return new StoreCut(reader, next, totals.createCoverage(next), totals.getEventCounts());
     }
 
-    int getRankingId() {
+    /** Visits every key of the latest cut, on the calling thread. */
+    public void visitCounts(CountVisitor visitor) throws IOException {
+        reader.readLatestCut(view -> {
+            RunCursor entries = view.openCursor(Integer.MIN_VALUE, Integer.MAX_VALUE);
+            for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
+                if (entry.values()[0] > 0) {
+                    visitor.visitCount(entry.key(), entry.values()[0]);
+                }
+            }
+            return view;
+        });
+    }
+
+    public long getPaneTotal(long pane) {
+        return totals.getPaneTotal(pane);
+    }
+
+    /** Drops the counts of a merge that was not committed. Those in runs go when these are merged. */
+    public synchronized void discardStagedPane() {
+        flushBuffer();
+        totals.discardStagedPane().ifPresent(pane -> removePanes(pane, pane + 1));
+    }
+
+    /** Makes later cuts include {@code pane}, which has the counts of {@code logs}. */
+    public void commitStagedPane(long pane, List<Coverage.MergedLog> logs) {
+        totals.commitStagedPane(pane, logs);
+        hasUnlistedGrowth = true;
+    }
+
+    public int getRankingId() {
         return rankingId;
     }
 
@@ -177,7 +212,7 @@ public final class RankingCounts {
     }
 
     synchronized void addDelta(long pane, Delta delta) {
-        if (pane >= totals.getFirstPane()) {
+        if (totals.getPaneTotal(pane) > 0) {
             table.addDelta(pane, delta, scope);
             hasNewDeltas = true;
         }
@@ -204,7 +239,7 @@ public final class RankingCounts {
         }
         growth = null;
         growthEpoch++;
-        hasSpilledSinceCut = true;
+        hasUnlistedGrowth = true;
     }
 
     /** Installs the finished merge of deltas, and starts the next one if it is due. */
@@ -260,6 +295,12 @@ public final class RankingCounts {
                 spilledMaxSum,
                 growthEpoch,
                 growth);
+    }
+
+    private void removePanes(long firstPane, long endPane) {
+        for (TableCounts counts : listTables()) {
+            droppedEntryCount += counts.removePanes(firstPane, endPane, scope);
+        }
     }
 
     private synchronized void flushBuffer() {

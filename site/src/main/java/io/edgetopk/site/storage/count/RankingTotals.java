@@ -7,6 +7,7 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.run.RunSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +15,21 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
 
 /** How much one ranking has counted, and of which events. It includes the counts that have moved to runs. */
-final class RankingTotals {
+public final class RankingTotals {
     /** An expired pane stays on disk for at most this fraction of the window, plus the time between two spills. */
     private static final int MERGE_SPANS_PER_WINDOW = 8;
 
     private final RankingDefinition definition;
     private final long first;
     private final NavigableMap<Long, Long> paneTotals = new TreeMap<>();
+    /** The panes that count in a ranking over all time. Any other holds what a merge has staged. */
+    private final Set<Long> allTimePanes = new TreeSet<>(Set.of(0L));
+
+    private final List<Coverage.MergedLog> mergedLogs = new ArrayList<>();
     private EventCounts eventCounts = EventCounts.ZERO;
     private long progress;
     private long firstPane;
@@ -42,7 +49,26 @@ final class RankingTotals {
         for (int count = input.readVarintAsInt(); count > 0; count--) {
             totals.paneTotals.put(input.readVarint(), input.readVarint());
         }
+        Arrays.stream(input.readVarintArray()).forEach(totals.allTimePanes::add);
+        totals.mergedLogs.addAll(readMergedLogs(input));
         return totals;
+    }
+
+    public static List<Coverage.MergedLog> readMergedLogs(ByteReader input) {
+        List<Coverage.MergedLog> logs = new ArrayList<>();
+        for (int count = input.readVarintAsInt(); count > 0; count--) {
+            logs.add(new Coverage.MergedLog(input.readLong(), input.readVarint(), input.readVarint()));
+        }
+        return logs;
+    }
+
+    public static void writeMergedLogs(ByteWriter output, List<Coverage.MergedLog> logs) {
+        output.writeVarint(logs.size());
+        for (Coverage.MergedLog log : logs) {
+            output.writeLong(log.logId());
+            output.writeVarint(log.first());
+            output.writeVarint(log.watermark());
+        }
     }
 
     void writeTo(ByteWriter output) {
@@ -59,6 +85,8 @@ final class RankingTotals {
             output.writeVarint(pane);
             output.writeVarint(total);
         });
+        output.writeVarintArray(allTimePanes.stream().mapToLong(Long::longValue).toArray());
+        writeMergedLogs(output, mergedLogs);
     }
 
     RankingDefinition getDefinition() {
@@ -86,10 +114,28 @@ final class RankingTotals {
     }
 
     void addWeight(long pane, long weight) {
-        progress += weight;
+        progress += isStaged(pane) ? 0 : weight;
         if (pane >= firstPane) {
             paneTotals.merge(pane, weight, Long::sum);
         }
+    }
+
+    /** Returns 0 for a pane that has no count, has expired or was discarded. */
+    long getPaneTotal(long pane) {
+        return paneTotals.getOrDefault(pane, 0L);
+    }
+
+    /** Returns the pane that was discarded, if any. */
+    OptionalLong discardStagedPane() {
+        return paneTotals.isEmpty() || !isStaged(paneTotals.lastKey())
+                ? OptionalLong.empty()
+                : OptionalLong.of(paneTotals.pollLastEntry().getKey());
+    }
+
+    void commitStagedPane(long pane, List<Coverage.MergedLog> logs) {
+        allTimePanes.add(pane);
+        progress += getPaneTotal(pane);
+        mergedLogs.addAll(logs);
     }
 
     void expirePanes(long nextFirstPane) {
@@ -105,7 +151,7 @@ final class RankingTotals {
         return new CutScope(
                 stoppedWatermark.orElse(logWatermark),
                 firstPane,
-                definition.window().isAllTime() ? Set.of(0L) : null);
+                definition.window().isAllTime() ? Set.copyOf(allTimePanes) : null);
     }
 
     Coverage createCoverage(CutScope scope) {
@@ -126,17 +172,23 @@ final class RankingTotals {
                 isStopped(),
                 startMs,
                 endMs,
-                List.of());
+                List.copyOf(mergedLogs));
     }
 
     /** Returns which counts a merge of runs must keep. */
     RunSet.Retention createRetention() {
         long start = firstPane;
+        LongPredicate isNeeded =
+                definition.window().isAllTime() ? Set.copyOf(paneTotals.keySet())::contains : pane -> pane >= start;
         return new RunSet.Retention(
                 start,
                 definition.window() instanceof Window.Sliding sliding
                         ? sliding.durationMs() / MERGE_SPANS_PER_WINDOW
                         : 0,
-                values -> ColdCount.filterValues(values, pane -> pane >= start));
+                values -> ColdCount.filterValues(values, isNeeded));
+    }
+
+    private boolean isStaged(long pane) {
+        return pane != 0 && definition.window().isAllTime() && !allTimePanes.contains(pane);
     }
 }

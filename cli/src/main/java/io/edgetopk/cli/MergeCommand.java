@@ -1,0 +1,70 @@
+package io.edgetopk.cli;
+
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.site.MergeApi;
+import io.edgetopk.site.storage.RetiredDirectory;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.FileDisk;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "merge",
+        description = {
+            "Add the counts of a stopped, retired site to a running site.",
+            "They count once, however often the command is interrupted or repeated. DIRECTORY must be the retired"
+                    + " site's final one, and cannot be started afterwards."
+        })
+final class MergeCommand implements Callable<Integer> {
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--url", required = true, paramLabel = "SITE", description = "Base URL of the receiving site.")
+    private URI url;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Parameters(paramLabel = "DIRECTORY", description = "The data directory of the retired site.")
+    private Path directory;
+
+    @Override
+    public Integer call() throws IOException {
+        if (!Files.isDirectory(directory)) {
+            throw new IOException(directory + " is not a directory");
+        }
+        ClientOptions options =
+                connection.createBuilder().retryTimeout(RETRY_TIMEOUT).build();
+        String siteId = new SiteClient(url, options).getStatus().site();
+        var client = new AdminClient(List.of(url), options);
+        try (Disk disk = FileDisk.open(directory);
+                RetiredDirectory retired = RetiredDirectory.open(disk)) {
+            boolean isNew = retired.mergeInto(
+                    siteId,
+                    step -> client.post(MergeApi.PATH, step, MergeApi.StepResult.class)
+                            .wasMerged(),
+                    new SecureRandom());
+            spec.commandLine()
+                    .getOut()
+                    .println("Site " + siteId + (isNew ? " now counts" : " already counts") + " the "
+                            + retired.getWatermark() + " events of " + directory + ".");
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,51 @@
+package io.edgetopk.site;
+
+import com.fasterxml.jackson.core.JacksonException;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.MergeStep;
+import io.edgetopk.transport.http.AccessScope;
+import io.edgetopk.transport.http.HttpException;
+import io.edgetopk.transport.http.Request;
+import io.edgetopk.transport.http.Response;
+import io.edgetopk.transport.http.Router;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.CompletionStage;
+
+/** The route by which {@code edgetopk merge} adds a retired site's counts, one {@link MergeStep} a request. */
+public final class MergeApi {
+    public static final String PATH = "/v1/admin/merge";
+
+    /** The answer to a step that is saved. {@code wasMerged} is true if an earlier attempt has merged the log. */
+    public record StepResult(boolean wasMerged) {}
+
+    private MergeApi() {}
+
+    static void register(Router router, IngestQueue queue) {
+        router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue));
+    }
+
+    private static CompletionStage<Response> handleStep(Request request, IngestQueue queue) {
+        return queue.submitMergeStep(parseStep(request)).thenApply(result -> {
+            if (result instanceof AppendResult.Refused refused) {
+                int status = refused.reason() == AppendResult.Reason.MERGE_CONFLICT ? 409 : 503;
+                return Response.ofError(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
+            }
+            return Response.ofJson(200, Json.toBytes(new StepResult(((AppendResult.Saved) result).duplicate())));
+        });
+    }
+
+    private static MergeStep parseStep(Request request) {
+        try {
+            MergeStep step = Json.MAPPER.readValue(request.copyBody(), MergeStep.class);
+            if (step == null) {
+                throw new HttpException(400, "invalid_body", "the body must be a step of a merge");
+            }
+            return step;
+        } catch (IOException e) {
+            String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
+            throw new HttpException(400, "invalid_body", "the body is not a step of a merge: " + cause);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Coverage;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of adding a retired site's counts to a log. The steps of an attempt stage the counts where no cut includes
+ * them, and its last step commits them all at once. A step can be repeated, and a new attempt discards an unfinished one.
+ *
+ * @param attemptId random
+ * @param sequence 0 for the attempt's first step, and then one more for each
+ * @param logs the retired log, and then those that were merged into it
+ * @param counts the counts to stage, if any
+ * @param commit in the last step, what the attempt has sent for each ranking
+ */
+public record MergeStep(
+        long attemptId,
+        long sequence,
+        long clusterId,
+        List<Log> logs,
+        @Nullable Chunk counts,
+        @Nullable List<RankingTotal> commit) {
+
+    /** The most keys in one step. */
+    public static final int MAX_KEY_COUNT = LogRecords.MAX_ID_COUNT;
+
+    public record Log(long logId, long watermark) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    public record Chunk(int rankingId, List<byte[]> keys, long[] counts) {
+        public Chunk {
+            keys = List.copyOf(keys);
+            if (keys.size() != counts.length
+                    || keys.size() > MAX_KEY_COUNT
+                    || keys.stream().anyMatch(key -> key.length < 1 || key.length > Key.MAX_LENGTH)
+                    || Arrays.stream(counts).anyMatch(count -> count < 1 || count > Coverage.MAX_PROGRESS)) {
+                throw new IllegalArgumentException(
+                        "counts must have at most " + MAX_KEY_COUNT + " valid keys, and a positive count for each");
+            }
+        }
+    }
+
+    /** The sum of a ranking's counts, and the events that they cover. */
+    public record RankingTotal(int rankingId, long total, List<Coverage.MergedLog> logs) {
+        public RankingTotal {
+            logs = List.copyOf(logs);
+            if (logs.isEmpty() || logs.stream().anyMatch(log -> log.first() < 1 || log.watermark() < log.first() - 1)) {
+                throw new IllegalArgumentException("logs=" + logs + " must be ranges of positions, and not empty");
+            }
+        }
+    }
+
+    public MergeStep {
+        logs = List.copyOf(logs);
+        commit = commit == null ? null : List.copyOf(commit);
+        if (logs.isEmpty() || sequence < 0 || (commit != null && (counts != null || sequence == 0))) {
+            throw new IllegalArgumentException(
+                    "a step needs logs and a sequence, and a commit must be a later step of its own");
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.table.PageMemory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The data directory of a stopped site, as the source of a merge. */
+public final class RetiredDirectory implements Closeable {
+    /** Followed by the id of the site that has the counts, or may have them if its answer was lost. */
+    private static final String MARKER_PREFIX = "merged-into-";
+
+    /** A step holds up the receiving site's writer for a few milliseconds. */
+    private static final int MAX_KEY_BYTES_PER_STEP = 512 << 10;
+
+    /** The site that receives the counts. */
+    public interface Receiver {
+        /** Saves a step. Returns true if the log had been merged before. */
+        boolean saveStep(MergeStep step) throws IOException;
+    }
+
+    private final Disk disk;
+    private final LoggedState logged;
+    private final long clusterId;
+
+    private RetiredDirectory(Disk disk, LoggedState logged, long clusterId) {
+        this.disk = disk;
+        this.logged = logged;
+        this.clusterId = clusterId;
+    }
+
+    /**
+     * Recovers the log without adding to it.
+     *
+     * @throws IOException if {@code disk} has no log that a coordinator has counted
+     */
+    public static RetiredDirectory open(Disk disk) throws IOException {
+        var directory = new StoreDirectory(disk, Runnable::run);
+        if (LoggedState.isEmpty(directory)) {
+            throw new IOException(disk + " is not the data directory of a site");
+        }
+        StoreSettings settings = StoreSettings.forMemoryLimit(StoreSettings.DEFAULT_MEMORY_LIMIT_BYTES);
+        LoggedState logged = LoggedState.recover(directory, new PageMemory(), settings);
+        Optional<Registration> registration = logged.getState().getHistory().getRegistration();
+        if (registration.isEmpty() || registration.get().diverged()) {
+            logged.close();
+            throw new IOException(
+                    "no coordinator counts the log in " + disk + ": it never registered, or is an old copy");
+        }
+        return new RetiredDirectory(disk, logged, registration.get().clusterId());
+    }
+
+    /** Returns the site into which the counts on {@code disk} have been merged, if any. */
+    public static Optional<String> findReceiver(Disk disk) throws IOException {
+        return disk.listFiles().stream()
+                .filter(name -> name.startsWith(MARKER_PREFIX))
+                .map(name -> name.substring(MARKER_PREFIX.length()))
+                .findAny();
+    }
+
+    public long getWatermark() {
+        return logged.getWatermark();
+    }
+
+    /**
+     * Adds the counts of every ranking over all time to the site {@code siteId}, and marks the directory as merged.
+     *
+     * @return false if that site had them already
+     * @throws IOException if they have gone to another site, or a step fails. The call can then be repeated.
+     */
+    public boolean mergeInto(String siteId, Receiver receiver, RandomGenerator random) throws IOException {
+        String markedSiteId = findReceiver(disk).orElse(siteId);
+        if (!markedSiteId.equals(siteId)) {
+            throw new IOException(
+                    disk + " has been merged into site " + markedSiteId + ", so its events would count twice");
+        }
+        var attempt = new Attempt(receiver, random.nextLong());
+        if (attempt.sendStep(null, null)) {
+            writeMarker(siteId);
+            return false;
+        }
+        List<MergeStep.RankingTotal> totals = new ArrayList<>();
+        for (RankingCounts ranking : logged.getState().getCounts().getRankings()) {
+            if (ranking.getDefinition().window().isAllTime() && !ranking.isStopped()) {
+                totals.add(attempt.sendRanking(ranking));
+            }
+        }
+        writeMarker(siteId);
+        return !attempt.sendStep(null, totals);
+    }
+
+    @Override
+    public void close() throws IOException {
+        logged.close();
+    }
+
+    private void writeMarker(String siteId) throws IOException {
+        disk.createFile(MARKER_PREFIX + siteId).close();
+        disk.syncDirectory();
+    }
+
+    private final class Attempt {
+        private final Receiver receiver;
+        private final long attemptId;
+        private final List<MergeStep.Log> logs = new ArrayList<>();
+        private final List<byte[]> keys = new ArrayList<>();
+        private final LongArrayList counts = new LongArrayList();
+        private int keyBytes;
+        private long nextSequence;
+
+        Attempt(Receiver receiver, long attemptId) {
+            this.receiver = receiver;
+            this.attemptId = attemptId;
+            logs.add(new MergeStep.Log(logged.getState().getLogId(), getWatermark()));
+            logs.addAll(logged.getState().getMerges().getMergedLogs());
+        }
+
+        boolean sendStep(MergeStep.@Nullable Chunk chunk, @Nullable List<MergeStep.RankingTotal> commit)
+                throws IOException {
+            return receiver.saveStep(new MergeStep(attemptId, nextSequence++, clusterId, logs, chunk, commit));
+        }
+
+        MergeStep.RankingTotal sendRanking(RankingCounts ranking) throws IOException {
+            Coverage coverage = ranking.sealCut(getWatermark()).getCoverage();
+            ranking.visitCounts((key, count) -> {
+                keys.add(key);
+                counts.add(count);
+                keyBytes += key.length;
+                if (keys.size() == MergeStep.MAX_KEY_COUNT || keyBytes >= MAX_KEY_BYTES_PER_STEP) {
+                    sendChunk(ranking);
+                }
+            });
+            sendChunk(ranking);
+            List<Coverage.MergedLog> coveredLogs = new ArrayList<>(coverage.mergedLogs());
+            coveredLogs.add(
+                    new Coverage.MergedLog(logged.getState().getLogId(), coverage.first(), coverage.watermark()));
+            return new MergeStep.RankingTotal(ranking.getRankingId(), coverage.total(), coveredLogs);
+        }
+
+        private void sendChunk(RankingCounts ranking) throws IOException {
+            sendStep(new MergeStep.Chunk(ranking.getRankingId(), keys, counts.toLongArray()), null);
+            keys.clear();
+            counts.clear();
+            keyBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package io.edgetopk.site.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.mirror.Replica;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+final class MergeTest {
+    private static final RankingDefinition ALL_KEYS = StoreFixture.createDefinition(RecordProjection.KEY, Window.ALL);
+    private static final RankingDefinition RECENT_KEYS =
+            StoreFixture.createDefinition(RecordProjection.KEY, new Window.Sliding(60_000, 2000));
+
+    /** Long enough that a few hundred keys need several steps. */
+    private static final String PADDING = "/".repeat(4000);
+
+    @Test
+    void countsOnceThroughCrashesRetriesSpillsAndIngest() throws IOException {
+        for (int seed = 0; seed < 25; seed++) {
+            var random = new SplittableRandom(seed);
+            Map<Key, Long> retiredCounts = new HashMap<>();
+            StoreFixture retired = createSite(seed + 1000);
+            addEvents(retired, retiredCounts, 600);
+            Map<Key, Long> ownCounts = new HashMap<>();
+            StoreFixture site = createSite(seed);
+            addEvents(site, ownCounts, 200);
+            RetiredDirectory.Receiver receiver = step -> {
+                try {
+                    site.disk.crashAfterOperations(random.nextInt(6) == 0 ? random.nextInt(6) : Long.MAX_VALUE / 2);
+                    AppendResult result = site.commitMergeStep(step);
+                    if (random.nextInt(4) == 0) {
+                        site.finishTasks();
+                        assertThat(site.commitMergeStep(step)).isInstanceOf(AppendResult.Saved.class);
+                    }
+                    site.open(random.nextBoolean() ? site.disk.losePower(random) : site.disk.killProcess());
+                    checkCounts(site, ownCounts, retiredCounts);
+                    addEvents(site, ownCounts, 20);
+                    return ((AppendResult.Saved) result).duplicate();
+                } catch (MemoryDisk.CrashException e) {
+                    site.restartAfterPowerLoss();
+                    throw new IOException("the site has crashed", e);
+                }
+            };
+            for (int successCount = 0; successCount < 2; ) {
+                try (RetiredDirectory directory = RetiredDirectory.open(retired.disk)) {
+                    boolean isNew = directory.mergeInto("s1", receiver, random);
+                    assertThat(isNew && successCount > 0).isFalse();
+                    successCount++;
+                } catch (IOException e) {
+                    assertThat(e).hasMessage("the site has crashed");
+                }
+                checkCounts(site, ownCounts, retiredCounts);
+            }
+            assertThat(site.store.sealCut().getCoverage().mergedLogs())
+                    .containsExactly(new Coverage.MergedLog(retired.store.getLogId(), 1, 600));
+            assertThat(site.store.sealCut(1, 0).getCoverage().mergedLogs()).isEmpty();
+        }
+    }
+
+    @Test
+    void heldCutExcludesTheMergeAndTheNextOneHasItAtTheSameWatermark() throws IOException {
+        Map<Key, Long> retiredCounts = new HashMap<>();
+        StoreFixture retired = createSite(1);
+        addEvents(retired, retiredCounts, 600);
+        Map<Key, Long> ownCounts = new HashMap<>();
+        StoreFixture site = createSite(2);
+        addEvents(site, ownCounts, 200);
+        Cut held = site.store.sealCut();
+        StoreModel.checkLargest(held, ownCounts, 0, 1000, Long.MAX_VALUE);
+
+        merge(retired, "s2", site);
+
+        StoreModel.checkLargest(held, ownCounts, 0, 1000, Long.MAX_VALUE);
+        assertThat(site.store.sealCut().findGrown(200, 0, 1000)).isEmpty();
+        assertThat(site.store.sealCut().getCoverage().progress()).isEqualTo(800);
+        checkCounts(site, ownCounts, retiredCounts);
+    }
+
+    @Test
+    void mergedLogsMoveOnAndNeverCountTwice() throws IOException {
+        List<StoreFixture> sites = List.of(createSite(1), createSite(2), createSite(3));
+        sites.forEach(site -> site.commitKeys("a"));
+        MemoryDisk backup = sites.get(0).disk.copy();
+        sites.get(0).commitKeys("a");
+
+        assertThat(merge(sites.get(0), "s2", sites.get(1))).isTrue();
+        assertThatThrownBy(() -> merge(sites.get(0), "s3", sites.get(2))).hasMessageContaining("merged into site s2");
+        assertThatThrownBy(() -> Replica.open("s1", sites.get(0).disk, sites.get(0).settings, Runnable::run))
+                .hasMessageContaining("merged into site s2");
+        assertThat(merge(sites.get(1), "s3", sites.get(2))).isTrue();
+        sites.get(0).disk = backup;
+        assertThatThrownBy(() -> merge(sites.get(0), "s3", sites.get(2)))
+                .hasMessageContaining("another copy of log_id");
+
+        assertThat(sites.get(2).getCount("a")).isEqualTo(4);
+        assertThat(sites.get(2).store.sealCut().getCoverage().mergedLogs()).hasSize(2);
+    }
+
+    @Test
+    void refusesItsOwnLogAnotherClusterAndAnOldCoordinator() throws IOException {
+        StoreFixture retired = createSite(1);
+        StoreFixture site = createSite(2);
+        StoreFixture copy = createSite(3);
+        copy.disk = site.disk.copy();
+        assertThatThrownBy(() -> merge(copy, "s2", site)).hasMessageContaining("another copy of log_id");
+        site.store.saveRegistrationAndSync(new Registration(1, 1, false));
+        assertThatThrownBy(() -> merge(retired, "s2", site)).hasMessageContaining("upgraded first");
+        site.store.saveRegistrationAndSync(new Registration(2, 1, false));
+        assertThatThrownBy(() -> merge(retired, "s2", site)).hasMessageContaining("another cluster");
+
+        assertThat(RetiredDirectory.findReceiver(retired.disk)).isEmpty();
+    }
+
+    private static StoreFixture createSite(long seed) throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(150, 1 << 20, 1 << 20), seed);
+        fixture.saveRankings(ALL_KEYS, RECENT_KEYS);
+        return fixture;
+    }
+
+    private static boolean merge(StoreFixture retired, String siteId, StoreFixture site) throws IOException {
+        try (RetiredDirectory directory = RetiredDirectory.open(retired.disk)) {
+            return directory.mergeInto(
+                    siteId,
+                    step -> {
+                        AppendResult result = site.commitMergeStep(step);
+                        site.finishTasks();
+                        if (result instanceof AppendResult.Refused refused) {
+                            throw new IOException(refused.message());
+                        }
+                        return ((AppendResult.Saved) result).duplicate();
+                    },
+                    site.random);
+        }
+    }
+
+    private static void addEvents(StoreFixture site, Map<Key, Long> counts, int eventCount) {
+        for (int done = 0; done < eventCount; done += 20) {
+            List<String> keys = site.random
+                    .doubles(20)
+                    .mapToObj(x -> (int) (x * x * 400) + PADDING)
+                    .toList();
+            site.commitKeys(keys);
+            site.finishTasks();
+            keys.forEach(key -> counts.merge(Key.of(key), 1L, Long::sum));
+        }
+    }
+
+    /** The cut must have all of {@code retiredCounts} if it names the log, and none otherwise. */
+    private static void checkCounts(StoreFixture site, Map<Key, Long> ownCounts, Map<Key, Long> retiredCounts) {
+        Cut cut = site.store.sealCut();
+        Map<Key, Long> expected = new HashMap<>(ownCounts);
+        if (!cut.getCoverage().mergedLogs().isEmpty()) {
+            retiredCounts.forEach((key, count) -> expected.merge(key, count, Long::sum));
+        }
+        assertThat(cut.getCoverage().total())
+                .isEqualTo(expected.values().stream().mapToLong(Long::longValue).sum());
+        StoreModel.checkLargest(cut, expected, 0, 1000, Long.MAX_VALUE);
+    }
+}
