@@ -41,7 +41,7 @@ final class MirrorsCommand {
         var table = new TextTable("MIRROR", "ADDRESS", "STATE", "LAG_BYTES", "PROBLEM");
         for (MirrorList.Mirror mirror : mirrors.mirrors()) {
             String problem = mirror.problem() == null ? null : TerminalText.escape(mirror.problem());
-            table.addRow(mirror.id(), mirror.address(), mirror.state(), mirror.lagBytes(), problem);
+            table.addRow(mirror.id(), mirror.address(), mirror.state().getApiName(), mirror.lagBytes(), problem);
         }
         listing.printListing(mirrors, table::printTo);
     }

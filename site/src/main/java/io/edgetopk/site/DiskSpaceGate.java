@@ -20,7 +20,7 @@ final class DiskSpaceGate {
 
     private DiskSpaceGate() {}
 
-    /** Returns why {@code disk} takes no data. It writes a file, because the free space does not reflect quotas. */
+    /** Returns why a write to {@code disk} fails, if it does. It writes a file, because the free space does not reflect quotas. */
     static Optional<String> findWriteFailure(Disk disk) throws IOException {
         try (DiskFile probe = disk.createFile(PROBE_FILE_NAME)) {
             probe.write(0, new byte[PROBE_BYTES], 0, PROBE_BYTES);
@@ -32,7 +32,7 @@ final class DiskSpaceGate {
         }
     }
 
-    /** Refuses events with the cause until {@code disk} takes data. Returns false if the site stops before that. */
+    /** Refuses events with the cause until a write to {@code disk} succeeds. Returns false if the site stops before that. */
     static boolean waitUntilWritable(Disk disk, IngestQueue queue, BooleanSupplier isStopping)
             throws IOException, InterruptedException {
         while (!isStopping.getAsBoolean()) {

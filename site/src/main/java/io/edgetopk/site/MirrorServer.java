@@ -4,7 +4,7 @@ import static io.edgetopk.site.LinkConnection.runUnchecked;
 
 import io.edgetopk.site.mirror.MirrorId;
 import io.edgetopk.site.mirror.MirrorProtocol;
-import io.edgetopk.site.mirror.Replica;
+import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.FileDisk;
@@ -64,7 +64,7 @@ public final class MirrorServer {
         ExecutorService storeThreads = Executors.newCachedThreadPool(task -> new Thread(task, "store"));
         try (Disk disk = FileDisk.open(settings.dataDirectory());
                 var loop = new EventLoops("link", 1);
-                Replica replica = Replica.open(siteId, disk, STORE_SETTINGS, storeThreads);
+                ReplicaDirectory replica = ReplicaDirectory.open(siteId, disk, STORE_SETTINGS, storeThreads);
                 var protocol = new MirrorProtocol(replica, new SecureRandom())) {
             status = protocol.getStatus();
             new LinkServer(loop, credentials, NodeRole.SITE, counters, inbox, Optional::empty)

@@ -26,7 +26,7 @@ final class PrimaryDriver implements Committer {
         this.api = api;
     }
 
-    /** Returns the store once every mirror has been consulted, or nothing if the site stops before that. */
+    /** Returns the store once every mirror has completed its handshake, or nothing if the site stops before that. */
     Optional<SiteStore> recoverStore(IngestQueue queue, WakeupSignal wakeup, BooleanSupplier isStopping)
             throws InterruptedException {
         while (!isStopping.getAsBoolean()) {

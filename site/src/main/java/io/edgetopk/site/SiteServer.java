@@ -3,7 +3,7 @@ package io.edgetopk.site;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.site.ingest.IngestApi;
 import io.edgetopk.site.mirror.PrimaryProtocol;
-import io.edgetopk.site.mirror.Replica;
+import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.FileDisk;
@@ -74,7 +74,7 @@ public final class SiteServer {
         credentials.registerMetrics(metrics);
         ExecutorService storeThreads = Executors.newCachedThreadPool(task -> new Thread(task, "store"));
         try (Disk disk = FileDisk.open(settings.dataDirectory());
-                var replica = new Replica(siteId, disk, settings.store(), storeThreads);
+                var replica = new ReplicaDirectory(siteId, disk, settings.store(), storeThreads);
                 var httpLoops = new EventLoops("http", settings.httpThreadCount());
                 var linkLoop = new EventLoops("link", 1)) {
             addressConsumer.accept(startHttpServer(httpLoops));
@@ -131,7 +131,7 @@ public final class SiteServer {
     }
 
     /** Returns false if the site stops while its disk is full. */
-    private boolean waitForDiskSpace(Disk disk, Replica replica) throws IOException, InterruptedException {
+    private boolean waitForDiskSpace(Disk disk, ReplicaDirectory replica) throws IOException, InterruptedException {
         if (DiskSpaceGate.findWriteFailure(disk).isEmpty()) {
             return true;
         }
@@ -140,7 +140,8 @@ public final class SiteServer {
         return DiskSpaceGate.waitUntilWritable(disk, queue, stopRequested::isDone);
     }
 
-    private void runWithoutMirrors(Replica replica, LinkClient client) throws IOException, InterruptedException {
+    private void runWithoutMirrors(ReplicaDirectory replica, LinkClient client)
+            throws IOException, InterruptedException {
         var links = new CoordinatorLinks(client, settings.coordinators(), wakeup);
         // An earlier run with mirrors can leave a half-installed copy, which must replace the log before it grows.
         replica.recover();
@@ -150,7 +151,7 @@ public final class SiteServer {
     }
 
     /** The coordinator hears of the site only when its log is complete, which can take any time. */
-    private void runWithMirrors(Replica replica, LinkClient client, LinkClient mirrorClient)
+    private void runWithMirrors(ReplicaDirectory replica, LinkClient client, LinkClient mirrorClient)
             throws IOException, InterruptedException {
         List<LinkInbox> inboxes = new ArrayList<>();
         for (InetSocketAddress address : settings.mirrors()) {

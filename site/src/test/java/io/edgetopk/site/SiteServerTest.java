@@ -9,7 +9,7 @@ import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.SiteStatus;
-import io.edgetopk.site.mirror.Replica;
+import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.ReplicaStore;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
@@ -224,7 +224,7 @@ class SiteServerTest extends SiteFixture {
 
         // A start with mirrors opens the directory in this way.
         try (Disk disk = FileDisk.open(data);
-                SiteStore store = Replica.open("s1", disk, settings.store(), Runnable::run)
+                SiteStore store = ReplicaDirectory.open("s1", disk, settings.store(), Runnable::run)
                         .promote(new SplittableRandom(1))) {
             assertThat(store.getWatermark()).isEqualTo(2);
         }
@@ -237,7 +237,7 @@ class SiteServerTest extends SiteFixture {
 
         try (Disk disk = FileDisk.open(directory.resolve("data"))) {
             StoreSettings settings = StoreSettings.forMemoryLimit(64 << 20);
-            assertThatThrownBy(() -> Replica.open("s3", disk, settings, Runnable::run))
+            assertThatThrownBy(() -> ReplicaDirectory.open("s3", disk, settings, Runnable::run))
                     .hasMessageContaining("belongs to site s1, not to site s3");
         }
     }

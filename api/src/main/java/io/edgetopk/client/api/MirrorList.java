@@ -1,5 +1,6 @@
 package io.edgetopk.client.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ public record MirrorList(List<Mirror> mirrors) {
         /** The mirror has not said yet what it holds. */
         CONNECTED,
         /** The mirror has answered, and the starting site is busy with another one. */
-        CONSULTED,
+        @JsonProperty("consulted")
+        HANDSHAKE_COMPLETE,
         /** The mirror sends what the starting site lacks. */
         RESTORING_SITE,
         /** The mirror has restarted, and is not used until the site has proof that no later site process runs. */
@@ -37,7 +39,12 @@ public record MirrorList(List<Mirror> mirrors) {
         /** Neither log contains the other, and both are left unchanged. */
         CONFLICT,
         /** The mirror follows a process of this site that started later. */
-        SUPERSEDED
+        SUPERSEDED;
+
+        /** Returns the name that the JSON form has. */
+        public String getApiName() {
+            return Json.MAPPER.convertValue(this, String.class);
+        }
     }
 
     public MirrorList {

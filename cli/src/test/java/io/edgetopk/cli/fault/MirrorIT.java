@@ -70,7 +70,7 @@ class MirrorIT extends FaultTestBase {
         cluster.killNodes(List.of("s1", "s1.m2"));
         cluster.restoreData("s1", backup);
         cluster.restartNodes(List.of("s1", "s1.m1"));
-        waitForStates(State.CONSULTED, State.DISCONNECTED);
+        waitForStates(State.HANDSHAKE_COMPLETE, State.DISCONNECTED);
         checkIngestIsRefused("must consult every mirror");
 
         cluster.restartNodes(SECOND);
@@ -128,7 +128,7 @@ class MirrorIT extends FaultTestBase {
     void operatorStartsTheSiteWithoutADeadMirror() throws Exception {
         cluster.killNodes(List.of("s1", "s1.m2"));
         cluster.restartNodes(SITE);
-        waitForStates(State.CONSULTED, State.DISCONNECTED);
+        waitForStates(State.HANDSHAKE_COMPLETE, State.DISCONNECTED);
         assertThat(runMirrorsCommand("list")).contains("s1.m1", "consulted", "disconnected");
 
         assertThat(runMirrorsCommand("skip", "--yes")).contains("The site starts although");

@@ -13,7 +13,7 @@ import io.edgetopk.simulator.network.Network;
 import io.edgetopk.simulator.network.Route;
 import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.mirror.PrimaryProtocol;
-import io.edgetopk.site.mirror.Replica;
+import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.SiteStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -52,7 +52,8 @@ final class MirroredSite extends SimulatedSite {
     @Override
     void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
         lanHost.powerOn();
-        Replica replica = Replica.open(getNode().getId(), disk, drawSettings(), createBackgroundExecutor(process));
+        ReplicaDirectory replica =
+                ReplicaDirectory.open(getNode().getId(), disk, drawSettings(), createBackgroundExecutor(process));
         List<String> addresses =
                 mirrors.stream().map(mirror -> mirror.getNode().getId()).toList();
         var protocol = new PrimaryProtocol(addresses, replica, random);

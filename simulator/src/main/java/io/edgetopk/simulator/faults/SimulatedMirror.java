@@ -7,8 +7,8 @@ import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.simulator.network.Network;
 import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.mirror.MirrorProtocol;
-import io.edgetopk.site.mirror.Replica;
-import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.mirror.ReplicaDirectory;
+import io.edgetopk.site.storage.MirroredLog.Point;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,7 +27,8 @@ final class SimulatedMirror extends StorageServer {
 
     @Override
     void run(SimulatedProcess process, MemoryDisk disk) throws IOException {
-        Replica replica = Replica.open(siteId, disk, drawSettings(), createBackgroundExecutor(process));
+        ReplicaDirectory replica =
+                ReplicaDirectory.open(siteId, disk, drawSettings(), createBackgroundExecutor(process));
         protocol = new MirrorProtocol(replica, random);
         process.repeat(Scheduler.SECOND_US, toRunnable(protocol::maintain));
     }

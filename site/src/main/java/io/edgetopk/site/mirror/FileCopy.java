@@ -1,7 +1,7 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.mirror.Message.FileChunk;
-import io.edgetopk.site.storage.ReplicatedLog.ExportedFile;
+import io.edgetopk.site.mirror.MirrorMessage.FileChunk;
+import io.edgetopk.site.storage.MirroredLog.ExportedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;

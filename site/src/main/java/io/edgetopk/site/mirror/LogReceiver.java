@@ -1,11 +1,11 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.mirror.Message.Ack;
-import io.edgetopk.site.mirror.Message.CopyEnd;
-import io.edgetopk.site.mirror.Message.CopyStart;
-import io.edgetopk.site.mirror.Message.Data;
-import io.edgetopk.site.mirror.Message.FileChunk;
-import io.edgetopk.site.mirror.Message.Frames;
+import io.edgetopk.site.mirror.MirrorMessage.Ack;
+import io.edgetopk.site.mirror.MirrorMessage.CopyEnd;
+import io.edgetopk.site.mirror.MirrorMessage.CopyStart;
+import io.edgetopk.site.mirror.MirrorMessage.Data;
+import io.edgetopk.site.mirror.MirrorMessage.FileChunk;
+import io.edgetopk.site.mirror.MirrorMessage.Frames;
 import io.edgetopk.site.storage.ReplicaStore;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -21,13 +21,13 @@ final class LogReceiver implements Closeable {
     /** Above the largest frame, which holds the requests that a site can buffer at one time. */
     private static final int MAX_FRAME_BYTES = 256 << 20;
 
-    private final Replica replica;
+    private final ReplicaDirectory replica;
     private final StagingArea staging;
     private final Connection connection;
     private @Nullable ByteArrayOutputStream partialFrames;
     private boolean isCopying;
 
-    LogReceiver(Replica replica, Connection connection) {
+    LogReceiver(ReplicaDirectory replica, Connection connection) {
         this.replica = replica;
         this.staging = replica.getStagingArea();
         this.connection = connection;
@@ -65,7 +65,7 @@ final class LogReceiver implements Closeable {
     }
 
     private void sendAck() {
-        connection.send(MessageCodec.encode(new Ack(Ack.toPosition(replica.getEnd()))));
+        connection.send(MirrorMessageCodec.encode(new Ack(Ack.toPosition(replica.getEnd()))));
     }
 
     private void handleFrames(Frames frames) throws IOException, TransferException {

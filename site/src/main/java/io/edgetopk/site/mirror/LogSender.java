@@ -1,12 +1,12 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.mirror.Message.Ack;
-import io.edgetopk.site.mirror.Message.CopyEnd;
-import io.edgetopk.site.mirror.Message.CopyStart;
-import io.edgetopk.site.mirror.Message.Data;
-import io.edgetopk.site.mirror.Message.Frames;
-import io.edgetopk.site.storage.ReplicatedLog;
-import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.mirror.MirrorMessage.Ack;
+import io.edgetopk.site.mirror.MirrorMessage.CopyEnd;
+import io.edgetopk.site.mirror.MirrorMessage.CopyStart;
+import io.edgetopk.site.mirror.MirrorMessage.Data;
+import io.edgetopk.site.mirror.MirrorMessage.Frames;
+import io.edgetopk.site.storage.MirroredLog;
+import io.edgetopk.site.storage.MirroredLog.Point;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,7 +24,7 @@ final class LogSender implements Closeable {
     static final int MAX_MESSAGE_BYTES = 256 << 10;
     static final int MAX_UNACKNOWLEDGED_MESSAGES = 4;
 
-    private final ReplicatedLog log;
+    private final MirroredLog log;
     private final Connection connection;
     private long nextPosition;
     private long syncedPosition;
@@ -36,7 +36,7 @@ final class LogSender implements Closeable {
     private @Nullable Point copyEnd;
 
     /** {@code log} must contain {@code receiverEnd}. */
-    LogSender(ReplicatedLog log, Connection connection, Optional<Point> receiverEnd) {
+    LogSender(MirroredLog log, Connection connection, Optional<Point> receiverEnd) {
         this.log = log;
         this.connection = connection;
         syncedPosition = Ack.toPosition(receiverEnd);
@@ -76,7 +76,7 @@ final class LogSender implements Closeable {
                 return;
             }
             unacknowledgedCount++;
-            connection.send(MessageCodec.encode(data));
+            connection.send(MirrorMessageCodec.encode(data));
         }
     }
 

@@ -5,12 +5,11 @@ import static java.util.stream.Collectors.joining;
 
 import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.client.api.MirrorList.State;
-import io.edgetopk.site.mirror.Message.Ack;
-import io.edgetopk.site.storage.ReplicatedLog;
-import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.mirror.MirrorMessage.Ack;
+import io.edgetopk.site.storage.MirroredLog;
+import io.edgetopk.site.storage.MirroredLog.Point;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * A site's view of one mirror.
  *
  * <pre>
- * DISCONNECTED -> CONNECTED -> CONSULTED &lt;-> RESTORING_SITE -> CONFLICT
+ * DISCONNECTED -> CONNECTED -> HANDSHAKE_COMPLETE &lt;-> RESTORING_SITE -> CONFLICT
  *                    |            |  \-> CONFLICT
  *                SUPERSEDED       \-> [UNVERIFIED ->] CATCHING_UP &lt;-> COPYING, IN_SYNC
  * </pre>
@@ -109,7 +108,7 @@ final class MirrorPeer {
     void markVerified() {
         verifiedProcessId = OptionalLong.of(processId);
         if (state == State.UNVERIFIED) {
-            state = State.CONSULTED;
+            state = State.HANDSHAKE_COMPLETE;
             problem = null;
         }
     }
@@ -119,7 +118,7 @@ final class MirrorPeer {
         hasConfirmedEpoch = false;
         epochCheckSequence++;
         if (state != State.CONNECTED && state != State.SUPERSEDED) {
-            send(new Message.EpochCheck(epochCheckSequence));
+            send(new MirrorMessage.EpochCheck(epochCheckSequence));
         }
     }
 
@@ -129,55 +128,55 @@ final class MirrorPeer {
         state = State.CONNECTED;
     }
 
-    void handleConsulted(Message.State reported) {
+    void handleHandshake(MirrorMessage.State reported) {
         processId = reported.processId();
         reportedEnd = reported.end();
         syncedPosition = Ack.toPosition(reportedEnd);
         problem = null;
-        state = State.CONSULTED;
+        state = State.HANDSHAKE_COMPLETE;
     }
 
     /** Handles the messages that follow the handshake. */
-    void handleMessage(Message message) throws IOException, TransferException {
+    void handleMessage(MirrorMessage message) throws IOException, TransferException {
         if (message instanceof Ack ack && sender != null) {
             sender.handleAck(ack);
             syncedPosition = sender.getSyncedPosition();
-        } else if (message instanceof Message.EpochCheck check) {
+        } else if (message instanceof MirrorMessage.EpochCheck check) {
             hasConfirmedEpoch |= check.sequence() == epochCheckSequence;
-        } else if (message instanceof Message.Data data && receiver != null) {
+        } else if (message instanceof MirrorMessage.Data data && receiver != null) {
             receiver.handleData(data);
-        } else if (message instanceof Message.Diverged && receiver != null) {
+        } else if (message instanceof MirrorMessage.Diverged && receiver != null) {
             finishRestore();
             markConflict();
-        } else if (message instanceof Message.Failure failure) {
+        } else if (message instanceof MirrorMessage.Failure failure) {
             throw new TransferException(failure.reason());
         } else {
             throw TransferException.forUnexpected(message);
         }
     }
 
-    void send(Message message) {
+    void send(MirrorMessage message) {
         if (connection != null) {
-            connection.send(MessageCodec.encode(message));
+            connection.send(MirrorMessageCodec.encode(message));
         }
     }
 
-    void startRestore(Replica replica) {
+    void startRestore(ReplicaDirectory replica) {
         LOG.warn("Mirror {} has a log that this site lacks; restoring from watermark={}", id, replica.getWatermark());
         receiver = new LogReceiver(replica, requireNonNull(connection));
         state = State.RESTORING_SITE;
-        send(new Message.Fetch(replica.getEnd()));
+        send(new MirrorMessage.Fetch(replica.getEnd()));
     }
 
     void finishRestore() throws IOException {
         requireNonNull(receiver).close();
         receiver = null;
-        state = State.CONSULTED;
+        state = State.HANDSHAKE_COMPLETE;
     }
 
     /** Sends what the mirror lacks of {@code log}, unless the mirror has something that {@code log} lacks. */
-    void sendLog(ReplicatedLog log) throws IOException {
-        if (state == State.CONSULTED) {
+    void sendLog(MirroredLog log) throws IOException {
+        if (state == State.HANDSHAKE_COMPLETE) {
             if (!isVerified()) {
                 markUnverified();
             } else if (reportedEnd.isEmpty() || log.containsPoint(reportedEnd.get())) {
@@ -245,7 +244,7 @@ final class MirrorPeer {
 
     @Override
     public String toString() {
-        return (id == null ? address : id) + " has state=" + state.name().toLowerCase(Locale.ROOT);
+        return (id == null ? address : id) + " has state=" + state.getApiName();
     }
 
     private void markUnverified() {

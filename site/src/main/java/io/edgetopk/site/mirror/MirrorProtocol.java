@@ -1,16 +1,16 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.mirror.Message.Ack;
-import io.edgetopk.site.mirror.Message.Data;
-import io.edgetopk.site.mirror.Message.Diverged;
-import io.edgetopk.site.mirror.Message.EpochCheck;
-import io.edgetopk.site.mirror.Message.Failure;
-import io.edgetopk.site.mirror.Message.Fetch;
-import io.edgetopk.site.mirror.Message.Heartbeat;
-import io.edgetopk.site.mirror.Message.Hello;
-import io.edgetopk.site.mirror.Message.State;
+import io.edgetopk.site.mirror.MirrorMessage.Ack;
+import io.edgetopk.site.mirror.MirrorMessage.Data;
+import io.edgetopk.site.mirror.MirrorMessage.Diverged;
+import io.edgetopk.site.mirror.MirrorMessage.EpochCheck;
+import io.edgetopk.site.mirror.MirrorMessage.Failure;
+import io.edgetopk.site.mirror.MirrorMessage.Fetch;
+import io.edgetopk.site.mirror.MirrorMessage.Heartbeat;
+import io.edgetopk.site.mirror.MirrorMessage.Hello;
+import io.edgetopk.site.mirror.MirrorMessage.State;
+import io.edgetopk.site.storage.MirroredLog.Point;
 import io.edgetopk.site.storage.ReplicaStore;
-import io.edgetopk.site.storage.ReplicatedLog.Point;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -35,14 +35,14 @@ public final class MirrorProtocol implements Closeable {
     public record Status(Optional<Point> end, long watermark, boolean isConnected, boolean isCopying) {}
 
     private final String siteId;
-    private final Replica replica;
+    private final ReplicaDirectory replica;
     private final EpochFile epochFile;
     private final long processId;
     private final Set<Connection> awaitingHello = new LinkedHashSet<>();
     private @Nullable Session session;
 
     /** {@code replica} stays open after {@link #close()}. */
-    public MirrorProtocol(Replica replica, RandomGenerator random) {
+    public MirrorProtocol(ReplicaDirectory replica, RandomGenerator random) {
         this.replica = replica;
         epochFile = replica.getEpochFile();
         siteId = epochFile.getSiteId();
@@ -61,9 +61,9 @@ public final class MirrorProtocol implements Closeable {
     public void handleMessage(Connection connection, byte[] message) throws IOException {
         try {
             if (session != null && session.connection.equals(connection)) {
-                session.handleMessage(MessageCodec.decode(message));
+                session.handleMessage(MirrorMessageCodec.decode(message));
             } else if (awaitingHello.remove(connection)) {
-                handleHello(connection, MessageCodec.decode(message));
+                handleHello(connection, MirrorMessageCodec.decode(message));
             }
         } catch (TransferException e) {
             fail(connection, e);
@@ -100,7 +100,7 @@ public final class MirrorProtocol implements Closeable {
         }
     }
 
-    private void handleHello(Connection connection, Message message) throws IOException, TransferException {
+    private void handleHello(Connection connection, MirrorMessage message) throws IOException, TransferException {
         if (!(message instanceof Hello hello)) {
             throw TransferException.forUnexpected(message);
         }
@@ -111,7 +111,7 @@ public final class MirrorProtocol implements Closeable {
         } else {
             LOG.warn("Refused a site process with epoch={}, below epoch={}", hello.epoch(), epochFile.getEpoch());
         }
-        connection.send(MessageCodec.encode(new State(epochFile.getEpoch(), processId, replica.getEnd())));
+        connection.send(MirrorMessageCodec.encode(new State(epochFile.getEpoch(), processId, replica.getEnd())));
     }
 
     /** The hello that a dead process left in flight could otherwise supersede a successor that lost its epoch. */
@@ -143,7 +143,7 @@ public final class MirrorProtocol implements Closeable {
             receiver = new LogReceiver(replica, connection);
         }
 
-        void handleMessage(Message message) throws IOException, TransferException {
+        void handleMessage(MirrorMessage message) throws IOException, TransferException {
             if (message instanceof Data data) {
                 closeSender();
                 receiver.handleData(data);
@@ -153,7 +153,7 @@ public final class MirrorProtocol implements Closeable {
                 sender.handleAck(ack);
                 sender.sendPending();
             } else if (message instanceof EpochCheck) {
-                connection.send(MessageCodec.encode(message));
+                connection.send(MirrorMessageCodec.encode(message));
             } else if (message instanceof Failure failure) {
                 LOG.warn("The site closes the connection: {}", failure.reason());
             } else if (!(message instanceof Heartbeat)) {
@@ -172,7 +172,7 @@ public final class MirrorProtocol implements Closeable {
             Optional<ReplicaStore> store = replica.getStore();
             if (store.isEmpty() || !replica.containsLog(siteEnd)) {
                 LOG.error("The site's log and this mirror's log have diverged; both are left unchanged");
-                connection.send(MessageCodec.encode(new Diverged()));
+                connection.send(MirrorMessageCodec.encode(new Diverged()));
                 return;
             }
             LOG.info("Restoring the site to watermark={}", replica.getWatermark());

@@ -1,6 +1,6 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.storage.ReplicatedLog;
+import io.edgetopk.site.storage.MirroredLog;
 import java.util.List;
 
 /**
@@ -8,7 +8,7 @@ import java.util.List;
  * restored disk, and so accept this site process although a later one has started (journal/mirror-fencing.md).
  *
  * <p>A site process starts only after all mirrors have held its epoch at the same time. So no later process had started
- * when the mirror restarted if, after that, every mirror confirms this epoch, and one of them has kept its disk.
+ * when the mirror restarted if, after that, every mirror confirms this epoch, and one of them has an intact log.
  */
 final class MirrorVerifier {
     private final List<MirrorPeer> peers;
@@ -18,16 +18,16 @@ final class MirrorVerifier {
     }
 
     /** Until {@code isLogMirrored}, a mirror with no log need not have lost one. */
-    void verifyPeers(ReplicatedLog log, boolean isLogMirrored) {
+    void verifyPeers(MirroredLog log, boolean isLogMirrored) {
         if (hasUnverifiedPeer()
                 && peers.stream().allMatch(MirrorPeer::hasConfirmedEpoch)
-                && peers.stream().anyMatch(peer -> hasKeptDisk(peer, log, isLogMirrored))) {
+                && peers.stream().anyMatch(peer -> hasIntactLog(peer, log, isLogMirrored))) {
             peers.forEach(MirrorPeer::markVerified);
         }
     }
 
     /**
-     * Takes the operator's word that no later site process runs, and returns the mirrors that were waiting for proof.
+     * Marks the unverified mirrors as verified, on an operator's assertion that no later site process runs, and returns them.
      *
      * @throws IllegalStateException if there is none
      */
@@ -50,8 +50,8 @@ final class MirrorVerifier {
         return false;
     }
 
-    /** A backup with every frame that the mirror has confirmed passes too, which matters only if no disk was kept. */
-    private static boolean hasKeptDisk(MirrorPeer peer, ReplicatedLog log, boolean isLogMirrored) {
+    /** A backup with every frame that the mirror has confirmed passes too, which matters only if no log is intact. */
+    private static boolean hasIntactLog(MirrorPeer peer, MirroredLog log, boolean isLogMirrored) {
         return peer.isVerified()
                 || (!peer.hasLostFrames()
                         && peer.getReportedEnd().map(log::containsPoint).orElse(!isLogMirrored));

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.client.api.MirrorList.State;
-import io.edgetopk.site.mirror.Message.Ack;
+import io.edgetopk.site.mirror.MirrorMessage.Ack;
 import io.edgetopk.site.storage.SiteStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The site's end of the protocol: {@link Recovery}, then {@link Replication}. It has no thread, clock or socket, and is
+ * The site's end of the protocol: {@link SiteRecovery}, then {@link Replication}. It has no thread, clock or socket, and is
  * not thread-safe. After an {@link IOException} the process must exit.
  *
  * <p>The driver keeps one connection to each mirror, which it names by its index. It calls {@link #advance} after any
@@ -33,21 +33,22 @@ public final class PrimaryProtocol implements Closeable {
     private static final long EPOCH_JITTER = 1 << 24;
 
     private final String siteId;
-    private final Replica replica;
+    private final ReplicaDirectory replica;
     private final RandomGenerator random;
     private final List<MirrorPeer> peers;
     private final EpochFile epochFile;
-    private final Recovery recovery;
+    private final SiteRecovery recovery;
     private @Nullable Replication replication;
     private boolean isSuperseded;
     private long nextHeartbeatMs;
 
     /** Takes ownership of {@code replica}. */
-    public PrimaryProtocol(List<String> addresses, Replica replica, RandomGenerator random) throws IOException {
+    public PrimaryProtocol(List<String> addresses, ReplicaDirectory replica, RandomGenerator random)
+            throws IOException {
         this.replica = replica;
         this.random = random;
         peers = addresses.stream().map(MirrorPeer::new).toList();
-        recovery = new Recovery(replica, peers);
+        recovery = new SiteRecovery(replica, peers);
         epochFile = replica.getEpochFile();
         siteId = epochFile.getSiteId();
         raiseEpochAbove(epochFile.getEpoch());
@@ -63,7 +64,7 @@ public final class PrimaryProtocol implements Closeable {
         } else if (isDuplicate) {
             peer.closeConnection(new TransferException("two addresses lead to a mirror with id=" + mirrorId));
         } else {
-            peer.send(new Message.Hello(epochFile.getEpoch()));
+            peer.send(new MirrorMessage.Hello(epochFile.getEpoch()));
         }
     }
 
@@ -73,8 +74,8 @@ public final class PrimaryProtocol implements Closeable {
             return;
         }
         try {
-            Message message = MessageCodec.decode(bytes);
-            if (message instanceof Message.State state && peer.getState() == State.CONNECTED) {
+            MirrorMessage message = MirrorMessageCodec.decode(bytes);
+            if (message instanceof MirrorMessage.State state && peer.getState() == State.CONNECTED) {
                 handleState(peer, state);
             } else {
                 peer.handleMessage(message);
@@ -92,7 +93,7 @@ public final class PrimaryProtocol implements Closeable {
     public void advance(long nowMs) throws IOException {
         if (nowMs >= nextHeartbeatMs) {
             nextHeartbeatMs = nowMs + HEARTBEAT_INTERVAL_MS;
-            peers.forEach(peer -> peer.send(new Message.Heartbeat()));
+            peers.forEach(peer -> peer.send(new MirrorMessage.Heartbeat()));
             if (replication == null) {
                 replica.maintain();
             } else {
@@ -179,10 +180,10 @@ public final class PrimaryProtocol implements Closeable {
         epochFile.raiseAndSync(epoch + 1 + random.nextLong(EPOCH_JITTER));
     }
 
-    private void handleState(MirrorPeer peer, Message.State state) throws IOException {
+    private void handleState(MirrorPeer peer, MirrorMessage.State state) throws IOException {
         // A mirror whose disk was emptied has lost the later epoch, and must not get this process's log.
         if (state.epoch() <= epochFile.getEpoch() && !isSuperseded) {
-            peer.handleConsulted(state);
+            peer.handleHandshake(state);
             peers.forEach(MirrorPeer::startEpochCheck);
         } else if (replication != null) {
             peer.markSuperseded();

@@ -16,7 +16,7 @@ final class TransferException extends Exception {
         initCause(cause);
     }
 
-    static TransferException forUnexpected(Message message) {
+    static TransferException forUnexpected(MirrorMessage message) {
         return new TransferException("unexpected message " + message.getClass().getSimpleName());
     }
 
@@ -26,7 +26,7 @@ final class TransferException extends Exception {
 
     /** Tells the peer the reason, and closes {@code connection}. */
     void closeConnection(Connection connection) {
-        connection.send(MessageCodec.encode(new Message.Failure(reason)));
+        connection.send(MirrorMessageCodec.encode(new MirrorMessage.Failure(reason)));
         connection.close(reason);
     }
 }

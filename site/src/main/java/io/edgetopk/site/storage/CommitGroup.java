@@ -112,7 +112,7 @@ final class CommitGroup implements SenderStates {
         Sender producer = Sender.forProducer(producerId);
         var previous = new ProducerState(getState(producer));
         if (batch.getSequence() != previous.getLastSequence() + 1) {
-            return judgeRetry(previous, batch);
+            return resolveRetry(previous, batch);
         }
         AppendResult result = writeBatch(batch);
         if (result instanceof AppendResult.Saved saved) {
@@ -128,7 +128,7 @@ final class CommitGroup implements SenderStates {
     }
 
     /** Returns the result for a batch that is not its producer's next one. */
-    private static AppendResult judgeRetry(ProducerState producer, EventBatch batch) {
+    private static AppendResult resolveRetry(ProducerState producer, EventBatch batch) {
         String subject = "sequence " + batch.getSequence() + " of producer " + batch.getProducerId();
         long nextSequence = producer.getLastSequence() + 1;
         if (batch.getSequence() > nextSequence) {

@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.util.concurrent.Executor;
 
 /** A copy of a site's store that follows its frames. It takes its own snapshots, and needs as much memory. */
-public sealed interface ReplicaStore extends ReplicatedLog, Closeable permits LoggedState {
+public sealed interface ReplicaStore extends MirroredLog, Closeable permits LoggedState {
     /**
-     * Opens a copy of {@link ReplicatedLog#exportFiles()}, or a site's own directory, without starting an incarnation.
+     * Opens a copy of {@link MirroredLog#exportFiles()}, or a site's own directory, without starting an incarnation.
      *
      * @param memory gets the pages back when the store is closed, so that the next store can reuse them
      * @throws IOException if {@code disk} holds no store, or a corrupt one

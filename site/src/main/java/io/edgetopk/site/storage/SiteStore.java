@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
  * <p>A failed sync or read throws {@link java.io.UncheckedIOException}. After that or any other exception the process
  * must exit, and the next start recovers from the disk.
  */
-public interface SiteStore extends SiteLog, ReplicatedLog, Closeable {
+public interface SiteStore extends SiteLog, MirroredLog, Closeable {
     /**
      * Recovers the store from {@code disk}, or creates it there, and durably starts a new incarnation.
      *

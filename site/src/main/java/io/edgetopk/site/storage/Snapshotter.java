@@ -119,7 +119,7 @@ final class Snapshotter {
         return true;
     }
 
-    /** Waits for the pending snapshot. Returns false if the disk does not take it. */
+    /** Waits for the pending snapshot. Returns false if it cannot be written. */
     boolean finishPending() throws IOException {
         startTaskIfSpace();
         if (task != null) {

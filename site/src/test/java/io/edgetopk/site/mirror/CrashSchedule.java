@@ -206,7 +206,7 @@ final class CrashSchedule {
         for (Machine<MirrorProtocol> mirror : system.mirrors) {
             if (mirror.protocol != null) {
                 long position =
-                        Message.Ack.toPosition(mirror.protocol.getStatus().end());
+                        MirrorMessage.Ack.toPosition(mirror.protocol.getStatus().end());
                 Long previous = mirrorPositions.put(mirror, position);
                 if (checksMirrorPositions && previous != null && position < previous) {
                     throw new AssertionError("a mirror went from position=" + previous + " back to " + position);

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 /** A disk, and the process that runs protocol {@code P} on it. Background tasks run only when the test says so. */
 final class Machine<P> {
     interface Starter<P> {
-        P start(Replica replica) throws IOException;
+        P start(ReplicaDirectory replica) throws IOException;
     }
 
     interface Action<P> {
@@ -41,7 +41,7 @@ final class Machine<P> {
         if (protocol == null) {
             runOrExit(unused -> {
                 protocol = starter.start(
-                        Replica.open(MirroredSite.SITE_ID, diskDecorator.apply(disk), settings, tasks::add));
+                        ReplicaDirectory.open(MirroredSite.SITE_ID, diskDecorator.apply(disk), settings, tasks::add));
             });
         }
     }

@@ -3,7 +3,7 @@ package io.edgetopk.site.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.simulator.disk.MemoryDisk;
-import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.storage.MirroredLog.Point;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -20,27 +20,27 @@ final class MirrorFormatTest {
 
     static Stream<Arguments> listMessages() {
         return Stream.of(
-                Arguments.of(new Message.Hello(5), "01 00000002 0000000000000005"),
+                Arguments.of(new MirrorMessage.Hello(5), "01 00000002 0000000000000005"),
                 Arguments.of(
-                        new Message.State(5, 6, Optional.of(POINT)),
+                        new MirrorMessage.State(5, 6, Optional.of(POINT)),
                         "02 0000000000000005 0000000000000006 01" + POINT_HEX),
-                Arguments.of(new Message.Fetch(Optional.empty()), "03 00"),
-                Arguments.of(new Message.Diverged(), "04"),
-                Arguments.of(new Message.Frames(new byte[] {7, 8}, true), "05 01 0708"),
-                Arguments.of(new Message.CopyStart(9), "06 0000000000000009"),
-                Arguments.of(new Message.FileChunk("ab", new byte[] {7}), "07 00026162 07"),
-                Arguments.of(new Message.CopyEnd(POINT), "08" + POINT_HEX),
-                Arguments.of(new Message.Ack(-1), "09 ffffffffffffffff"),
-                Arguments.of(new Message.Heartbeat(), "0a"),
-                Arguments.of(new Message.Failure("ab"), "0b 00026162"),
-                Arguments.of(new Message.EpochCheck(4), "0c 0000000000000004"));
+                Arguments.of(new MirrorMessage.Fetch(Optional.empty()), "03 00"),
+                Arguments.of(new MirrorMessage.Diverged(), "04"),
+                Arguments.of(new MirrorMessage.Frames(new byte[] {7, 8}, true), "05 01 0708"),
+                Arguments.of(new MirrorMessage.CopyStart(9), "06 0000000000000009"),
+                Arguments.of(new MirrorMessage.FileChunk("ab", new byte[] {7}), "07 00026162 07"),
+                Arguments.of(new MirrorMessage.CopyEnd(POINT), "08" + POINT_HEX),
+                Arguments.of(new MirrorMessage.Ack(-1), "09 ffffffffffffffff"),
+                Arguments.of(new MirrorMessage.Heartbeat(), "0a"),
+                Arguments.of(new MirrorMessage.Failure("ab"), "0b 00026162"),
+                Arguments.of(new MirrorMessage.EpochCheck(4), "0c 0000000000000004"));
     }
 
     @ParameterizedTest
     @MethodSource("listMessages")
-    void messageIsUnchanged(Message message, String hex) throws TransferException {
-        assertThat(MessageCodec.encode(message)).isEqualTo(parseHex(hex));
-        assertThat(MessageCodec.decode(parseHex(hex)))
+    void messageIsUnchanged(MirrorMessage message, String hex) throws TransferException {
+        assertThat(MirrorMessageCodec.encode(message)).isEqualTo(parseHex(hex));
+        assertThat(MirrorMessageCodec.decode(parseHex(hex)))
                 .usingRecursiveComparison()
                 .withStrictTypeChecking()
                 .isEqualTo(message);
@@ -48,8 +48,8 @@ final class MirrorFormatTest {
 
     @Test
     void helloOfVersion1IsAccepted() throws TransferException {
-        assertThat(MessageCodec.decode(parseHex("01 00000001 0000000000000005")))
-                .isEqualTo(new Message.Hello(5));
+        assertThat(MirrorMessageCodec.decode(parseHex("01 00000001 0000000000000005")))
+                .isEqualTo(new MirrorMessage.Hello(5));
     }
 
     @Test

@@ -76,14 +76,15 @@ final class MirrorModelTest {
             case SITE_STARTS_WITHOUT_CONSULTING_EVERY_MIRROR ->
                 schedule.stepHook = () -> system.runOnSite(system.site, MirrorModelTest::skipIfPossible);
             case MIRROR_IGNORES_THE_EPOCH ->
-                system.mirrorInputFilter = message -> message instanceof Message.Hello ? new Message.Hello(0) : message;
+                system.mirrorInputFilter =
+                        message -> message instanceof MirrorMessage.Hello ? new MirrorMessage.Hello(0) : message;
             case MIRROR_REPORTS_AN_EMPTY_LOG ->
-                system.siteInputFilter = message -> message instanceof Message.State state
-                        ? new Message.State(state.epoch(), state.processId(), Optional.empty())
+                system.siteInputFilter = message -> message instanceof MirrorMessage.State state
+                        ? new MirrorMessage.State(state.epoch(), state.processId(), Optional.empty())
                         : message;
             case MIRROR_HIDES_ITS_RESTART ->
-                system.siteInputFilter = message -> message instanceof Message.State state
-                        ? new Message.State(state.epoch(), 0, state.end())
+                system.siteInputFilter = message -> message instanceof MirrorMessage.State state
+                        ? new MirrorMessage.State(state.epoch(), 0, state.end())
                         : message;
         }
     }
@@ -92,7 +93,7 @@ final class MirrorModelTest {
         var states = protocol.getStatus().mirrors().stream()
                 .map(MirrorList.Mirror::state)
                 .toList();
-        if (states.containsAll(List.of(MirrorList.State.CONSULTED, MirrorList.State.DISCONNECTED))) {
+        if (states.containsAll(List.of(MirrorList.State.HANDSHAKE_COMPLETE, MirrorList.State.DISCONNECTED))) {
             try {
                 protocol.skipBlockingMirrors();
             } catch (IllegalStateException e) {

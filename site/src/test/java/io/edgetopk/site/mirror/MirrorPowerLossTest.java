@@ -5,7 +5,7 @@ import static io.edgetopk.site.storage.StoreFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.simulator.disk.MemoryDisk;
-import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.storage.MirroredLog.Point;
 import io.edgetopk.site.storage.StoreFixture;
 import io.edgetopk.site.storage.StoreSettings;
 import java.io.IOException;
@@ -26,18 +26,18 @@ final class MirrorPowerLossTest {
     void copyReplacesTheOldLogAtomically() throws Exception {
         StoreSettings settings = StoreFixture.createSettings(60, 500, 1 << 20);
 
-        List<Message> transfer = checkEveryCrashPoint(settings, 40);
+        List<MirrorMessage> transfer = checkEveryCrashPoint(settings, 40);
 
-        assertThat(transfer).anyMatch(Message.CopyEnd.class::isInstance);
+        assertThat(transfer).anyMatch(MirrorMessage.CopyEnd.class::isInstance);
     }
 
     @Test
     void backlogIsDurableOnceItIsAcknowledged() throws Exception {
         StoreSettings settings = StoreFixture.createSettings(100_000, 1 << 20, 1 << 20);
 
-        List<Message> transfer = checkEveryCrashPoint(settings, 300);
+        List<MirrorMessage> transfer = checkEveryCrashPoint(settings, 300);
 
-        assertThat(transfer).singleElement().isInstanceOf(Message.Frames.class);
+        assertThat(transfer).singleElement().isInstanceOf(MirrorMessage.Frames.class);
     }
 
     @Test
@@ -51,7 +51,7 @@ final class MirrorPowerLossTest {
     }
 
     /** Sends {@code batchCount} batches to a mirror that has missed them, and returns the messages that it took. */
-    private List<Message> checkEveryCrashPoint(StoreSettings settings, int batchCount) throws Exception {
+    private List<MirrorMessage> checkEveryCrashPoint(StoreSettings settings, int batchCount) throws Exception {
         var system = new MirroredSite(1, settings, random);
         system.startAll();
         system.runUntilIdle();
@@ -59,14 +59,14 @@ final class MirrorPowerLossTest {
         MemoryDisk oldDisk = system.mirrors.get(0).disk.copy();
         var oldEnd = system.mirrors.get(0).protocol.getStatus().end();
         saveBatches(system, batchCount);
-        List<Message> transfer = recordTransfer(system, oldEnd);
+        List<MirrorMessage> transfer = recordTransfer(system, oldEnd);
 
         boolean isComplete = false;
         for (int operationCount = 0; !isComplete; operationCount++) {
             for (int outcome = 0; outcome < OUTCOMES_PER_OPERATION; outcome++) {
                 MemoryDisk disk = oldDisk.copy();
                 isComplete = receiveUntilCrash(settings, disk, operationCount, transfer);
-                try (Replica recovered = openReplica(disk.losePower(random), settings)) {
+                try (ReplicaDirectory recovered = openReplica(disk.losePower(random), settings)) {
                     assertThat(recovered.containsLog(oldEnd)).isTrue();
                     assertThat(system.getStore()
                                     .containsPoint(recovered.getEnd().orElseThrow()))
@@ -88,25 +88,27 @@ final class MirrorPowerLossTest {
         }
     }
 
-    private static List<Message> recordTransfer(MirroredSite system, Optional<Point> receiverEnd) throws Exception {
-        List<Message> transfer = new ArrayList<>();
+    private static List<MirrorMessage> recordTransfer(MirroredSite system, Optional<Point> receiverEnd)
+            throws Exception {
+        List<MirrorMessage> transfer = new ArrayList<>();
         var pipe = new Pipe();
         try (var sender = new LogSender(system.getStore(), pipe, receiverEnd)) {
             for (sender.sendPending(); !pipe.messages.isEmpty(); sender.sendPending()) {
-                transfer.add(MessageCodec.decode(pipe.messages.remove()));
-                sender.handleAck(new Message.Ack(sender.getSyncedPosition()));
+                transfer.add(MirrorMessageCodec.decode(pipe.messages.remove()));
+                sender.handleAck(new MirrorMessage.Ack(sender.getSyncedPosition()));
             }
         }
         return transfer;
     }
 
     private static boolean receiveUntilCrash(
-            StoreSettings settings, MemoryDisk disk, int operationCount, List<Message> transfer) throws Exception {
+            StoreSettings settings, MemoryDisk disk, int operationCount, List<MirrorMessage> transfer)
+            throws Exception {
         var receiver = new LogReceiver(openReplica(disk, settings), new Pipe());
         disk.crashAfterOperations(operationCount);
         try {
-            for (Message message : transfer) {
-                receiver.handleData((Message.Data) message);
+            for (MirrorMessage message : transfer) {
+                receiver.handleData((MirrorMessage.Data) message);
             }
             return true;
         } catch (MemoryDisk.CrashException e) {
@@ -114,7 +116,7 @@ final class MirrorPowerLossTest {
         }
     }
 
-    private static Replica openReplica(MemoryDisk disk, StoreSettings settings) throws IOException {
-        return Replica.open(MirroredSite.SITE_ID, disk, settings, task -> {});
+    private static ReplicaDirectory openReplica(MemoryDisk disk, StoreSettings settings) throws IOException {
+        return ReplicaDirectory.open(MirroredSite.SITE_ID, disk, settings, task -> {});
     }
 }

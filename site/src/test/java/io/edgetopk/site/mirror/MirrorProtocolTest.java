@@ -61,7 +61,7 @@ final class MirrorProtocolTest {
 
     @Test
     void stalledMirrorHasABoundedQueueAndCatchesUpWithoutACopy() {
-        List<Message> received = recordMirrorInput();
+        List<MirrorMessage> received = recordMirrorInput();
         for (int index = 0; index < 600; index++) {
             system.commitBatch(createBatch(createKeys("key", 50)));
             system.runUntilIdle(link -> link.mirrorIndex == 1);
@@ -71,17 +71,17 @@ final class MirrorProtocolTest {
 
         system.runUntilIdle();
 
-        assertThat(received).noneMatch(Message.CopyStart.class::isInstance);
+        assertThat(received).noneMatch(MirrorMessage.CopyStart.class::isInstance);
         assertThat(first.protocol.getStatus().watermark()).isEqualTo(30_001);
     }
 
     @Test
     void frameLargerThanAMessageIsSplit() {
-        List<Message> received = recordMirrorInput();
+        List<MirrorMessage> received = recordMirrorInput();
 
         saveKeys(createKeys("x".repeat(8000), 200));
 
-        assertThat(received).anyMatch(message -> message instanceof Message.Frames frames && !frames.isLast());
+        assertThat(received).anyMatch(message -> message instanceof MirrorMessage.Frames frames && !frames.isLast());
         assertThat(first.protocol.getStatus().watermark()).isEqualTo(201);
     }
 
@@ -90,7 +90,8 @@ final class MirrorProtocolTest {
         system.commitBatch(createBatch(List.of("unconfirmed")));
         system.links.forEach(MirroredSite.Link::reset);
         system.site.killProcess();
-        system.mirrorInputFilter = message -> message instanceof Message.Data ? new Message.Heartbeat() : message;
+        system.mirrorInputFilter =
+                message -> message instanceof MirrorMessage.Data ? new MirrorMessage.Heartbeat() : message;
 
         restartStopped();
 
@@ -165,7 +166,8 @@ final class MirrorProtocolTest {
         MemoryDisk backup = first.disk.copy();
         saveKeys(List.of("b"));
         first.replaceDisk(backup);
-        system.mirrorInputFilter = message -> message instanceof Message.Data ? new Message.Heartbeat() : message;
+        system.mirrorInputFilter =
+                message -> message instanceof MirrorMessage.Data ? new MirrorMessage.Heartbeat() : message;
         restartStopped();
         assertThat(system.getStates()).containsExactly(State.CATCHING_UP, State.IN_SYNC);
     }
@@ -178,7 +180,7 @@ final class MirrorProtocolTest {
         }
         first.replaceDisk(backup);
         system.mirrorInputFilter = message -> {
-            if (message instanceof Message.FileChunk chunk && chunk.name().startsWith("snapshot")) {
+            if (message instanceof MirrorMessage.FileChunk chunk && chunk.name().startsWith("snapshot")) {
                 chunk.bytes()[30] ^= 1;
             }
             return message;
@@ -193,7 +195,7 @@ final class MirrorProtocolTest {
 
     @Test
     void mirrorRefusesACopyThatHasLessThanItsOwnLog() throws Exception {
-        var shorter = Replica.open(
+        var shorter = ReplicaDirectory.open(
                 MirroredSite.SITE_ID, second.disk.copy(), StoreFixture.createSettings(100, 4096, 4096), Runnable::run);
         saveKeys(List.of("b"));
         Pipe toSite = connectToFirstMirror();
@@ -213,8 +215,9 @@ final class MirrorProtocolTest {
     void mirrorRefusesAFileNameOutsideTheStore() throws IOException {
         Pipe toSite = connectToFirstMirror();
 
-        first.protocol.handleMessage(toSite, MessageCodec.encode(new Message.CopyStart(1)));
-        first.protocol.handleMessage(toSite, MessageCodec.encode(new Message.FileChunk("/../x", new byte[1])));
+        first.protocol.handleMessage(toSite, MirrorMessageCodec.encode(new MirrorMessage.CopyStart(1)));
+        first.protocol.handleMessage(
+                toSite, MirrorMessageCodec.encode(new MirrorMessage.FileChunk("/../x", new byte[1])));
 
         assertThat(toSite.closeReason).contains("not that of a store file");
     }
@@ -222,7 +225,7 @@ final class MirrorProtocolTest {
     @Test
     void mirrorRefusesAnotherProtocolVersion() throws IOException {
         var toSite = new Pipe();
-        byte[] hello = MessageCodec.encode(new Message.Hello(1));
+        byte[] hello = MirrorMessageCodec.encode(new MirrorMessage.Hello(1));
         hello[Integer.BYTES]++;
 
         first.protocol.handleConnected(toSite, "s1");
@@ -290,8 +293,8 @@ final class MirrorProtocolTest {
         assertThat(results).singleElement().isInstanceOf(AppendResult.Saved.class);
     }
 
-    private List<Message> recordMirrorInput() {
-        List<Message> received = new ArrayList<>();
+    private List<MirrorMessage> recordMirrorInput() {
+        List<MirrorMessage> received = new ArrayList<>();
         system.mirrorInputFilter = message -> {
             received.add(message);
             return message;
@@ -308,7 +311,7 @@ final class MirrorProtocolTest {
     private Pipe connectToFirstMirror() throws IOException {
         var toSite = new Pipe();
         first.protocol.handleConnected(toSite, "s1");
-        first.protocol.handleMessage(toSite, MessageCodec.encode(new Message.Hello(1L << 50)));
+        first.protocol.handleMessage(toSite, MirrorMessageCodec.encode(new MirrorMessage.Hello(1L << 50)));
         return toSite;
     }
 }

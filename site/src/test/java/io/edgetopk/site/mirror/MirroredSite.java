@@ -30,10 +30,10 @@ final class MirroredSite {
     Machine.Action<PrimaryProtocol> committer = protocol -> protocol.commitGroup(nowMs);
 
     /** Replaces a message on its way to the site. */
-    UnaryOperator<Message> siteInputFilter = UnaryOperator.identity();
+    UnaryOperator<MirrorMessage> siteInputFilter = UnaryOperator.identity();
 
     /** Replaces a message on its way to a mirror. */
-    UnaryOperator<Message> mirrorInputFilter = UnaryOperator.identity();
+    UnaryOperator<MirrorMessage> mirrorInputFilter = UnaryOperator.identity();
 
     MirroredSite(int mirrorCount, StoreSettings settings, RandomGenerator random) {
         this.settings = settings;
@@ -216,9 +216,9 @@ final class MirroredSite {
             return !isKnownTo(primary) && (mirrorEnd == null || mirrorEnd != mirror.protocol) && links.remove(this);
         }
 
-        private byte[] filterMessage(byte[] message, UnaryOperator<Message> filter) {
+        private byte[] filterMessage(byte[] message, UnaryOperator<MirrorMessage> filter) {
             try {
-                return MessageCodec.encode(filter.apply(MessageCodec.decode(message)));
+                return MirrorMessageCodec.encode(filter.apply(MirrorMessageCodec.decode(message)));
             } catch (TransferException e) {
                 throw new AssertionError("a process sent a malformed message", e);
             }

@@ -11,7 +11,7 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
-import io.edgetopk.site.mirror.Replica;
+import io.edgetopk.site.mirror.ReplicaDirectory;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -98,7 +98,7 @@ final class MergeTest {
 
         assertThat(merge(sites.get(0), "s2", sites.get(1))).isTrue();
         assertThatThrownBy(() -> merge(sites.get(0), "s3", sites.get(2))).hasMessageContaining("merged into site s2");
-        assertThatThrownBy(() -> Replica.open("s1", sites.get(0).disk, sites.get(0).settings, Runnable::run))
+        assertThatThrownBy(() -> ReplicaDirectory.open("s1", sites.get(0).disk, sites.get(0).settings, Runnable::run))
                 .hasMessageContaining("merged into site s2");
         assertThat(merge(sites.get(1), "s3", sites.get(2))).isTrue();
         sites.get(0).disk = backup;

@@ -106,7 +106,7 @@ final class RecoveryTest {
         fixture.commitKeys("a");
         MemoryDisk backup = fixture.disk.copy();
         fixture.commitKeys("b");
-        ReplicatedLog.Point lostEnd = fixture.store.getEnd();
+        MirroredLog.Point lostEnd = fixture.store.getEnd();
         fixture.restartAfterPowerLoss();
         long lostIncarnationId = fixture.store.getIncarnationId();
         assertThat(fixture.store.containsHistory(incarnationId, 2)).isTrue();

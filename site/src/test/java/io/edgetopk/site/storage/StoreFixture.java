@@ -76,9 +76,9 @@ public final class StoreFixture {
         }
     }
 
-    static MemoryDisk copyFiles(ReplicatedLog source) throws IOException {
+    static MemoryDisk copyFiles(MirroredLog source) throws IOException {
         var target = new MemoryDisk();
-        for (ReplicatedLog.ExportedFile exported : source.exportFiles()) {
+        for (MirroredLog.ExportedFile exported : source.exportFiles()) {
             try (exported;
                     DiskFile copy = target.createFile(exported.name())) {
                 byte[] content = new byte[(int) exported.size()];

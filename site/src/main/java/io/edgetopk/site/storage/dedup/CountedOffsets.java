@@ -34,7 +34,7 @@ public final class CountedOffsets {
         addPage(states.getState(source));
     }
 
-    /** Judges an event by its start offset, and adds its range if it is new. */
+    /** Adds the range of an event unless its start offset is covered. */
     public Result addIfNew(long start, long end) throws IOException {
         while (start < pages.firstKey()) {
             long[] state = states.getState(Sender.forOlderRanges(source, pages.firstKey()));

@@ -111,7 +111,7 @@ public final class WriteAheadLog implements Closeable {
         return position ^ logId;
     }
 
-    /** Appends one frame. Returns false, with the log unchanged, if the disk does not take it. */
+    /** Appends one frame. Returns false, with the log unchanged, if the write fails. */
     public boolean tryAppend(byte[] frame, int length) {
         sync();
         try {
@@ -138,7 +138,7 @@ public final class WriteAheadLog implements Closeable {
 
     /**
      * Appends many frames as a new segment, which gets its name only when it is synced, so none of them can be torn.
-     * Returns false, with the log unchanged, if the disk does not take them.
+     * Returns false, with the log unchanged, if the write fails.
      */
     public boolean tryAppendSegment(byte[] frames) throws IOException {
         sync();

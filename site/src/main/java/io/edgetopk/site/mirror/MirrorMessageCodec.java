@@ -1,18 +1,18 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.mirror.Message.Ack;
-import io.edgetopk.site.mirror.Message.CopyEnd;
-import io.edgetopk.site.mirror.Message.CopyStart;
-import io.edgetopk.site.mirror.Message.Diverged;
-import io.edgetopk.site.mirror.Message.EpochCheck;
-import io.edgetopk.site.mirror.Message.Failure;
-import io.edgetopk.site.mirror.Message.Fetch;
-import io.edgetopk.site.mirror.Message.FileChunk;
-import io.edgetopk.site.mirror.Message.Frames;
-import io.edgetopk.site.mirror.Message.Heartbeat;
-import io.edgetopk.site.mirror.Message.Hello;
-import io.edgetopk.site.mirror.Message.State;
-import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.mirror.MirrorMessage.Ack;
+import io.edgetopk.site.mirror.MirrorMessage.CopyEnd;
+import io.edgetopk.site.mirror.MirrorMessage.CopyStart;
+import io.edgetopk.site.mirror.MirrorMessage.Diverged;
+import io.edgetopk.site.mirror.MirrorMessage.EpochCheck;
+import io.edgetopk.site.mirror.MirrorMessage.Failure;
+import io.edgetopk.site.mirror.MirrorMessage.Fetch;
+import io.edgetopk.site.mirror.MirrorMessage.FileChunk;
+import io.edgetopk.site.mirror.MirrorMessage.Frames;
+import io.edgetopk.site.mirror.MirrorMessage.Heartbeat;
+import io.edgetopk.site.mirror.MirrorMessage.Hello;
+import io.edgetopk.site.mirror.MirrorMessage.State;
+import io.edgetopk.site.storage.MirroredLog.Point;
 import io.edgetopk.site.storage.disk.Blocks;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -23,7 +23,7 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 
 /** A type byte, then the fields in {@link java.io.DataOutput} form. {@link Hello} carries the protocol version. */
-final class MessageCodec {
+final class MirrorMessageCodec {
     /** The versions differ only in the format of the log. A mirror keeps a log in the format that its site writes. */
     private static final int VERSION = Blocks.FORMAT_VERSION;
 
@@ -40,9 +40,9 @@ final class MessageCodec {
     private static final int FAILURE = 11;
     private static final int EPOCH_CHECK = 12;
 
-    private MessageCodec() {}
+    private MirrorMessageCodec() {}
 
-    static byte[] encode(Message message) {
+    static byte[] encode(MirrorMessage message) {
         var bytes = new ByteArrayOutputStream();
         try {
             writeMessage(new DataOutputStream(bytes), message);
@@ -52,10 +52,10 @@ final class MessageCodec {
         return bytes.toByteArray();
     }
 
-    static Message decode(byte[] bytes) throws TransferException {
+    static MirrorMessage decode(byte[] bytes) throws TransferException {
         var input = new DataInputStream(new ByteArrayInputStream(bytes));
         try {
-            Message message = readMessage(input);
+            MirrorMessage message = readMessage(input);
             if (input.available() > 0) {
                 throw new TransferException("malformed message: " + input.available() + " bytes follow its end");
             }
@@ -65,7 +65,7 @@ final class MessageCodec {
         }
     }
 
-    private static void writeMessage(DataOutputStream output, Message message) throws IOException {
+    private static void writeMessage(DataOutputStream output, MirrorMessage message) throws IOException {
         if (message instanceof Frames frames) {
             output.writeByte(FRAMES);
             output.writeBoolean(frames.isLast());
@@ -108,7 +108,7 @@ final class MessageCodec {
         }
     }
 
-    private static Message readMessage(DataInputStream input) throws IOException, TransferException {
+    private static MirrorMessage readMessage(DataInputStream input) throws IOException, TransferException {
         int type = input.readUnsignedByte();
         return switch (type) {
             case HELLO -> readHello(input);

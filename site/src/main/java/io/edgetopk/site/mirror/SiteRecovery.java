@@ -1,7 +1,7 @@
 package io.edgetopk.site.mirror;
 
 import io.edgetopk.client.api.MirrorList.State;
-import io.edgetopk.site.mirror.Message.Ack;
+import io.edgetopk.site.mirror.MirrorMessage.Ack;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,15 +12,15 @@ import java.util.Optional;
  * The start of a mirrored site: extends the site's log until it contains the log of every mirror.
  *
  * <p>A site cannot tell an intact disk from a restored one, and an acknowledged event may be on any one mirror. Every
- * start therefore consults all mirrors, and the site adds no frame of its own until then. A mirror counts once it
+ * start therefore completes a handshake with all mirrors, and the site adds no frame of its own until then. A mirror counts once it
  * has confirmed the epoch after the last mirror has answered, because it can lose the epoch with its disk in between.
  */
-final class Recovery {
-    private final Replica replica;
+final class SiteRecovery {
+    private final ReplicaDirectory replica;
     private final List<MirrorPeer> peers;
     private final List<MirrorPeer> skippedPeers = new ArrayList<>();
 
-    Recovery(Replica replica, List<MirrorPeer> peers) {
+    SiteRecovery(ReplicaDirectory replica, List<MirrorPeer> peers) {
         this.replica = replica;
         this.peers = peers;
     }
@@ -39,7 +39,8 @@ final class Recovery {
             return false;
         }
         Optional<MirrorPeer> source = peers.stream()
-                .filter(peer -> peer.getState() == State.CONSULTED && !replica.containsLog(peer.getReportedEnd()))
+                .filter(peer ->
+                        peer.getState() == State.HANDSHAKE_COMPLETE && !replica.containsLog(peer.getReportedEnd()))
                 .max(Comparator.comparingLong(peer -> Ack.toPosition(peer.getReportedEnd())));
         source.ifPresent(peer -> peer.startRestore(replica));
         if (source.isEmpty()) {
@@ -49,13 +50,13 @@ final class Recovery {
     }
 
     /**
-     * Stops waiting for the mirrors that block the start now. One that answers in time is still consulted.
+     * Stops waiting for the mirrors that block the start now. One that answers in time is still used.
      *
      * @throws IllegalStateException if no mirror blocks the start, or all do
      */
     List<MirrorPeer> skipBlockingPeers() {
         List<MirrorPeer> blockingPeers = listBlockingPeers();
-        if (peers.stream().noneMatch(Recovery::isUsable)) {
+        if (peers.stream().noneMatch(SiteRecovery::isUsable)) {
             throw new IllegalStateException("no mirror is usable, so the site could not acknowledge events:"
                     + " start a mirror, or restart the site without --mirror");
         } else if (blockingPeers.isEmpty()) {
@@ -73,7 +74,7 @@ final class Recovery {
     }
 
     private List<MirrorPeer> listBlockingPeers() {
-        boolean hasUsablePeer = peers.stream().anyMatch(Recovery::isUsable);
+        boolean hasUsablePeer = peers.stream().anyMatch(SiteRecovery::isUsable);
         return peers.stream()
                 .filter(peer -> !isUsable(peer) && !(hasUsablePeer && skippedPeers.contains(peer)))
                 .toList();
@@ -81,6 +82,6 @@ final class Recovery {
 
     private static boolean isUsable(MirrorPeer peer) {
         return peer.hasConfirmedEpoch()
-                && (peer.getState() == State.CONSULTED || peer.getState() == State.RESTORING_SITE);
+                && (peer.getState() == State.HANDSHAKE_COMPLETE || peer.getState() == State.RESTORING_SITE);
     }
 }

@@ -1,7 +1,7 @@
 package io.edgetopk.site.mirror;
 
+import io.edgetopk.site.storage.MirroredLog.Point;
 import io.edgetopk.site.storage.ReplicaStore;
-import io.edgetopk.site.storage.ReplicatedLog.Point;
 import io.edgetopk.site.storage.RetiredDirectory;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: its log is only extended, or replaced by a log that contains it.
  */
-public final class Replica implements Closeable {
+public final class ReplicaDirectory implements Closeable {
     private final Disk disk;
     private final StoreSettings settings;
     private final Executor backgroundExecutor;
@@ -35,7 +35,8 @@ public final class Replica implements Closeable {
      *
      * @throws IOException if the directory belongs to another site, or has been merged into one
      */
-    public Replica(String siteId, Disk disk, StoreSettings settings, Executor backgroundExecutor) throws IOException {
+    public ReplicaDirectory(String siteId, Disk disk, StoreSettings settings, Executor backgroundExecutor)
+            throws IOException {
         this.disk = disk;
         this.settings = settings;
         this.backgroundExecutor = backgroundExecutor;
@@ -49,9 +50,9 @@ public final class Replica implements Closeable {
     }
 
     /** Returns a replica that has recovered its log. */
-    public static Replica open(String siteId, Disk disk, StoreSettings settings, Executor backgroundExecutor)
+    public static ReplicaDirectory open(String siteId, Disk disk, StoreSettings settings, Executor backgroundExecutor)
             throws IOException {
-        var replica = new Replica(siteId, disk, settings, backgroundExecutor);
+        var replica = new ReplicaDirectory(siteId, disk, settings, backgroundExecutor);
         replica.recover();
         return replica;
     }

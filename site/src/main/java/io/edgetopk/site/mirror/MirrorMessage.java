@@ -1,6 +1,6 @@
 package io.edgetopk.site.mirror;
 
-import io.edgetopk.site.storage.ReplicatedLog.Point;
+import io.edgetopk.site.storage.MirroredLog.Point;
 import java.util.Optional;
 
 /**
@@ -10,28 +10,28 @@ import java.util.Optional;
  * Fetch} what it lacks. After that the site sends its log. In both directions each {@link Data} gets one {@link Ack}.
  */
 @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-sealed interface Message {
+sealed interface MirrorMessage {
     /** Asks the mirror to refuse, from now on, every site process with a lower {@code epoch}. */
-    record Hello(long epoch) implements Message {}
+    record Hello(long epoch) implements MirrorMessage {}
 
     /**
      * The mirror's highest epoch and the end of its synced log. The hello is refused if its epoch was lower.
      *
      * @param processId random, and different after each start of the mirror
      */
-    record State(long epoch, long processId, Optional<Point> end) implements Message {}
+    record State(long epoch, long processId, Optional<Point> end) implements MirrorMessage {}
 
     /** Sent by the site, and returned by a mirror that has accepted no other hello since that of this connection. */
-    record EpochCheck(long sequence) implements Message {}
+    record EpochCheck(long sequence) implements MirrorMessage {}
 
     /** Asks for the mirror's log after the site's {@code end}. */
-    record Fetch(Optional<Point> end) implements Message {}
+    record Fetch(Optional<Point> end) implements MirrorMessage {}
 
     /** Answers a {@link Fetch} whose end is not in the mirror's log. */
-    record Diverged() implements Message {}
+    record Diverged() implements MirrorMessage {}
 
     /** A part of a log. */
-    sealed interface Data extends Message {}
+    sealed interface Data extends MirrorMessage {}
 
     /** Log bytes. The bytes of consecutive messages, up to one with {@code isLast}, form whole frames. */
     record Frames(byte[] bytes, boolean isLast) implements Data {}
@@ -46,7 +46,7 @@ sealed interface Message {
     record CopyEnd(Point end) implements Data {}
 
     /** The position up to which the receiver has synced the log, or {@link #NO_POSITION} if it has no log. */
-    record Ack(long position) implements Message {
+    record Ack(long position) implements MirrorMessage {
         static final long NO_POSITION = -1;
 
         static long toPosition(Optional<Point> end) {
@@ -55,8 +55,8 @@ sealed interface Message {
     }
 
     /** Makes TCP notice a peer that has disappeared. It has no answer. */
-    record Heartbeat() implements Message {}
+    record Heartbeat() implements MirrorMessage {}
 
     /** Why the sender closes the connection. */
-    record Failure(String reason) implements Message {}
+    record Failure(String reason) implements MirrorMessage {}
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A log that can be copied: a site's, or a mirror's copy of it. All calls come from the thread that owns the store. */
-public interface ReplicatedLog {
+public interface MirroredLog {
     /**
      * The end of a log's content. Logs that contain the same point have the same frames before it.
      *
