@@ -179,7 +179,7 @@ public final class StoreBenchmark implements Callable<Integer> {
                     boundedQueryCount.getAndSet(0),
                     statistics.tableBytes() / 1_000_000,
                     usage.getPeakResidentBytes() / 1_000_000,
-                    Arrays.stream(directory.toFile().listFiles())
+                    Arrays.stream(requireNonNull(directory.toFile().listFiles()))
                                     .mapToLong(File::length)
                                     .sum()
                             / 1_000_000,
@@ -194,7 +194,11 @@ public final class StoreBenchmark implements Callable<Integer> {
             Thread.sleep(2);
             store.maintain();
         }
-        store.append(batch, AppendResult.Saved.class::cast);
+        store.append(batch, result -> {
+            if (result instanceof AppendResult.Refused refused) {
+                throw new IllegalStateException(refused.message());
+            }
+        });
         store.commit();
     }
 
