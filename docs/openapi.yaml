@@ -184,6 +184,44 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/RetryLater"}
 
+  /v1/rankings/{name}/prefix:
+    get:
+      operationId: getPrefix
+      tags: [coordinator]
+      summary: Get the leading ranks that are proved over all sites; k is their number
+      security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/RankingName"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200": {$ref: "#/components/responses/Ranking"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/rankings/{name}/count:
+    get:
+      operationId: countKey
+      tags: [coordinator]
+      summary: Get any key's count at each site
+      security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/RankingName"
+        - {name: key, in: query, required: true, schema: {type: string}, example: /a}
+        - {name: group_by, in: query, description: A label of the sites., schema: {type: string}}
+      responses:
+        "200":
+          description: Exact at each site that replies within 1.5 s, and certified bounds at the others.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeyTotal"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
   /v1/rankings/{name}/stream:
     get:
       operationId: streamRanking
@@ -656,6 +694,37 @@ components:
               counted: {$ref: "#/components/schemas/Count"}
               skipped: {$ref: "#/components/schemas/Count", description: Events with a missing or invalid field.}
               too_old: {$ref: "#/components/schemas/Count"}
+
+    KeyTotal:
+      type: object
+      required: [key, count_min, count_max, sites]
+      properties:
+        key: {type: string}
+        count_min: {$ref: "#/components/schemas/Count"}
+        count_max: {$ref: "#/components/schemas/Count"}
+        sites:
+          type: array
+          items:
+            type: object
+            description: A merged site has 0, because its events are in the count of its receiver.
+            required: [id, count_min, count_max, watermark, labels]
+            properties:
+              id: {type: string}
+              count_min: {$ref: "#/components/schemas/Count"}
+              count_max: {$ref: "#/components/schemas/Count"}
+              watermark: {$ref: "#/components/schemas/Count"}
+              labels: {type: object, additionalProperties: {type: string}}
+        groups:
+          type: array
+          description: Only with group_by. Largest first.
+          items:
+            type: object
+            required: [site_count, count_min, count_max]
+            properties:
+              value: {type: string, description: Absent for the sites without the label.}
+              site_count: {type: integer}
+              count_min: {$ref: "#/components/schemas/Count"}
+              count_max: {$ref: "#/components/schemas/Count"}
 
     KeyHistory:
       type: object

@@ -52,6 +52,7 @@ public final class Main {
             CertsCommand.class,
             ShipCommand.class,
             TopCommand.class,
+            CountCommand.class,
             LoadCommand.class,
             CdsCommand.class,
             CompletionCommand.class);

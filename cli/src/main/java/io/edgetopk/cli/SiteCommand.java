@@ -8,6 +8,8 @@ import io.edgetopk.transport.Addresses;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,6 +60,13 @@ final class SiteCommand implements Callable<Integer> {
             description = "Threads that read and parse requests. Default: ${DEFAULT-VALUE}.")
     private int httpThreadCount;
 
+    @Option(
+            names = "--label",
+            split = ",",
+            paramLabel = "NAME=VALUE",
+            description = "Labels by which counts can be grouped, such as region=eu.")
+    private Map<String, String> labels = new TreeMap<>();
+
     @Mixin
     private HttpServerOptions httpOptions = new HttpServerOptions(7100);
 
@@ -66,7 +75,7 @@ final class SiteCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         int linkBytesPerSecond = (int) Math.min((long) linkKilobitsPerSecond * BYTES_PER_KILOBIT, Integer.MAX_VALUE);
         var settings = new SiteServerSettings(
-                new SiteSettings(node.getId(), linkBytesPerSecond),
+                new SiteSettings(node.getId(), linkBytesPerSecond, new TreeMap<>(labels)),
                 node.getDataDirectory(),
                 StoreSettings.forMemoryLimit(MemoryLimits.chooseLimit(memoryLimitBytes)),
                 node.getTlsDirectory(),

@@ -5,9 +5,11 @@ import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
@@ -79,6 +81,13 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
             adoptionWaiters.addWaiter(name, result);
             adoptionWaiters.completeWaiters(protocol);
         });
+        return result;
+    }
+
+    /** The result never completes unless this replica has the ranking and stays the leader. */
+    CompletableFuture<List<SiteCount>> queryCounts(String rankingName, Key key) {
+        var result = new CompletableFuture<List<SiteCount>>();
+        submitStep(nowMs -> protocol.startCountQuery(rankingName, key, result::complete, nowMs));
         return result;
     }
 

@@ -120,6 +120,7 @@ public final class CoordinatorServer implements Closeable {
         var rankingRouter = new RankingRouter(router, reader);
         new ReadApi(rankingRouter, streams).addRoutes();
         new HistoryApi(answerHistory).addRoutes(rankingRouter);
+        new CountApi(replica, driver).addRoutes(rankingRouter);
         router.addRoute(
                         "GET",
                         "/v1/status",

@@ -14,18 +14,20 @@ record PublishedRanking(
         String name,
         RankingStatus view,
         @Nullable PublishedAnswer answer,
-        @Nullable PublishedAnswer reachableAnswer) {
+        @Nullable PublishedAnswer reachableAnswer,
+        @Nullable PublishedAnswer prefixAnswer) {
 
     /** An answer that is unchanged since {@code previous} keeps its encodings. */
     static PublishedRanking capture(String name, RankingStatus view, @Nullable PublishedRanking previous) {
         PublishedRanking base = previous != null && previous.view.id() == view.id()
                 ? previous
-                : new PublishedRanking(name, view, null, null);
+                : new PublishedRanking(name, view, null, null, null);
         return new PublishedRanking(
                 name,
                 view,
                 reuseOrPublish(base.answer, view.answer()),
-                reuseOrPublish(base.reachableAnswer, view.reachableAnswer()));
+                reuseOrPublish(base.reachableAnswer, view.reachableAnswer()),
+                reuseOrPublish(base.prefixAnswer, view.prefixAnswer()));
     }
 
     Optional<Answer> findAnswer() {

@@ -29,6 +29,7 @@ final class ReadApi {
         router.addRankingRoute("", LIMIT, request -> serveAnswer(request, PublishedRanking::answer));
         router.addRankingRoute("/reachable", LIMIT, request -> serveAnswer(request, PublishedRanking::reachableAnswer));
 
+        router.addRankingRoute("/prefix", LIMIT, request -> serveAnswer(request, PublishedRanking::prefixAnswer));
         router.addRankingRoute("/stream", List.of("limit", "changes"), this::openStream);
     }
 

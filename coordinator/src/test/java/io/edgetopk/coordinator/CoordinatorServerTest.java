@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.KeyTotal;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.HistoryFiles;
 import java.io.IOException;
@@ -58,6 +59,13 @@ class CoordinatorServerTest {
                             () -> cluster.sendGet(leader, historyPath), stored -> stored.statusCode() == 200)
                     .body();
             String follower = leader.equals("c1") ? "c2" : "c1";
+            KeyTotal total = Json.MAPPER.readValue(
+                    cluster.sendGet(follower, TOPK + "/count?key=/b&group_by=region")
+                            .body(),
+                    KeyTotal.class);
+            assertThat(total.countMax()).isEqualTo(7);
+            assertThat(total.groups())
+                    .containsExactly(new KeyTotal.Group("of s1", 1, 4, 4), new KeyTotal.Group("of s2", 1, 3, 3));
             Iterator<String> events = openStream(cluster, follower, "", answer.version());
             assertThat(parseEvent(events.next()).version()).isGreaterThan(answer.version());
             cluster.stopServer(leader);
@@ -145,6 +153,9 @@ class CoordinatorServerTest {
             site.addEvents("/\"a\\", 5);
             site.addEvents("/b", 4);
             cluster.awaitAnswer("c1", "/v1/rankings/default", answer -> sumWatermarks(answer) == 9);
+            assertThat(cluster.awaitAnswer("c1", TOPK + "/prefix", answer -> sumWatermarks(answer) == 9)
+                            .k())
+                    .isEqualTo(2);
             assertThat(cluster.awaitAnswer("c1", TOPK + "?limit=1", answer -> true)
                             .ranking())
                     .containsExactly(new TopK.Entry(1, "/\"a\\", 5, 5));
@@ -172,6 +183,7 @@ class CoordinatorServerTest {
                     "?window=5m",
                     "/stream?changes=1",
                     "/history",
+                    "/count",
                     "/history?at=yesterday",
                     "/history?key=",
                     "/history?key=a&at=2020-01-01T00:00:00Z",
@@ -215,6 +227,9 @@ class CoordinatorServerTest {
                     "c1", TOPK + "/reachable", answer -> !answer.excludedSites().isEmpty());
             assertThat(reachable.ranking()).extracting(TopK.Entry::key).containsExactly("/a");
             cluster.awaitAnswer("c1", TOPK, answer -> answer.sites().get(1).stale());
+            assertThat(cluster.sendGet("c1", TOPK + "/count?key=/b").body())
+                    .contains(
+                            "{\"id\":\"s2\",\"count_min\":5,\"count_max\":5,\"watermark\":5,\"labels\":{\"region\":\"of s2\"}}");
             assertThat(cluster.sendGet("c1", "/metrics").body())
                     .contains(
                             "edgetopk_sites_unreachable 1.0",

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -40,7 +41,11 @@ final class TestSite implements LinkListener, SiteLog, AutoCloseable {
         logId = credentials.getIdentity().id().hashCode();
         client = new LinkClient(loops, credentials, NodeRole.COORDINATOR, new LinkCounters());
         protocol = new SiteProtocol(
-                new SiteSettings(credentials.getIdentity().id(), 32_000),
+                new SiteSettings(
+                        credentials.getIdentity().id(),
+                        32_000,
+                        new TreeMap<>(Map.of(
+                                "region", "of " + credentials.getIdentity().id()))),
                 this,
                 System::currentTimeMillis,
                 MonotonicClock.getNowMs());

@@ -6,6 +6,7 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
@@ -172,6 +173,16 @@ final class TestCluster {
             checkAnswer(name + "/reachable", ranking.reachableAnswer());
         });
         return coordinator.getLastCommandError();
+    }
+
+    /** Returns the result of a count query on {@code default}, once it has completed. */
+    List<SiteCount> queryCounts(String key) {
+        List<SiteCount> counts = new ArrayList<>();
+        handleCoordinatorOutput(coordinator.startCountQuery("default", Key.of(key), counts::addAll, getNowMs()));
+        for (int elapsedMs = 0; counts.isEmpty() && elapsedMs < 2000; elapsedMs += 10) {
+            runFor(10);
+        }
+        return counts;
     }
 
     void runFor(long durationMs) {

@@ -34,7 +34,8 @@ public final class Futures {
     }
 
     /** Returns a future that fails with {@link UnavailableException} if {@code future} takes over {@code timeoutMs}. */
-    static <T> CompletableFuture<T> limitDuration(CompletableFuture<T> future, long timeoutMs, String operation) {
+    public static <T> CompletableFuture<T> limitDuration(
+            CompletableFuture<T> future, long timeoutMs, String operation) {
         return future.orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(error -> error instanceof TimeoutException
                         ? failAsUnavailable(operation + " did not complete within " + timeoutMs + " ms")
@@ -53,7 +54,7 @@ public final class Futures {
                         CompletableFuture.delayedExecutor(RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS));
     }
 
-    static <T> CompletableFuture<T> failAsUnavailable(String message) {
+    public static <T> CompletableFuture<T> failAsUnavailable(String message) {
         return CompletableFuture.failedFuture(new UnavailableException(message));
     }
 

@@ -10,6 +10,7 @@ import io.edgetopk.protocol.coordinator.Command.Batch;
 import io.edgetopk.protocol.coordinator.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorProtocol implements LinkProtocol {
     /** What a site may send after its hello. */
     private static final Set<Class<?>> SESSION_MESSAGES =
-            Set.of(Report.class, Resumed.class, Probe.class, ForkCheck.class, ForkFound.class);
+            Set.of(Report.class, Resumed.class, Probe.class, ForkCheck.class, ForkFound.class, CountReply.class);
 
     private final CoordinatorSettings settings;
 
@@ -139,6 +140,20 @@ public final class CoordinatorProtocol implements LinkProtocol {
             batcher.raiseFormatVersion(Math.min(level, FormatVersion.LATEST), nowMs);
         }
         return Output.create();
+    }
+
+    /**
+     * Asks the sites for a key's count. {@code listener} gets the result in this or a later step, within 1.6 s. It is
+     * never called unless this replica has the ranking and leads until then.
+     */
+    public Output startCountQuery(String rankingName, Key key, Consumer<List<SiteCount>> listener, long nowMs) {
+        return runStep(
+                nowMs,
+                output -> findRanking(rankingName).ifPresent(ranking -> {
+                    if (leader != null) {
+                        leader.startCountQuery(ranking, key, listener, nowMs, output);
+                    }
+                }));
     }
 
     public int getFeatureLevel() {

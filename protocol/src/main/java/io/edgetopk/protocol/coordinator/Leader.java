@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Command.Barrier;
 import io.edgetopk.protocol.coordinator.Command.Certify;
@@ -10,6 +11,7 @@ import io.edgetopk.protocol.coordinator.Command.Reset;
 import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
 import io.edgetopk.protocol.message.Message.Probe;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * One term of leadership. It holds the sessions, and routes each event to the class that has the job: {@link Admission}
@@ -50,6 +53,7 @@ final class Leader {
     private final ReachabilityMonitor reachability;
     private final PlanDispatcher plans;
     private final FlowController flowController = new FlowController();
+    private final CountCollector counts = new CountCollector();
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
     private Announcement announcement;
@@ -110,9 +114,15 @@ final class Leader {
             batcher.add(new MarkLogLost(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
             admission.releaseHolder(link.siteId());
             endSession(link.siteId());
+        } else if (message instanceof CountReply reply && session.isConfirmed()) {
+            counts.handleReply(link.siteId(), reply);
         } else if (message instanceof ForkFound && link.getWireVersion() > 1) {
             batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
         }
+    }
+
+    void startCountQuery(RankingState ranking, Key key, Consumer<List<SiteCount>> listener, long nowMs, Output output) {
+        counts.startQuery(ranking, key, sessions.values(), listener, nowMs, output);
     }
 
     void handleLinkClosed(SiteLink link) {
@@ -158,6 +168,7 @@ final class Leader {
             }
             nextScanMs = nowMs + SCAN_INTERVAL_MS;
         }
+        counts.completeQueries(nowMs);
         batcher.runDueWork(nowMs, output);
     }
 

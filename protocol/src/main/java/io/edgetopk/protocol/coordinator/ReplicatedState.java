@@ -136,7 +136,9 @@ final class ReplicatedState {
                 if (change.status().clockOffsetMs() != site.status.clockOffsetMs()) {
                     rankings.invalidateAll();
                 }
-                site.status = change.status();
+                site.status = change.status().labels() == null
+                        ? change.status().withLabels(site.status.labels())
+                        : change.status();
             } else {
                 applySiteUpdate(update, site);
                 rankings.invalidateAll();

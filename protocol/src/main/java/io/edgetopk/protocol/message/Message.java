@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.message;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Collections;
@@ -155,10 +156,29 @@ public sealed interface Message {
      *
      * @param clockOffsetMs the site's wall clock minus the leader's, or 0 if they agree
      * @param eventCounts by ranking id, for the rankings that have not counted every record
+     * @param labels by name; null if they are unchanged, as they are after a session's first status
      */
-    record SiteStatus(long clockOffsetMs, SortedMap<Integer, EventCounts> eventCounts) {
-        public static final SiteStatus DEFAULT = new SiteStatus(0, Collections.emptySortedMap());
+    record SiteStatus(
+            long clockOffsetMs,
+            SortedMap<Integer, EventCounts> eventCounts,
+            @Nullable SortedMap<String, String> labels) {
+        public static final int MAX_LABELS = 16;
+        public static final SiteStatus DEFAULT = new SiteStatus(0, Collections.emptySortedMap(), null);
+
+        public SiteStatus withLabels(@Nullable SortedMap<String, String> newLabels) {
+            return new SiteStatus(clockOffsetMs, eventCounts, newLabels);
+        }
     }
+
+    /** Leader to site: asks for a key's count at the ranking's latest cut. It is outside the plans and the log. */
+    record CountQuery(long queryId, int rankingId, Key key) implements Message {}
+
+    /**
+     * Site to leader: the answer to a {@link CountQuery}.
+     *
+     * @param mergedLogCount how many logs of retired sites the count includes
+     */
+    record CountReply(long queryId, long count, long watermark, int mergedLogCount) implements Message {}
 
     /**
      * From a process that is refused as {@link Refusal.Reason#OTHER_PROCESS} and has events: the last of

@@ -7,6 +7,8 @@ import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.message.Message.CountQuery;
+import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
@@ -47,7 +49,9 @@ public final class MessageCodec {
         PROBE,
         RATE_LIMIT,
         FORK_CHECK,
-        FORK_FOUND
+        FORK_FOUND,
+        COUNT_QUERY,
+        COUNT_REPLY
     }
 
     private MessageCodec() {}
@@ -89,6 +93,17 @@ public final class MessageCodec {
             writer.writeUnsigned(resumed.term());
             writer.writeUnsigned(resumed.sessionNumber());
             writer.writeBoolean(resumed.logLost());
+        } else if (message instanceof CountQuery query) {
+            writer.writeEnum(Type.COUNT_QUERY);
+            writer.writeUnsigned(query.queryId());
+            writer.writeUnsigned(query.rankingId());
+            writer.writeKey(query.key());
+        } else if (message instanceof CountReply reply) {
+            writer.writeEnum(Type.COUNT_REPLY);
+            writer.writeUnsigned(reply.queryId());
+            writer.writeUnsigned(reply.count());
+            writer.writeUnsigned(reply.watermark());
+            writer.writeUnsigned(reply.mergedLogCount());
         } else if (message instanceof ForkCheck check) {
             writer.writeEnum(Type.FORK_CHECK);
             writer.writeLong(check.incarnationId());
@@ -122,6 +137,13 @@ public final class MessageCodec {
             case RATE_LIMIT -> new RateLimit(reader.readInt("bytesPerSecond", 1, Integer.MAX_VALUE));
             case PROBE -> new Probe();
             case FORK_CHECK -> new ForkCheck(reader.readLong(), reader.readUnsigned());
+            case COUNT_QUERY -> new CountQuery(reader.readUnsigned(), reader.readInt("ranking id"), reader.readKey());
+            case COUNT_REPLY ->
+                new CountReply(
+                        reader.readUnsigned(),
+                        checkRange("count", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS),
+                        reader.readUnsigned(),
+                        reader.readInt("mergedLogCount"));
             case FORK_FOUND -> new ForkFound();
         };
         reader.checkEnd();

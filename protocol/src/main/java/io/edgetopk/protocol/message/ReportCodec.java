@@ -113,6 +113,13 @@ public final class ReportCodec {
             writer.writeBits(entry.getKey(), Integer.SIZE - 1);
             entry.getValue().write(writer);
         });
+        writer.writeBoolean(status.labels() != null);
+        if (status.labels() != null) {
+            writer.writeList(status.labels().entrySet(), label -> {
+                writer.writeString(label.getKey());
+                writer.writeString(label.getValue());
+            });
+        }
     }
 
     public static SiteStatus readStatus(BitReader reader) {
@@ -123,7 +130,15 @@ public final class ReportCodec {
                 remaining--) {
             eventCounts.put((int) reader.readBits(Integer.SIZE - 1), EventCounts.read(reader));
         }
-        return new SiteStatus(clockOffsetMs, eventCounts);
+        return new SiteStatus(clockOffsetMs, eventCounts, reader.readBoolean() ? readLabels(reader) : null);
+    }
+
+    private static SortedMap<String, String> readLabels(BitReader reader) {
+        SortedMap<String, String> labels = new TreeMap<>();
+        for (int remaining = reader.readInt("label count", 0, SiteStatus.MAX_LABELS); remaining > 0; remaining--) {
+            labels.put(reader.readString(), reader.readString());
+        }
+        return labels;
     }
 
     /** The last payload needs no length. */

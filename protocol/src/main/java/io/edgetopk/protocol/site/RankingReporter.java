@@ -26,6 +26,7 @@ final class RankingReporter {
 
     final int index;
     final RankingCatalog.Entry ranking;
+    final CountResponder counts;
 
     private final RankingStream stream;
     private final long minWindowStartMs;
@@ -47,6 +48,7 @@ final class RankingReporter {
     RankingReporter(int index, Resume resume, RankingStream stream, LinkPacer pacer, Listener listener) {
         this.index = index;
         this.stream = stream;
+        counts = new CountResponder(stream);
         this.pacer = pacer;
         this.listener = listener;
         ranking = resume.catalog().entries().get(index);
@@ -87,7 +89,7 @@ final class RankingReporter {
         return stream.isBusy || cut == null ? Long.MAX_VALUE : replyAtMs;
     }
 
-    /** Returns the latest cut. Until the ranking's next tick, only its coverage and its event counts may be read. */
+    /** Returns the latest cut. While the stream is busy, only its coverage and its event counts may be read. */
     Optional<Cut> getCut() {
         return Optional.ofNullable(cut);
     }

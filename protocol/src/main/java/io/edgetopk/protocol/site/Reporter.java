@@ -3,6 +3,8 @@ package io.edgetopk.protocol.site;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.message.Message.CountQuery;
+import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.RankingPlan;
 import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.Report;
@@ -40,6 +42,7 @@ final class Reporter {
     private record Finished(int index, @Nullable Tick sealTick, boolean isAligned, int adoptedPlanCount, byte[] diff) {}
 
     private final List<RankingReporter> rankings = new ArrayList<>();
+    private final SortedMap<String, String> labels;
     private final LeaderClock clock;
     private final TickTimeCoder timeCoder;
     private final List<Finished> finished = new ArrayList<>();
@@ -56,6 +59,7 @@ final class Reporter {
 
     /** {@code streams} has one element for each ranking of {@code resume}. */
     Reporter(SiteSettings settings, Resume resume, List<RankingStream> streams, LongSupplier epochMs, long nowMs) {
+        labels = settings.labels();
         clock = new LeaderClock(resume.schedule(), epochMs, nowMs);
         timeCoder = new TickTimeCoder(resume.schedule().leaderTimeMs());
         for (RankingStream stream : streams) {
@@ -81,6 +85,18 @@ final class Reporter {
         }
     }
 
+    void handleCountQuery(CountQuery query) {
+        rankings.stream()
+                .filter(reporter -> reporter.ranking.id() == query.rankingId())
+                .forEach(reporter -> reporter.counts.addQuery(query));
+    }
+
+    List<CountReply> takeCountReplies() {
+        return rankings.stream()
+                .flatMap(reporter -> reporter.counts.takeReplies().stream())
+                .toList();
+    }
+
     void close() {
         rankings.forEach(RankingReporter::close);
     }
@@ -103,6 +119,7 @@ final class Reporter {
         boolean isComplete = true;
         for (RankingReporter ranking : rankings) {
             ranking.startIfDue(rateLimit, waitingCount + (ranking.hasWaitingKeys() ? 0 : 1), nowMs, output);
+            ranking.getCut().ifPresent(cut -> ranking.counts.startIfIdle(cut, output));
             isComplete &= ranking.getStartedAtMs() <= nowMs - MAX_FRAME_DELAY_MS;
         }
         boolean isDue = isComplete || nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs());
@@ -177,12 +194,13 @@ final class Reporter {
                     .filter(cut -> !cut.getEventCounts().equals(EventCounts.createComplete(cut.getCoverage())))
                     .ifPresent(cut -> eventCounts.put(ranking.ranking.id(), cut.getEventCounts()));
         }
-        SiteStatus status = new SiteStatus(clockOffsetMs, eventCounts);
+        SiteStatus status = new SiteStatus(clockOffsetMs, eventCounts, null);
         if (status.equals(sentStatus)) {
             return null;
         }
         nextStatusMs = eventCounts.isEmpty() ? nowMs : nowMs + STATUS_INTERVAL_MS;
+        boolean isFirst = sentStatus == null;
         sentStatus = status;
-        return status;
+        return isFirst ? status.withLabels(labels) : status;
     }
 }

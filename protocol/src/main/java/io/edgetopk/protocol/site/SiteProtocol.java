@@ -6,6 +6,7 @@ import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
@@ -155,6 +156,8 @@ public final class SiteProtocol implements LinkProtocol {
                         report.isTick() ? Delivery.ROUTINE : Delivery.URGENT,
                         output);
             }
+            reporter.takeCountReplies()
+                    .forEach(reply -> send(getLeaderLinkId().orElseThrow(), reply, Delivery.URGENT, output));
         }
         return output;
     }
@@ -172,13 +175,18 @@ public final class SiteProtocol implements LinkProtocol {
             if (!log.containsHistory(check.incarnationId(), check.watermark())) {
                 send(linkId, new ForkFound(), Delivery.STREAM, output);
             }
-        } else if (!(message instanceof PlanUpdate || message instanceof Schedule || message instanceof RateLimit)) {
+        } else if (!(message instanceof PlanUpdate
+                || message instanceof Schedule
+                || message instanceof RateLimit
+                || message instanceof CountQuery)) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
         } else if (reporter != null && locator.isLeaderLink(linkId)) {
             if (message instanceof PlanUpdate update) {
                 reporter.handlePlans(update.plans(), nowMs);
             } else if (message instanceof Schedule schedule) {
                 reporter.handleSchedule(schedule, nowMs);
+            } else if (message instanceof CountQuery query) {
+                reporter.handleCountQuery(query);
             } else if (message instanceof RateLimit limit) {
                 reporter.handleRateLimit(limit.bytesPerSecond());
             }

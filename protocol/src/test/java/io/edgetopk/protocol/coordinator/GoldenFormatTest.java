@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.GoldenFile;
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Command.Batch;
 import io.edgetopk.protocol.coordinator.Command.Certify;
@@ -57,8 +58,8 @@ class GoldenFormatTest {
     private static final RankingDefinition DEFINITION = RankingDefinition.fromFields(
             Map.of("key", List.of("host", "path"), "where", List.of("status>=500"), "weight", "bytes", "window", "5m"));
     private static final RankingCatalog CATALOG = RankingCatalog.INITIAL.withRanking(1, "errors", DEFINITION);
-    private static final SiteStatus STATUS =
-            new SiteStatus(-3000, new TreeMap<>(Map.of(5, new EventCounts(900, 2, 1))));
+    private static final SiteStatus STATUS = new SiteStatus(
+            -3000, new TreeMap<>(Map.of(5, new EventCounts(900, 2, 1))), new TreeMap<>(Map.of("region", "eu")));
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
@@ -146,7 +147,9 @@ class GoldenFormatTest {
                     new PlanUpdate(List.of(new RankingPlan(2, PAYLOAD), new RankingPlan(0, PAYLOAD))),
                     new Refusal(Refusal.Reason.OLD_REPLICAS, 4),
                     new ForkCheck(STREAM.incarnationId(), 1234),
-                    new ForkFound()));
+                    new ForkFound(),
+                    new Message.CountQuery(7, 5, Key.of("/a")),
+                    new Message.CountReply(7, 300, 9000, 1)));
         }
         return messages;
     }

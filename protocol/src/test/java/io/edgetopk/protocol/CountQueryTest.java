@@ -1,0 +1,57 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.SiteCount;
+import io.edgetopk.protocol.message.Message;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CountQueryTest {
+    private final TestCluster cluster = new TestCluster(3, new CoordinatorSettings(1, false, 100_000));
+
+    @BeforeEach
+    void addEvents() {
+        cluster.sites.forEach(site -> site.add("top", 100_000));
+        cluster.runFor(5_000);
+        // The borders are now far above these counts.
+        for (int index = 0; index < cluster.sites.size(); index++) {
+            cluster.sites.get(index).add("rare", 103L + index);
+        }
+        cluster.runFor(5_000);
+    }
+
+    @Test
+    void countsAnUntrackedKeyExactlyWithOneExchangeASite() {
+        cluster.sent.clear();
+        assertThat(cluster.queryCounts("rare"))
+                .containsExactly(countExactly(0, 103), countExactly(1, 104), countExactly(2, 105));
+        assertThat(cluster.sent)
+                .filteredOn(sent ->
+                        sent.message() instanceof Message.CountQuery || sent.message() instanceof Message.CountReply)
+                .hasSize(6);
+        assertThat(cluster.queryCounts("absent"))
+                .containsExactly(countExactly(0, 0), countExactly(1, 0), countExactly(2, 0));
+    }
+
+    @Test
+    void siteThatDoesNotReplyContributesBoundsOnItsTrueCount() {
+        cluster.extraDelayMs =
+                (site, message) -> site.id.equals("s2") && message instanceof Message.CountQuery ? 60_000 : 0;
+        for (var expected : List.of(Map.entry("rare", 105L), Map.entry("top", 100_000L))) {
+            List<SiteCount> counts = cluster.queryCounts(expected.getKey());
+            assertThat(counts.get(0).countMin()).isEqualTo(counts.get(0).countMax());
+            assertThat(expected.getValue())
+                    .isBetween(counts.get(2).countMin(), counts.get(2).countMax());
+            assertThat(counts.get(2).countMin() > 0).isEqualTo(expected.getKey().equals("top"));
+        }
+    }
+
+    private SiteCount countExactly(int siteIndex, long count) {
+        TestSite site = cluster.sites.get(siteIndex);
+        return new SiteCount(site.id, count, count, site.getWatermark(), Map.of());
+    }
+}
