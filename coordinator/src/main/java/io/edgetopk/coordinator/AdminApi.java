@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.coordinator.replication.CommitResult;
-import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.Commands;
@@ -44,13 +44,13 @@ final class AdminApi {
     /** Covers a failover, and the time in which a site that does not report becomes unreachable. */
     private static final int ADOPTION_TIMEOUT_SECONDS = 15;
 
-    private final Replica replica;
+    private final RaftReplica replica;
     private final Supplier<AppliedState> appliedState;
     private final Function<String, CompletableFuture<Boolean>> adoption;
 
     /** {@code adoption} completes with true once the named ranking is adopted, or with false once it does not exist. */
     AdminApi(
-            Replica replica,
+            RaftReplica replica,
             Supplier<AppliedState> appliedState,
             Function<String, CompletableFuture<Boolean>> adoption) {
         this.replica = replica;

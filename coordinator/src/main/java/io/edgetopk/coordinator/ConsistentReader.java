@@ -23,17 +23,17 @@ final class ConsistentReader {
 
     private final Supplier<CompletableFuture<Optional<ReadPoint>>> awaitReadPoint;
     private final Supplier<CompletableFuture<Long>> awaitBarrier;
-    private final StateHistory history;
+    private final RecentStates recentStates;
     private final SharedBarrier<AppliedState> sharedRead = new SharedBarrier<>(
             this::confirmState, CompletableFuture.delayedExecutor(ROUND_GAP_MS, TimeUnit.MILLISECONDS, Runnable::run));
 
     ConsistentReader(
             Supplier<CompletableFuture<Optional<ReadPoint>>> awaitReadPoint,
             Supplier<CompletableFuture<Long>> awaitBarrier,
-            StateHistory history) {
+            RecentStates recentStates) {
         this.awaitReadPoint = awaitReadPoint;
         this.awaitBarrier = awaitBarrier;
-        this.history = history;
+        this.recentStates = recentStates;
     }
 
     /** Returns a state at least as new as any that was read, on any replica, before this call. */
@@ -50,11 +50,12 @@ final class ConsistentReader {
     }
 
     private Optional<AppliedState> findValidState(ReadPoint point) {
-        return history.findState(point.logIndex()).filter(state -> state.isValidAt(point.time()));
+        return recentStates.findState(point.logIndex()).filter(state -> state.isValidAt(point.time()));
     }
 
     private AppliedState getState(long logIndex) {
-        return history.findState(logIndex)
+        return recentStates
+                .findState(logIndex)
                 .orElseThrow(
                         () -> new UnavailableException("the state at logIndex=" + logIndex + " is no longer kept"));
     }

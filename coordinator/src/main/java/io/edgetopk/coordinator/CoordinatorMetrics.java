@@ -2,7 +2,7 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.CoordinatorStatus.Statistics;
 import io.edgetopk.client.api.TopK;
-import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Metrics;
@@ -30,7 +30,7 @@ final class CoordinatorMetrics {
         this.appliedState = appliedState;
     }
 
-    static void registerMetrics(Metrics metrics, Supplier<AppliedState> appliedState, Replica replica) {
+    static void registerMetrics(Metrics metrics, Supplier<AppliedState> appliedState, RaftReplica replica) {
         var instance = new CoordinatorMetrics(metrics, appliedState);
         instance.addAnswerMetrics();
         instance.addRankingMetrics();
@@ -191,7 +191,7 @@ final class CoordinatorMetrics {
                 () -> statistics.get().plans());
     }
 
-    private void addReplicaMetrics(Replica replica) {
+    private void addReplicaMetrics(RaftReplica replica) {
         metrics.addGauge(
                 "edgetopk_raft_leader",
                 "1 if this replica leads.",

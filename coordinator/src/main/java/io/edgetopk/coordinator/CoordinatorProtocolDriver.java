@@ -53,7 +53,7 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     }
 
     private final CoordinatorProtocol protocol;
-    private final StateHistory history;
+    private final RecentStates recentStates;
     private final Environment environment;
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, task -> new Thread(task, "protocol"));
@@ -66,8 +66,8 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     private long timerDeadlineMs = Long.MAX_VALUE;
     private long proposalCount;
 
-    CoordinatorProtocolDriver(CoordinatorProtocol protocol, StateHistory history, Environment environment) {
-        this.history = history;
+    CoordinatorProtocolDriver(CoordinatorProtocol protocol, RecentStates recentStates, Environment environment) {
+        this.recentStates = recentStates;
         this.protocol = protocol;
         this.environment = environment;
         thread.setRemoveOnCancelPolicy(true);
@@ -132,7 +132,7 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
 
     @Override
     public int getFeatureLevel() {
-        return history.getLatest().featureLevel();
+        return recentStates.getLatest().featureLevel();
     }
 
     @Override
@@ -277,9 +277,9 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     }
 
     private void publishState(long logIndex, long term, long epochMs) {
-        AppliedState previous = history.getLatest();
+        AppliedState previous = recentStates.getLatest();
         AppliedState current = previous.captureNext(protocol, logIndex, term, epochMs);
-        history.addState(current);
+        recentStates.addState(current);
         environment.handleNewState(previous, current);
     }
 }

@@ -6,7 +6,7 @@ import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
-import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.transport.Addresses;
@@ -49,9 +49,9 @@ public final class CoordinatorServer implements Closeable {
             "edgetopk_raft_commit_seconds", "Time to commit and apply a batch of reports.", COMMIT_SECONDS_BUCKETS);
     private final LinkCounters linkCounters = new LinkCounters();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private final StateHistory history = new StateHistory();
+    private final RecentStates recentStates = new RecentStates();
     private final CoordinatorProtocolDriver driver;
-    private final Replica replica;
+    private final RaftReplica replica;
     private final ConsistentReader reader;
     private final StreamHub streams;
     private final AnswerHistory answerHistory;
@@ -67,9 +67,9 @@ public final class CoordinatorServer implements Closeable {
                 NodeCredentials.load(settings.tlsDirectory(), new NodeIdentity(NodeRole.COORDINATOR, settings.id()));
         advertisedSiteAddress = chooseSiteAddress(settings);
         driver = new CoordinatorProtocolDriver(
-                new CoordinatorProtocol(settings.ranking()), history, new DriverEnvironment());
-        replica = new Replica(createReplicaSettings(settings, credentials), driver, this::createDetails);
-        reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, history);
+                new CoordinatorProtocol(settings.ranking()), recentStates, new DriverEnvironment());
+        replica = new RaftReplica(createReplicaSettings(settings, credentials), driver, this::createDetails);
+        reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, recentStates);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         answerHistory =
                 new AnswerHistory(settings.dataDirectory().resolve("history"), settings.historyRetention(), replica);
@@ -114,7 +114,7 @@ public final class CoordinatorServer implements Closeable {
         var linkServer =
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
         linkServer.listen(settings.siteListenAddress());
-        var status = new StatusReader(replica, history::getLatest);
+        var status = new StatusReader(replica, recentStates::getLatest);
         registerMetrics();
         var router = new Router();
         var rankingRouter = new RankingRouter(router, reader);
@@ -127,7 +127,7 @@ public final class CoordinatorServer implements Closeable {
                         AccessScope.READ,
                         request -> Response.ofJson(200, Json.toBytes(status.getStatus())))
                 .addMonitoringRoutes(metrics, status::getNotReadyReason);
-        new AdminApi(replica, history::getLatest, driver::awaitAdoption).addRoutes(router);
+        new AdminApi(replica, recentStates::getLatest, driver::awaitAdoption).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
         HttpServer.start(httpLoops, settings.http(), router, metrics);
         LOG.info(
@@ -139,7 +139,7 @@ public final class CoordinatorServer implements Closeable {
     }
 
     private void registerMetrics() {
-        CoordinatorMetrics.registerMetrics(metrics, history::getLatest, replica);
+        CoordinatorMetrics.registerMetrics(metrics, recentStates::getLatest, replica);
         linkCounters.registerMetrics(metrics, "edgetopk_wan");
         metrics.addGauge("edgetopk_site_links", "Open links from sites.", driver::getLinkCount);
         metrics.addGauge("edgetopk_streams", "Open streams of answers.", streams::getStreamCount);
@@ -157,7 +157,7 @@ public final class CoordinatorServer implements Closeable {
                 settings.http().address().getPort(),
                 driver.getLinkCount(),
                 wan,
-                history.getLatest().statistics()));
+                recentStates.getLatest().statistics()));
     }
 
     /** Returns the leader's site listener, if another replica leads. */

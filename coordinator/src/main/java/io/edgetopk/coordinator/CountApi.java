@@ -4,7 +4,7 @@ import io.edgetopk.client.api.KeyTotal;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.PeerCalls;
-import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.transport.http.HttpException;
@@ -26,10 +26,10 @@ final class CountApi {
     /** {@code sites} is null if the query exceeded the rate limit. */
     record Reply(@Nullable List<SiteCount> sites) {}
 
-    private final Replica replica;
+    private final RaftReplica replica;
     private final PeerCalls.Call<Query, Reply> countCall;
 
-    CountApi(Replica replica, CoordinatorProtocolDriver driver) {
+    CountApi(RaftReplica replica, CoordinatorProtocolDriver driver) {
         this.replica = replica;
         var throttle = new CountThrottle<Query, Reply>(query -> Futures.limitDuration(
                         driver.queryCounts(query.rankingName(), Key.of(query.key())), TIMEOUT_MS, "the count query")

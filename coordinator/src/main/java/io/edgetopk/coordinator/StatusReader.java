@@ -4,7 +4,7 @@ import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.CoordinatorStatus.Member;
 import io.edgetopk.client.api.CoordinatorStatus.Role;
 import io.edgetopk.coordinator.replication.Leadership;
-import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.RankingDefinition;
@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes this replica and its peers from local knowledge, so it also works while no leader exists. */
 final class StatusReader {
-    private final Replica replica;
+    private final RaftReplica replica;
     private final Supplier<AppliedState> appliedState;
 
-    StatusReader(Replica replica, Supplier<AppliedState> appliedState) {
+    StatusReader(RaftReplica replica, Supplier<AppliedState> appliedState) {
         this.replica = replica;
         this.appliedState = appliedState;
     }

@@ -24,21 +24,21 @@ class ConsistentReaderTest {
     })
     void servesTheStateAtTheReadPointOrElseAtABarrier(
             String name, Long logIndex, long term, long nowMs, long expectedIndex) {
-        var history = new StateHistory();
-        history.addState(createState(2, 0));
-        history.addState(createState(10, AppliedState.UNKNOWN_TIME));
+        var recentStates = new RecentStates();
+        recentStates.addState(createState(2, 0));
+        recentStates.addState(createState(10, AppliedState.UNKNOWN_TIME));
         for (long index : new long[] {20, BARRIER_INDEX, 40}) {
-            history.addState(createState(index, 0));
+            recentStates.addState(createState(index, 0));
         }
         Optional<ReadPoint> point =
                 Optional.ofNullable(logIndex).map(index -> new ReadPoint(index, new LeaderTime(term, nowMs)));
         var reader = new ConsistentReader(
                 () -> CompletableFuture.completedFuture(point),
                 () -> CompletableFuture.completedFuture(BARRIER_INDEX),
-                history);
+                recentStates);
 
         assertThat(reader.readState().join())
-                .isSameAs(history.findState(expectedIndex).orElseThrow());
+                .isSameAs(recentStates.findState(expectedIndex).orElseThrow());
     }
 
     private static AppliedState createState(long logIndex, long epochMs) {

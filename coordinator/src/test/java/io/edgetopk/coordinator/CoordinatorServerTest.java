@@ -11,7 +11,7 @@ import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.KeyTotal;
 import io.edgetopk.client.api.TopK;
-import io.edgetopk.coordinator.history.HistoryFiles;
+import io.edgetopk.coordinator.history.HourFiles;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -96,7 +96,7 @@ class CoordinatorServerTest {
             cluster.stopServer(leader);
             TopK old = Json.MAPPER.readValue(storedAnswer, TopK.class);
             Instant oldTime = old.asOf().minus(Duration.ofHours(2));
-            var files = new HistoryFiles(directory.resolve(follower).resolve("history"), () -> {});
+            var files = new HourFiles(directory.resolve(follower).resolve("history"), () -> {});
             files.addAnswers("default.0", new TreeMap<>(Map.of(oldTime.toEpochMilli(), old)));
             cluster.startServer(leader);
             assertThat(cluster.sendGet(leader, TOPK + "/history?at=" + oldTime).body())

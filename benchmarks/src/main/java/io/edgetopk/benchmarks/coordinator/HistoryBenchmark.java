@@ -2,7 +2,7 @@ package io.edgetopk.benchmarks.coordinator;
 
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
-import io.edgetopk.coordinator.history.HistoryFiles;
+import io.edgetopk.coordinator.history.HourFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ public final class HistoryBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         Path directory = Path.of(arguments[0]);
-        var files = new HistoryFiles(directory, () -> {});
+        var files = new HourFiles(directory, () -> {});
         var benchmark = new HistoryBenchmark();
         benchmark.writeHistory(files, Integer.parseInt(arguments[1]));
         try (Stream<Path> hours = Files.list(directory.resolve(RANKING))) {
@@ -67,7 +67,7 @@ public final class HistoryBenchmark {
         });
     }
 
-    private void writeHistory(HistoryFiles files, int newKeysPerMinute) throws IOException {
+    private void writeHistory(HourFiles files, int newKeysPerMinute) throws IOException {
         var hour = new TreeMap<Long, TopK>();
         long previousMs = START_MS - MINUTE_MS;
         for (int minute = 0; minute < DAY_COUNT * 24 * 60; minute++) {

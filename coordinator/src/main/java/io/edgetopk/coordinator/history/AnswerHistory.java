@@ -4,7 +4,7 @@ import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.replication.FeatureLevels;
 import io.edgetopk.coordinator.replication.PeerCalls;
-import io.edgetopk.coordinator.replication.Replica;
+import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.coordinator.replication.UnavailableException;
 import java.io.IOException;
@@ -61,9 +61,9 @@ public final class AnswerHistory implements AutoCloseable {
         T run() throws IOException;
     }
 
-    private final HistoryFiles files;
+    private final HourFiles files;
     private final long retentionMs;
-    private final Replica replica;
+    private final RaftReplica replica;
     private final PeerCalls.Call<String, Digests> listHours;
     private final PeerCalls.Call<HourRequest, byte[]> fetchHour;
     private final ScheduledExecutorService writeThread = createPool("history-write", 1);
@@ -77,8 +77,8 @@ public final class AnswerHistory implements AutoCloseable {
     private long lastExpiryHour;
     private boolean hasFailed;
 
-    public AnswerHistory(Path directory, Duration retention, Replica replica) {
-        this.files = new HistoryFiles(directory, this::markIncomplete);
+    public AnswerHistory(Path directory, Duration retention, RaftReplica replica) {
+        this.files = new HourFiles(directory, this::markIncomplete);
         this.retentionMs = retention.toMillis();
         this.replica = replica;
         PeerCalls calls = replica.getPeerCalls();
@@ -186,7 +186,7 @@ public final class AnswerHistory implements AutoCloseable {
     }
 
     private void deleteObsoleteFiles(List<String> directories, Set<String> rankings, long oldestMs) throws IOException {
-        long expiryHour = oldestMs / HistoryFiles.HOUR_MS;
+        long expiryHour = oldestMs / HourFiles.HOUR_MS;
         for (String ranking : directories) {
             if (!rankings.contains(ranking)) {
                 files.deleteRanking(ranking);
@@ -210,9 +210,8 @@ public final class AnswerHistory implements AutoCloseable {
                 Map<Long, Integer> localDigests = files.computeDigests(ranking);
                 NavigableMap<Long, Integer> peerDigests =
                         listHours.sendTo(peer.id(), ranking).get().hours();
-                for (var hour : peerDigests
-                        .tailMap(oldestMs - HistoryFiles.HOUR_MS, false)
-                        .entrySet()) {
+                for (var hour :
+                        peerDigests.tailMap(oldestMs - HourFiles.HOUR_MS, false).entrySet()) {
                     if (!hour.getValue().equals(localDigests.get(hour.getKey()))) {
                         files.importHour(
                                 ranking,

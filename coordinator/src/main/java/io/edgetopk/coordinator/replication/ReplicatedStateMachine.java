@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * The deterministic state that a {@link Replica} replicates.
+ * The deterministic state that a {@link RaftReplica} replicates.
  *
  * <p>{@link #applyCommand}, {@link #captureSnapshot} and {@link #restoreSnapshot} are never called concurrently with
  * each other. The other methods may be called on any thread and must not block.

@@ -41,7 +41,7 @@ final class TestGroup implements AutoCloseable {
     private final Path root;
     private final CertificateAuthority authority;
     private final Map<String, String> addresses = new TreeMap<>();
-    private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    private final Map<String, RaftReplica> replicas = new ConcurrentHashMap<>();
     private final Map<String, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
     private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Set<String> appendBlockedIds = ConcurrentHashMap.newKeySet();
@@ -84,7 +84,7 @@ final class TestGroup implements AutoCloseable {
 
     void startReplica(String id) throws IOException {
         var stateMachine = new ListStateMachine();
-        var replica = new Replica(
+        var replica = new RaftReplica(
                 createSettings(id, NodeRole.COORDINATOR),
                 stateMachine,
                 NullNode::getInstance,
@@ -134,7 +134,7 @@ final class TestGroup implements AutoCloseable {
         replicas.remove(id).close();
     }
 
-    Replica getReplica(String id) {
+    RaftReplica getReplica(String id) {
         return replicas.get(id);
     }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ReplicaTest {
+class RaftReplicaTest {
     private TestGroup group;
 
     @BeforeEach
@@ -124,7 +124,7 @@ class ReplicaTest {
     @Test
     void readIndexAppendsNoEntry() throws Exception {
         group.startGroup("a", "b", "c");
-        Replica follower =
+        RaftReplica follower =
                 group.getReplica(group.getOtherPeers(group.awaitLeader()).get(0));
         await().atMost(TestGroup.TIMEOUT).ignoreExceptions().until(() -> {
             LogPosition lastEntry = follower.createReport().lastEntry();

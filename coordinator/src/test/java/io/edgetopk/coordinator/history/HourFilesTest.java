@@ -24,19 +24,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class HistoryFilesTest {
+class HourFilesTest {
     private static final long START_MS = Instant.parse("2027-01-08T10:00:00Z").toEpochMilli();
     private static final long MINUTE_MS = 60_000;
     private static final String RANKING = "r.1";
 
     private final AtomicInteger lostFileCount = new AtomicInteger();
     private Path root;
-    private HistoryFiles files;
+    private HourFiles files;
 
     @BeforeEach
     void createFiles(@TempDir Path directory) {
         root = directory;
-        files = new HistoryFiles(root.resolve("first"), lostFileCount::incrementAndGet);
+        files = new HourFiles(root.resolve("first"), lostFileCount::incrementAndGet);
     }
 
     @Test
@@ -66,7 +66,7 @@ class HistoryFilesTest {
 
     @Test
     void mergeGivesBothReplicasTheUnion() throws IOException {
-        var other = new HistoryFiles(root.resolve("second"), lostFileCount::incrementAndGet);
+        var other = new HourFiles(root.resolve("second"), lostFileCount::incrementAndGet);
         NavigableMap<Long, TopK> answers = storeAnswers(files, 1, 70);
         answers.putAll(storeAnswers(other, 2, 10));
         assertThat(other.computeDigests(RANKING)).isNotEqualTo(files.computeDigests(RANKING));
@@ -84,9 +84,9 @@ class HistoryFilesTest {
     @Test
     void deletesOnlyTheHoursThatHaveEnded() throws IOException {
         storeAnswers(files, 1, 130);
-        files.deleteHoursBefore(RANKING, START_MS + 2 * HistoryFiles.HOUR_MS - 1);
+        files.deleteHoursBefore(RANKING, START_MS + 2 * HourFiles.HOUR_MS - 1);
         assertThat(files.computeDigests(RANKING).keySet())
-                .containsExactly(START_MS + HistoryFiles.HOUR_MS, START_MS + 2 * HistoryFiles.HOUR_MS);
+                .containsExactly(START_MS + HourFiles.HOUR_MS, START_MS + 2 * HourFiles.HOUR_MS);
     }
 
     @Test
@@ -144,7 +144,7 @@ class HistoryFilesTest {
     }
 
     /** Stores an answer a minute, whose keys and sites come and go, with counts up to the limit of a long. */
-    private static NavigableMap<Long, TopK> storeAnswers(HistoryFiles target, long seed, int answerCount)
+    private static NavigableMap<Long, TopK> storeAnswers(HourFiles target, long seed, int answerCount)
             throws IOException {
         var random = new SplittableRandom(seed);
         var answers = new TreeMap<Long, TopK>();

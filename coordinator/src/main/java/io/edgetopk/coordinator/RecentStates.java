@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** The last few applied states by log index. A follower can be ahead of the index that it must serve. Thread-safe. */
-final class StateHistory {
+final class RecentStates {
     private static final int MAX_STATE_COUNT = 16;
 
     private final NavigableMap<Long, AppliedState> states = new TreeMap<>(Map.of(-1L, AppliedState.INITIAL));

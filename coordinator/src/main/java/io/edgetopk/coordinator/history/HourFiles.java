@@ -36,14 +36,14 @@ import org.slf4j.LoggerFactory;
  * The stored answers on disk: a directory for each ranking, with a file for each UTC hour. A file is replaced by an
  * atomic rename, so readers need no lock and a copy made at any time is a valid backup. Thread-safe, and blocking.
  */
-public final class HistoryFiles {
+public final class HourFiles {
     static final long HOUR_MS = Duration.ofHours(1).toMillis();
 
     private static final String SUFFIX = ".answers";
     private static final Pattern FILE_NAME = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d" + Pattern.quote(SUFFIX));
     private static final DateTimeFormatter HOUR_FORMAT =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH", Locale.ROOT).withZone(ZoneOffset.UTC);
-    private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
+    private static final Logger LOG = LoggerFactory.getLogger(HourFiles.class);
 
     private interface Decoder<T> {
         T decode(InputStream file) throws IOException;
@@ -53,7 +53,7 @@ public final class HistoryFiles {
     private final Runnable onFileLost;
 
     /** @param onFileLost runs when a corrupt file has been set aside */
-    public HistoryFiles(Path root, Runnable onFileLost) {
+    public HourFiles(Path root, Runnable onFileLost) {
         this.root = root;
         this.onFileLost = onFileLost;
     }

@@ -20,11 +20,11 @@ import org.slf4j.LoggerFactory;
  *   <li>Recovered: it has applied a barrier that it submitted itself.
  * </ol>
  */
-final class Recovery {
+final class ReplicaRecovery {
     /** A fence can outlive the peer whose term it names, so one that has not led to recovery is derived again. */
     private static final long FENCE_RENEWAL_MS = 5_000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaRecovery.class);
 
     private final RestartGate gate;
     private final long earlierElectionsEndMs;
@@ -32,7 +32,7 @@ final class Recovery {
     private volatile boolean isRecovered;
     private volatile String waitReason = "has not probed its peers yet";
 
-    Recovery(RestartGate gate, ReplicaSettings settings) {
+    ReplicaRecovery(RestartGate gate, ReplicaSettings settings) {
         this.gate = gate;
         this.earlierElectionsEndMs = MonotonicClock.getNowMs() + 2L * settings.getMaxElectionTimeoutMs();
     }

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * One member of a Raft group of 1, 3 or 5. Thread-safe. Every returned future completes in bounded time, and fails
  * with {@link UnavailableException}; a command whose future failed may still be committed.
  */
-public final class Replica implements Closeable {
+public final class RaftReplica implements Closeable {
     /** While a member or the leader is missing, a probe's delay adds to the outage. */
     private static final long RECOVERY_PROBE_INTERVAL_MS = 100;
 
@@ -47,7 +47,7 @@ public final class Replica implements Closeable {
     private static final long COMMIT_TIMEOUT_MS = 5_000;
 
     private static final long MEMBERSHIP_TIMEOUT_MS = RaftNode.STAGING_TIMEOUT_MS + COMMIT_TIMEOUT_MS;
-    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
 
     private final ReplicaSettings settings;
     private final ReplicatedStateMachine stateMachine;
@@ -60,7 +60,7 @@ public final class Replica implements Closeable {
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
     private final ProgressWatchdog watchdog = new ProgressWatchdog();
     private final DiskSpaceMonitor diskSpace;
-    private final Recovery recovery;
+    private final ReplicaRecovery recovery;
     private final RaftNode node;
     private final CandidacyGuard candidacyGuard;
     private final RoleMonitor role;
@@ -78,7 +78,7 @@ public final class Replica implements Closeable {
      *
      * @param details supplies {@link ReplicaReport#details}, on any thread
      */
-    public Replica(ReplicaSettings settings, ReplicatedStateMachine stateMachine, Supplier<JsonNode> details)
+    public RaftReplica(ReplicaSettings settings, ReplicatedStateMachine stateMachine, Supplier<JsonNode> details)
             throws IOException {
         this(
                 settings,
@@ -89,7 +89,7 @@ public final class Replica implements Closeable {
     }
 
     /** @param interceptors see each request from a peer before the restart gate does */
-    Replica(
+    RaftReplica(
             ReplicaSettings settings,
             ReplicatedStateMachine stateMachine,
             Supplier<JsonNode> details,
@@ -103,7 +103,7 @@ public final class Replica implements Closeable {
         peerCalls = new PeerCalls(settings.id(), client, this::collectAddresses);
         directory = DataDirectory.open(settings.dataDirectory(), settings.id());
         diskSpace = new DiskSpaceMonitor(settings.dataDirectory(), measureFreeBytes);
-        recovery = new Recovery(gate, settings);
+        recovery = new ReplicaRecovery(gate, settings);
         node = new RaftNode(
                 settings,
                 directory.getRaftDirectory(),
