@@ -2,11 +2,8 @@
 
 /** @import {Answer} from "./types.js" */
 
-import { getElement, setText, updateChildren } from "./dom.js";
-import { escapeKey, formatCount, formatSiteList, formatTime } from "./format.js";
-import { getUrgency } from "./sites.js";
-
-const PREVIEW_KEY_COUNT = 3;
+import { getElement, setText } from "./dom.js";
+import { formatCount, formatSiteList, formatTime } from "./format.js";
 
 const BLOCKED_CAUSES = {
   unreachable_sites: "The proof needs counts from sites that do not report",
@@ -14,57 +11,67 @@ const BLOCKED_CAUSES = {
   state_limit: "The proof needs more entries than --max-tracked-entries allows",
 };
 
-/**
- * @param {Answer | null} answer
- * @param {Answer | null} reachableAnswer null unless some site is excluded from it
- * @param {string | null} disconnection null while connected, otherwise the server's explanation or ""
- */
-export function renderBanner(answer, reachableAnswer, disconnection) {
-  const status = disconnection === null ? (answer?.status ?? "connecting") : "disconnected";
+/** @typedef {{status: string, title?: string, text?: string}} Banner it is hidden without a title */
+
+/** @param {Banner} banner */
+export function renderBanner({ status, title = "", text = "" }) {
   document.body.dataset.status = status;
   document.title = status === "live" ? "edgetopk" : `${status.toUpperCase()} · edgetopk`;
   setText(getElement("status"), status);
-
-  const message =
-    disconnection === null ? answer && describeAnswer(answer) : describeDisconnection(answer, disconnection);
-  getElement("banner").hidden = message === null;
-  setText(getElement("banner-title"), message?.title ?? "");
-  setText(getElement("banner-text"), message?.text ?? "");
-
-  getElement("banner-reachable").hidden = reachableAnswer === null || disconnection !== null;
-  const preview = reachableAnswer?.ranking.slice(0, PREVIEW_KEY_COUNT) ?? [];
-  updateChildren(getElement("banner-ranking"), "li", preview, (item, entry) =>
-    updateChildren(item, "span", [escapeKey(entry.key)], setText),
-  );
+  getElement("banner").hidden = title === "";
+  setText(getElement("banner-title"), title);
+  setText(getElement("banner-text"), text);
 }
 
 /**
  * @param {Answer | null} answer
- * @param {string} cause
+ * @param {string} cause the server's explanation, or ""
+ * @returns {Banner}
  */
-function describeDisconnection(answer, cause) {
+export function describeDisconnection(answer, cause) {
   const shown = answer === null ? "" : `This page shows the answer of ${formatTime(answer.as_of)}. `;
   return {
+    status: "disconnected",
     title: "Disconnected: no coordinator has a current answer",
     text: `${shown}${cause === "" ? "No replica can be reached" : `A replica reports: ${cause}`}. Retrying.`,
   };
 }
 
-/** @param {Answer} answer */
-function describeAnswer(answer) {
-  if (answer.status === "blocked") {
-    const sites = answer.blocked_by.length === 0 ? "" : `: ${formatSiteList(answer.blocked_by)}`;
+/**
+ * @param {Answer} answer
+ * @returns {Banner}
+ */
+export function describeStoredAnswer(answer) {
+  return {
+    status: "history",
+    title: `History: the ranking of ${formatTime(answer.as_of)}`,
+    text: answer.status === "live" ? "" : `It was ${answer.status} when it was stored.`,
+  };
+}
+
+/**
+ * @param {Answer} answer
+ * @returns {Banner}
+ */
+export function describeAnswer({ status, sites, as_of: asOf, blocked_by: blockedBy, blocked_reason: reason }) {
+  if (status === "blocked") {
+    const cause = BLOCKED_CAUSES[reason ?? "resolving"] ?? reason;
     return {
-      title: `Blocked: the ranking has not advanced since ${formatTime(answer.as_of)}`,
-      text: `${BLOCKED_CAUSES[answer.blocked_reason ?? "resolving"]}${sites}. The last proven ranking is shown.`,
+      status,
+      title: `Blocked: the complete ranking has not advanced since ${formatTime(asOf)}`,
+      text: `${cause}${blockedBy.length === 0 ? "" : `: ${formatSiteList(blockedBy)}`}.`,
     };
   }
-  if (answer.status === "degraded") {
-    const ids = answer.sites.filter((site) => getUrgency(site) > 0).map((site) => site.id);
+  if (status === "degraded") {
+    const ids = sites.filter((site) => site.stale && site.state !== "retired").map((site) => site.id);
+    const progress = sites.some((site) => !site.stale)
+      ? "The ranking advances with the other sites"
+      : `The ranking has not advanced since ${formatTime(asOf)}`;
     return {
+      status,
       title: `Degraded: ${formatCount(ids.length)} ${ids.length === 1 ? "site is" : "sites are"} stale`,
-      text: `The ranking is exact up to each site's watermark, and may lack recent events of ${formatSiteList(ids)}.`,
+      text: `${progress}. It may lack recent events of ${formatSiteList(ids)}.`,
     };
   }
-  return null;
+  return { status };
 }

@@ -1,6 +1,6 @@
 /** @file Reads from the coordinators, with failover. It uses fetch, because EventSource cannot send a token. */
 
-/** @import {Answer, CoordinatorStatus} from "./types.js" */
+/** @import {Answer, CoordinatorStatus, Replica} from "./types.js" */
 
 /** A healthy stream has a comment every second. */
 const SILENCE_TIMEOUT_MS = 3000;
@@ -8,7 +8,7 @@ const RECONNECT_DELAY_MS = 250;
 const TOKEN_STORAGE_KEY = "edgetopk.token";
 
 /** An HTTP response whose status is not 2xx. */
-class ApiError extends Error {
+export class ApiError extends Error {
   /**
    * @param {number} status
    * @param {string} message
@@ -21,77 +21,85 @@ class ApiError extends Error {
 
 /**
  * @typedef {object} StreamListener
- * @property {(answer: Answer) => void} handleAnswer is called with increasing versions
- * @property {(cause: string | null) => void} handleConnection takes null once a replica has proved that it is current
- * @property {(wasRefused: boolean) => Promise<string>} requestToken
+ * @property {(answer: Answer) => void} handleAnswer throws to move to another replica
+ * @property {(error: unknown) => void} handleFailure
  */
 
 export class Connection {
-  /** The page's own server comes first, and stays the only one behind a proxy or a tunnel. */
+  /** @type {Map<string, string>} base URLs by replica ID, kept while a replica is down. Empty behind a proxy. */
+  replicaUrls = new Map();
   #ownUrl = new URL(".", location.href).href;
-  /** @type {Map<string, string>} base URLs by replica ID, kept while a replica is down */
-  #replicaUrls = new Map();
   #currentUrl = this.#ownUrl;
   #token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  #version = -1;
-  #reachableVersion = -1;
+  #requestToken;
+
+  /** @param {(wasRefused: boolean) => Promise<string>} requestToken */
+  constructor(requestToken) {
+    this.#requestToken = requestToken;
+  }
 
   /**
-   * Streams answers for the life of the page.
+   * Streams answers until signal aborts. It also selects the replica and obtains the token for all other requests.
+   * @param {string} path
    * @param {StreamListener} listener
+   * @param {AbortSignal} signal
    */
-  async streamAnswers(listener) {
-    for (;;) {
+  async streamAnswers(path, listener, signal) {
+    while (!signal.aborted) {
       try {
-        await this.#readStream(listener);
+        await this.#readStream(path, listener, signal);
       } catch (error) {
+        if (signal.aborted) return;
         if (error instanceof ApiError && [401, 403].includes(error.status)) {
-          this.#token = await listener.requestToken(this.#token !== null);
+          this.#token = await this.#requestToken(this.#token !== null);
           sessionStorage.setItem(TOKEN_STORAGE_KEY, this.#token);
           continue;
         }
-        listener.handleConnection(error instanceof ApiError ? error.message : "");
+        listener.handleFailure(error);
       }
-      const urls = [...new Set([this.#ownUrl, ...this.#replicaUrls.values()])];
+      const urls = [...new Set([this.#ownUrl, ...this.replicaUrls.values()])];
       this.#currentUrl = urls[(urls.indexOf(this.#currentUrl) + 1) % urls.length];
       await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS * (1 + Math.random())));
     }
   }
 
   /**
-   * Also learns the URLs of the other replicas.
+   * Also learns the URLs of the other replicas, if the page was opened at one of them.
    * @returns {Promise<CoordinatorStatus>}
    */
   async fetchStatus() {
     /** @type {CoordinatorStatus} */
-    const status = await this.#fetchJson("v1/status");
+    const status = await this.fetchJson("v1/status");
     const urls = new Map();
-    for (const { id, address, http_port: port } of status.replicas) {
-      const url = port ? `${location.protocol}//${address.replace(/\d+$/, String(port))}/` : this.#replicaUrls.get(id);
-      if (url !== undefined) urls.set(id, url);
+    for (const replica of status.replicas) {
+      const url = createReplicaUrl(replica) ?? this.replicaUrls.get(replica.id);
+      if (url !== undefined) urls.set(replica.id, url);
     }
-    this.#replicaUrls = urls;
+    const isDirect = [...urls.values()].some((url) => normalizeUrl(url) === normalizeUrl(this.#ownUrl));
+    if (isDirect || this.replicaUrls.size > 0) this.replicaUrls = urls;
     return status;
   }
 
-  /** @returns {Promise<Answer | null>} null unless the version is newer than the last one */
-  async fetchReachableAnswer() {
-    /** @type {Answer} */
-    const answer = await this.#fetchJson("v1/topk/reachable");
-    if (answer.version <= this.#reachableVersion) return null;
-    this.#reachableVersion = answer.version;
-    return answer;
+  /**
+   * @param {string} path
+   * @param {Record<string, string>} [parameters]
+   */
+  async fetchJson(path, parameters) {
+    const query = parameters ? `?${new URLSearchParams(parameters)}` : "";
+    return parseJson(await (await this.#request(path + query, AbortSignal.timeout(SILENCE_TIMEOUT_MS))).text());
   }
 
   /**
    * Sends no Last-Event-ID: the first event then proves that the replica is current.
+   * @param {string} path
    * @param {StreamListener} listener
+   * @param {AbortSignal} signal
    */
-  async #readStream(listener) {
+  async #readStream(path, listener, signal) {
     const controller = new AbortController();
     let timer = setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS);
     try {
-      const response = await this.#request("v1/topk/stream", controller.signal);
+      const response = await this.#request(path, AbortSignal.any([controller.signal, signal]));
       const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
       let partialLine = "";
       for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
@@ -101,7 +109,7 @@ export class Connection {
         lines[0] = partialLine + lines[0];
         partialLine = lines.pop() ?? "";
         for (const line of lines.filter((text) => text.startsWith("data:"))) {
-          this.#acceptAnswer(JSON.parse(line.slice("data:".length)), listener);
+          listener.handleAnswer(parseJson(line.slice("data:".length)));
         }
       }
       throw new Error("the stream ended");
@@ -109,24 +117,6 @@ export class Connection {
       clearTimeout(timer);
       controller.abort();
     }
-  }
-
-  /**
-   * @param {Answer} answer
-   * @param {StreamListener} listener
-   */
-  #acceptAnswer(answer, listener) {
-    if (answer.version < this.#version) throw new Error(`version=${answer.version} is older than ${this.#version}`);
-    listener.handleConnection(null);
-    if (answer.version > this.#version) {
-      this.#version = answer.version;
-      listener.handleAnswer(answer);
-    }
-  }
-
-  /** @param {string} path */
-  async #fetchJson(path) {
-    return (await this.#request(path, AbortSignal.timeout(SILENCE_TIMEOUT_MS))).json();
   }
 
   /**
@@ -143,4 +133,32 @@ export class Connection {
     }
     return response;
   }
+}
+
+/**
+ * Returns the server's explanation of a failed request, or "" if there was no response.
+ * @param {unknown} error
+ */
+export function getFailureCause(error) {
+  return error instanceof ApiError ? error.message : "";
+}
+
+/**
+ * Counts can pass 2^53, so they become BigInts from their source text.
+ * @param {string} text
+ */
+function parseJson(text) {
+  return JSON.parse(text, (name, value, /** @type {{source?: string}} */ { source } = {}) =>
+    name.startsWith("count_") && typeof value === "number" ? BigInt(source ?? value) : value,
+  );
+}
+
+/** @param {Replica} replica */
+function createReplicaUrl({ address, http_port: port }) {
+  return port ? new URL(`${location.protocol}//${address.replace(/\d+$/, String(port))}/`).href : undefined;
+}
+
+/** @param {string} url */
+function normalizeUrl(url) {
+  return url.replace("//localhost", "//127.0.0.1");
 }

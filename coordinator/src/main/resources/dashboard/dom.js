@@ -1,6 +1,6 @@
 /** @file DOM helpers. Data reaches the page only through textContent and attributes, never as HTML. */
 
-/** @typedef {{text: string, className?: string, title?: string}} Cell */
+/** @typedef {{text: string, className?: string, title?: string, href?: string}} Cell a link if it has href */
 
 /**
  * @param {string} id
@@ -9,6 +9,17 @@
 export function getElement(id) {
   const element = document.getElementById(id);
   if (element === null) throw new Error(`the page has no element with id=${id}`);
+  return element;
+}
+
+/**
+ * @param {HTMLElement} parent
+ * @param {string} selector
+ * @returns {HTMLElement}
+ */
+export function getChild(parent, selector) {
+  const element = parent.querySelector(selector);
+  if (!(element instanceof HTMLElement)) throw new Error(`id=${parent.id} has no element with selector=${selector}`);
   return element;
 }
 
@@ -25,8 +36,15 @@ export function setText(element, text) {
  * @param {HTMLElement} element
  * @param {Cell} cell
  */
-export function updateCell(element, { text, className = "", title = "" }) {
-  setText(element, text);
+export function updateCell(element, { text, className = "", title = "", href }) {
+  if (element.childElementCount !== (href === undefined ? 0 : 1)) element.replaceChildren();
+  if (href === undefined) {
+    setText(element, text);
+  } else {
+    const link = element.firstElementChild ?? element.appendChild(document.createElement("a"));
+    setText(link, text);
+    if (link.getAttribute("href") !== href) link.setAttribute("href", href);
+  }
   if (element.className !== className) element.className = className;
   if (element.title !== title) element.title = title;
 }
@@ -48,9 +66,20 @@ export function updateChildren(parent, tagName, items, updateChild) {
 }
 
 /**
- * @param {HTMLElement} row
- * @param {Cell[]} cells
+ * Gives body one row for each item. The keyboard focus follows its link to another row.
+ * @template T
+ * @param {HTMLElement} body
+ * @param {readonly T[]} items
+ * @param {(item: T) => Cell[]} createCells
+ * @param {(item: T) => number} [getShare] the length of the row's bar, from 0 to 1
  */
-export function updateRow(row, cells) {
-  updateChildren(row, "td", cells, updateCell);
+export function updateRows(body, items, createCells, getShare) {
+  const focusedText = body.querySelector("a:focus")?.textContent;
+  updateChildren(body, "tr", items, (row, item) => {
+    updateChildren(row, "td", createCells(item), updateCell);
+    if (getShare) row.style.setProperty("--share", `${(100 * getShare(item)).toFixed(1)}%`);
+  });
+  if (focusedText !== undefined) {
+    [...body.querySelectorAll("a")].find((link) => link.textContent === focusedText)?.focus({ preventScroll: true });
+  }
 }

@@ -1,15 +1,20 @@
 /** @file Text forms of numbers and keys. */
 
-/** @import {Answer, RateBounds} from "./types.js" */
+/** @import {Answer, Bounds, RateBounds} from "./types.js" */
 
 const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
-const SI_PREFIXES = ["", "k", "M", "G", "T", "P"];
+const SI_PREFIXES = ["", "k", "M", "G", "T", "P", "E"];
 const MAX_LISTED_SITES = 8;
 
-/** @param {number} count */
+/** @param {number | bigint} count */
 export function formatCount(count) {
   return COUNT_FORMAT.format(count);
+}
+
+/** @param {Bounds} bounds */
+export function formatBounds({ count_min: min, count_max: max }) {
+  return min === max ? formatCount(min) : `${formatCount(min)} to ${formatCount(max)}`;
 }
 
 /**
@@ -27,12 +32,13 @@ export function formatCompact(value, unit) {
 /**
  * Returns "69 ±5", or only the upper bound if the error is over half of the value.
  * @param {RateBounds | undefined} rate
+ * @param {string} [suffix]
  */
-export function formatRate(rate) {
+export function formatRate(rate, suffix = "") {
   if (rate === undefined) return "–";
   const error = (rate.max - rate.min) / 2;
-  if (error > rate.min) return `<${formatCompact(rate.max)}`;
-  return formatCompact(rate.min + error) + (error === 0 ? "" : ` ±${formatCompact(error)}`);
+  if (error > rate.min) return `<${formatCompact(rate.max)}${suffix}`;
+  return formatCompact(rate.min + error) + (error === 0 ? "" : ` ±${formatCompact(error)}`) + suffix;
 }
 
 /** @param {number} durationMs negative if unknown */
@@ -44,9 +50,15 @@ export function formatDuration(durationMs) {
   return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${formatCount(seconds / 3600)} h`;
 }
 
-/** @param {number | string} time milliseconds since the epoch, or RFC 3339 */
+/**
+ * Returns the local time, with the date unless that is today.
+ * @param {number | string} time milliseconds since the epoch, or RFC 3339
+ */
 export function formatTime(time) {
-  return new Date(time).toLocaleTimeString("en-GB");
+  const date = new Date(time);
+  const isToday = date.toDateString() === new Date().toDateString();
+  const day = isToday ? "" : `${date.toLocaleDateString("en-GB", { day: "numeric", month: "short" })} `;
+  return day + date.toLocaleTimeString("en-GB");
 }
 
 /** @param {string[]} ids */

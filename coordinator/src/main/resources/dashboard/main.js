@@ -1,32 +1,48 @@
 /** @file Holds the page's state, and connects the data sources to the views. */
 
-/** @import {Replica} from "./types.js" */
+/** @import {Banner} from "./banner.js" */
+/** @import {TableContent} from "./ranking.js" */
+/** @import {RankingSummary, Replica} from "./types.js" */
 
-import { renderBanner } from "./banner.js";
-import { Connection } from "./connection.js";
+import { describeAnswer, describeDisconnection, describeStoredAnswer, renderBanner } from "./banner.js";
+import { renderChanges } from "./changes.js";
+import { Connection, getFailureCause } from "./connection.js";
 import { getElement, setText, updateCell, updateChildren } from "./dom.js";
-import { formatCompact, formatCount, formatRate, formatTime } from "./format.js";
+import { RankingFeed } from "./feed.js";
+import { formatCompact, formatCount, formatRate, formatSiteList, formatTime } from "./format.js";
+import { KeyPanel } from "./key-panel.js";
+import { RankingTable } from "./ranking.js";
+import { describeSites, renderSites } from "./sites.js";
+import { isTokenRequested, requestToken } from "./token.js";
+import { addToolbarListeners, renderToolbar } from "./toolbar.js";
 import { RankingTrend } from "./trend.js";
-import { RankingTable, renderChanges } from "./ranking.js";
-import { getSiteState, renderSites, updateLags } from "./sites.js";
+import { getView } from "./view.js";
 import { WanHistory, estimateForwardingRate, renderWanChart } from "./wan.js";
 
 const POLL_INTERVAL_MS = 1000;
-/** A failover that ends within the freshness promise shows no banner. */
-const DISCONNECTION_DELAY_MS = 2000;
 
-const scopeSelect = /** @type {HTMLSelectElement} */ (getElement("ranking-scope"));
 const siteSearch = /** @type {HTMLInputElement} */ (getElement("site-search"));
-const connection = new Connection();
-const rankingTable = new RankingTable(requestRender);
-const allSites = new RankingTrend();
+const connection = new Connection(requestToken);
+const keyPanel = new KeyPanel(connection);
+const tables = {
+  prefix: new RankingTable("prefix", requestRender),
+  reachable: new RankingTable("reachable", requestRender),
+  complete: new RankingTable("ranking", requestRender),
+};
 const wan = new WanHistory();
-let reachableSites = new RankingTrend();
+/** @type {RankingSummary[]} */
+let rankings = [];
 /** @type {Replica[]} */
 let replicas = [];
-/** @type {{sinceMs: number, cause: string} | null} */
-let disconnection = null;
+let feed = new RankingFeed(connection, getRankingName(), requestRender);
+/** The answer at the view's time. */
+let stored = { url: "", trend: new RankingTrend(), failure: "" };
 let isRenderRequested = false;
+
+function getRankingName() {
+  const names = rankings.map(({ name }) => name);
+  return getView().ranking || (names.length === 0 || names.includes("default") ? "default" : names[0]);
+}
 
 function requestRender() {
   if (isRenderRequested) return;
@@ -34,43 +50,139 @@ function requestRender() {
   // Unlike an animation frame, a timer also runs in a hidden tab, whose title shows the status.
   setTimeout(() => {
     isRenderRequested = false;
+    updateSources();
     render();
   });
 }
 
-function render() {
-  const answer = allSites.answer;
-  const reachable = reachableSites.answer;
-  const hasReachableRanking = reachable !== null && reachable.excluded_sites.length > 0 && reachable.ranking.length > 0;
-  const cause =
-    disconnection && Date.now() - disconnection.sinceMs >= DISCONNECTION_DELAY_MS ? disconnection.cause : null;
-  renderBanner(answer, hasReachableRanking ? reachable : null, cause);
-  if (document.hidden) return;
-
-  scopeSelect.hidden = !hasReachableRanking;
-  if (!hasReachableRanking) scopeSelect.value = "all";
-  rankingTable.render(scopeSelect.value === "reachable" ? reachableSites : allSites);
-  renderChanges(allSites.changes);
-  renderWanChart(wan.points);
-  const replicaCells = replicas.map(({ id, role }) => ({ text: `${id} ${role}`, className: role }));
-  updateChildren(getElement("replicas"), "li", replicaCells, updateCell);
-  if (answer !== null) {
-    setText(getElement("version"), `version ${answer.version} as of ${formatTime(answer.as_of)}`);
-    renderSites(updateLags(answer, Date.now()), siteSearch.value);
-    renderTotals(answer.sites.map(getSiteState).filter((state) => state !== "retired"));
+/** Opens what the view names. Other requests wait for the stream's first answer, which proves the token. */
+function updateSources() {
+  const { at, key } = getView();
+  if (feed.name !== getRankingName()) {
+    feed.close();
+    feed = new RankingFeed(connection, getRankingName(), requestRender);
+  }
+  if (feed.complete.answer === null) return;
+  keyPanel.show(feed.path, key, at);
+  const url = `${feed.path}/history?${new URLSearchParams({ at })}`;
+  if (at !== "" && stored.url !== url) {
+    const next = (stored = { url, trend: new RankingTrend(), failure: "" });
+    connection
+      .fetchJson(url)
+      .then((answer) => next.trend.addAnswer(answer))
+      .catch((error) => (next.failure = getFailureCause(error) || "No response"))
+      .finally(requestRender);
   }
 }
 
-/** @param {string[]} siteStates of the sites that are not retired */
-function renderTotals(siteStates) {
-  const { actual, forwarding } = wan.points.at(-1) ?? {};
-  const currentCount = siteStates.filter((state) => state === "current").length;
+function render() {
+  const view = getView();
+  const isLive = view.at === "";
+  renderBanner(createBanner(isLive));
+  if (document.hidden) return;
+
+  const trend = isLive ? feed.complete : stored.trend;
+  const hasRates = isLive && feed.getDisconnectionCause() === null;
+  renderToolbar(view, feed.name, rankings);
+  renderTables(trend, hasRates, view.search);
+  renderChanges(feed.complete);
+  renderWanChart(wan.points);
+  updateChildren(getElement("replicas"), "li", replicas, (item, { id, role }) => {
+    const url = connection.replicaUrls.get(id);
+    updateCell(item, { text: `${id} ${role}`, className: role, href: url && url + location.hash });
+  });
+  const sites = trend.answer === null ? [] : describeSites(trend.answer, isLive ? Date.now() : 0);
+  setText(
+    getElement("version"),
+    trend.answer ? `version ${trend.answer.version} as of ${formatTime(trend.answer.as_of)}` : "",
+  );
+  renderSites(sites, siteSearch.value);
+  renderTotals(
+    trend,
+    hasRates,
+    sites.map(({ state }) => state).filter((state) => state !== "retired"),
+  );
+}
+
+/**
+ * @param {boolean} isLive
+ * @returns {Banner}
+ */
+function createBanner(isLive) {
+  const answer = feed.complete.answer;
+  const cause = feed.getDisconnectionCause();
+  if (feed.isUnknown) {
+    return { status: "unknown", title: `There is no ranking named ${feed.name}`, text: "Choose another one below." };
+  }
+  if (cause !== null) return describeDisconnection(answer, cause);
+  if (isLive) return answer === null ? { status: "connecting" } : describeAnswer(answer);
+  if (stored.trend.answer !== null) return describeStoredAnswer(stored.trend.answer);
+  return { status: "history", title: `History: ${stored.failure || "loading"}` };
+}
+
+/**
+ * While the complete ranking is blocked, the partial ones that still advance come first.
+ * @param {RankingTrend} trend of the complete ranking
+ * @param {boolean} isCurrent
+ * @param {string} search
+ */
+function renderTables(trend, isCurrent, search) {
+  const window = rankings.find(({ name }) => name === feed.name)?.definition.window ?? "all";
+  // In a sliding window, counts also fall, so their differences are no rates.
+  const common = { hasRates: isCurrent && ["all", "hour", "day"].includes(window) };
+  const fileName = feed.name === "default" ? "topk" : feed.name;
+  const isBlocked = trend.answer?.status === "blocked";
+  const provedCount = isCurrent && isBlocked ? (feed.prefix.answer?.ranking.length ?? 0) : 0;
+  const reachable = isCurrent && trend.answer?.status !== "live" ? feed.reachable.answer : null;
+  /** @type {Record<keyof tables, TableContent | null>} */
+  const contents = {
+    prefix:
+      provedCount === 0
+        ? null
+        : {
+            ...common,
+            trend: feed.prefix,
+            title: `Proved now: top ${formatCount(provedCount)}`,
+            note: "These ranks are exact and current over all sites. The next one cannot be proved yet.",
+            fileName: `${fileName}-prefix`,
+          },
+    reachable:
+      reachable === null || reachable.excluded_sites.length === 0 || reachable.ranking.length === 0
+        ? null
+        : {
+            ...common,
+            trend: feed.reachable,
+            title: "Reachable sites only",
+            note: `Every event of ${formatSiteList(reachable.excluded_sites)} is excluded.`,
+            fileName: `${fileName}-reachable`,
+          },
+    complete: trend.answer && {
+      ...common,
+      trend,
+      title: `Top ${formatCount(trend.answer.k)}`,
+      note: isBlocked ? `This is the last complete ranking, of ${formatTime(trend.answer.as_of)}.` : "",
+      fileName,
+    },
+  };
+  for (const part of /** @type {const} */ (["prefix", "reachable", "complete"])) {
+    tables[part].render(contents[part], search);
+  }
+}
+
+/**
+ * @param {RankingTrend} trend
+ * @param {boolean} hasRates
+ * @param {string[]} siteStates of the sites that are not retired
+ */
+function renderTotals(trend, hasRates, siteStates) {
+  const { actual, forwarding } = (hasRates && wan.points.at(-1)) || {};
+  const reportingCount = siteStates.filter((state) => state === "current" || state === "reporting").length;
   const texts = {
-    "total-events": formatCount(allSites.getEventCount()),
-    "total-rate": formatRate(disconnection ? undefined : allSites.findEventRate()),
-    "total-sites": `${formatCount(currentCount)} of ${formatCount(siteStates.length)}`,
+    "total-events": trend.answer ? formatCount(trend.getEventCount()) : "–",
+    "total-rate": formatRate(hasRates ? trend.findEventRate() : undefined),
+    "total-sites": trend.answer ? `${formatCount(reportingCount)} of ${formatCount(siteStates.length)}` : "–",
     "total-wan": formatCompact(actual && actual / Math.max(1, siteStates.length), "B/s"),
-    "total-saving": actual && forwarding ? formatRatio(forwarding / actual) : "–",
+    "total-saving": actual && forwarding && trend.findEventRate() ? formatRatio(forwarding / actual) : "–",
     "wan-actual": formatCompact(actual, "B/s"),
     "wan-forwarding": formatCompact(forwarding, "B/s"),
   };
@@ -83,73 +195,27 @@ function formatRatio(ratio) {
   return `${factor}× ${ratio >= 1 ? "less" : "more"}`;
 }
 
-/** @param {string | null} cause */
-function handleConnection(cause) {
-  disconnection =
-    cause === null
-      ? null
-      : { sinceMs: disconnection?.sinceMs ?? Date.now(), cause: cause || (disconnection?.cause ?? "") };
-  requestRender();
-}
-
-/**
- * @param {boolean} wasRefused
- * @returns {Promise<string>}
- */
-function requestToken(wasRefused) {
-  const dialog = /** @type {HTMLDialogElement} */ (getElement("token-dialog"));
-  const input = /** @type {HTMLInputElement} */ (getElement("token"));
-  const message = wasRefused ? "The token was refused." : "This cluster needs a token.";
-  setText(getElement("token-message"), `${message} Paste its read token, which is kept for this tab only.`);
-  input.value = "";
-  dialog.showModal();
-  return new Promise((resolve) => {
-    dialog.onclose = () => (input.checkValidity() ? resolve(input.value.trim()) : dialog.showModal());
-  });
-}
-
 /**
  * Repeats task for the life of the page. The stream reports a lost connection, so a failure is only logged.
  * @param {() => Promise<void>} task
  */
 async function pollForever(task) {
   for (;;) {
-    await task().catch((error) => console.debug(error));
+    if (!isTokenRequested()) await task().catch((error) => console.debug(error));
     requestRender();
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
 
-async function pollStatus() {
-  if (getElement("token-dialog").hasAttribute("open")) return;
-  replicas = (await connection.fetchStatus()).replicas;
-  wan.addSample(replicas, estimateForwardingRate(allSites));
-}
-
-async function pollReachableAnswer() {
-  if (allSites.answer === null || allSites.answer.status === "live") {
-    reachableSites = new RankingTrend();
-    return;
-  }
-  const answer = await connection.fetchReachableAnswer();
-  if (answer === null) return;
-  // Counts over different sites cannot be compared.
-  if (String(answer.excluded_sites) !== String(reachableSites.answer?.excluded_sites))
-    reachableSites = new RankingTrend();
-  reachableSites.addAnswer(answer);
-}
-
-scopeSelect.addEventListener("change", requestRender);
+addToolbarListeners();
 siteSearch.addEventListener("input", requestRender);
 document.addEventListener("visibilitychange", requestRender);
-getElement("show-reachable").addEventListener("click", () => {
-  scopeSelect.value = "reachable";
-  requestRender();
+addEventListener("hashchange", requestRender);
+pollForever(async () => {
+  replicas = (await connection.fetchStatus()).replicas;
+  wan.addSample(replicas, estimateForwardingRate(feed.complete));
 });
-connection.streamAnswers({
-  handleAnswer: (answer) => allSites.addAnswer(answer),
-  handleConnection,
-  requestToken,
+pollForever(async () => {
+  rankings = (await connection.fetchJson("v1/rankings")).rankings;
 });
-pollForever(pollStatus);
-pollForever(pollReachableAnswer);
+pollForever(() => feed.pollPartialAnswers());

@@ -1,84 +1,98 @@
-/** @file The ranking table with its search and export, and the list of entries and exits. */
+/** @file One ranking's table, with its export. */
 
 /** @import {Cell} from "./dom.js" */
-/** @import {Change, RankingTrend} from "./trend.js" */
+/** @import {RankingTrend} from "./trend.js" */
 /** @import {Answer, Entry} from "./types.js" */
 
-import { getElement, setText, updateChildren, updateRow } from "./dom.js";
-import { escapeKey, formatCompact, formatCount, formatCsv, formatRate, formatSiteList, formatTime } from "./format.js";
+import { getChild, getElement, setText, updateRows } from "./dom.js";
+import { escapeKey, formatCompact, formatCount, formatCsv, formatRate } from "./format.js";
+import { createViewUrl } from "./view.js";
 
 const PAGE_ROW_COUNT = 200;
 
-export class RankingTable {
-  #search = /** @type {HTMLInputElement} */ (getElement("key-search"));
-  #rowLimit = PAGE_ROW_COUNT;
-  /** @type {Answer | null} the shown answer, with only the keys that match the search */
-  #matches = null;
+/**
+ * @typedef {object} TableContent
+ * @property {string} title
+ * @property {string} [note]
+ * @property {string} fileName of the export, without the version
+ * @property {RankingTrend} trend
+ * @property {boolean} hasRates
+ */
 
-  /** @param {() => void} requestRender */
-  constructor(requestRender) {
-    this.#search.addEventListener("input", requestRender);
-    getElement("export").addEventListener("click", () => this.#exportCsv());
-    getElement("show-more").addEventListener("click", () => {
+export class RankingTable {
+  #card;
+  #rowLimit = PAGE_ROW_COUNT;
+  /** @type {{answer: Answer, fileName: string} | null} the shown answer, with only the keys that match the search */
+  #export = null;
+
+  /**
+   * @param {string} id of the element to fill
+   * @param {() => void} requestRender
+   */
+  constructor(id, requestRender) {
+    this.#card = getElement(id);
+    this.#card.append(/** @type {HTMLTemplateElement} */ (getElement("ranking-template")).content.cloneNode(true));
+    getChild(this.#card, ".export").addEventListener("click", () => this.#exportCsv());
+    getChild(this.#card, ".show-more").addEventListener("click", () => {
       this.#rowLimit += PAGE_ROW_COUNT;
       requestRender();
     });
-    document.addEventListener("keydown", (event) => {
-      if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {
-        event.preventDefault();
-        this.#search.focus();
-      }
-    });
   }
 
-  /** @param {RankingTrend} trend */
-  render(trend) {
-    const answer = trend.answer;
-    if (answer === null) return;
-    const query = this.#search.value.toLowerCase();
-    const entries = answer.ranking.filter((entry) => escapeKey(entry.key).toLowerCase().includes(query));
-    this.#matches = { ...answer, ranking: entries };
-    const countLength = formatCount(answer.ranking[0]?.count_max ?? 0).length;
-    getElement("ranking").style.setProperty("--count-length", String(countLength));
-    updateChildren(getElement("ranking-rows"), "tr", entries.slice(0, this.#rowLimit), (row, entry) => {
-      row.style.setProperty("--share", `${((100 * entry.count_min) / answer.ranking[0].count_min).toFixed(1)}%`);
-      updateRow(row, createCells(entry, trend));
-    });
-
-    const matchCount = query === "" ? "" : `, ${formatCount(entries.length)} matching`;
-    setText(getElement("ranking-title"), `Top ${formatCount(answer.k)}${matchCount}`);
-    getElement("ranking-note").hidden = answer.excluded_sites.length === 0;
-    setText(getElement("ranking-note"), `Every event of ${formatSiteList(answer.excluded_sites)} is excluded.`);
-    getElement("ranking-empty").hidden = entries.length > 0;
-    setText(
-      getElement("ranking-empty"),
-      query === "" ? "No events yet. Send some with edgetopk ship." : "No key matches.",
+  /**
+   * @param {TableContent | null} content null hides the table
+   * @param {string} search
+   */
+  render(content, search) {
+    const answer = content?.trend.answer;
+    this.#card.hidden = !answer;
+    if (!content || !answer) return;
+    const query = search.trim().toLowerCase();
+    const entries = answer.ranking.filter(({ key }) =>
+      [key, escapeKey(key)].some((text) => text.toLowerCase().includes(query)),
     );
-    getElement("show-more").hidden = entries.length <= this.#rowLimit;
-    setText(getElement("show-more"), `Show more (${formatCount(entries.length - this.#rowLimit)} left)`);
-    getElement("export").toggleAttribute("disabled", entries.length === 0);
+    this.#export = { answer: { ...answer, ranking: entries }, fileName: content.fileName };
+    const largestCount = answer.ranking[0]?.count_min ?? 0n;
+    this.#card.style.setProperty("--count-length", String(formatCount(largestCount).length));
+    this.#card.classList.toggle("without-rates", !content.hasRates);
+    updateRows(
+      getChild(this.#card, "tbody"),
+      entries.slice(0, this.#rowLimit),
+      (entry) => createCells(entry, content.trend),
+      (entry) => Number(entry.count_min) / Number(largestCount),
+    );
+
+    const hiddenRowCount = entries.length - this.#rowLimit;
+    const emptyText = query === "" ? "No events in this ranking." : "No ranked key matches. Look up counts any key.";
+    const texts = {
+      h2: content.title + (query === "" ? "" : `, ${formatCount(entries.length)} matching`),
+      ".note": content.note ?? "",
+      ".empty": entries.length === 0 ? emptyText : "",
+      ".show-more": hiddenRowCount > 0 ? `Show more (${formatCount(hiddenRowCount)} left)` : "",
+    };
+    Object.entries(texts).forEach(([selector, text]) => setText(getChild(this.#card, selector), text));
+    getChild(this.#card, ".export").toggleAttribute("disabled", entries.length === 0);
   }
 
   #exportCsv() {
-    if (this.#matches === null) return;
+    if (this.#export === null) return;
+    const { answer, fileName } = this.#export;
     const link = document.createElement("a");
-    link.href = URL.createObjectURL(new Blob([formatCsv(this.#matches)], { type: "text/csv;charset=utf-8" }));
-    link.download = `topk-${this.#matches.excluded_sites.length > 0 ? "reachable-" : ""}${this.#matches.version}.csv`;
+    // Without a byte-order mark, Excel reads the file in the system's legacy encoding.
+    link.href = URL.createObjectURL(new Blob(["\uFEFF", formatCsv(answer)], { type: "text/csv;charset=utf-8" }));
+    link.download = `${fileName}-${answer.version}.csv`;
     link.click();
     URL.revokeObjectURL(link.href);
   }
 }
 
-/** @param {Change[]} changes */
-export function renderChanges(changes) {
-  getElement("changes-empty").hidden = changes.length > 0;
-  updateChildren(getElement("change-rows"), "tr", changes, (row, { timeMs, key, rank, isEntry }) =>
-    updateRow(row, [
-      { text: formatTime(timeMs) },
-      isEntry ? { text: `in at ${rank}`, className: "up" } : { text: `out from ${rank}`, className: "down" },
-      createKeyCell(key),
-    ]),
-  );
+/**
+ * @param {string} key
+ * @returns {Cell}
+ */
+export function createKeyCell(key) {
+  const text = escapeKey(key);
+  return { text, className: "key", title: text, href: createViewUrl({ key }) };
 }
 
 /**
@@ -87,7 +101,7 @@ export function renderChanges(changes) {
  * @returns {Cell[]}
  */
 function createCells(entry, trend) {
-  const margin = entry.count_max - entry.count_min;
+  const margin = Number(entry.count_max - entry.count_min);
   const bounds = margin === 0 ? "exact" : `${formatCount(entry.count_min)} to ${formatCount(entry.count_max)}`;
   return [
     { text: String(entry.rank), className: "rank" },
@@ -95,17 +109,8 @@ function createCells(entry, trend) {
     createKeyCell(entry.key),
     { text: formatCount(entry.count_min), className: "count", title: bounds },
     { text: margin === 0 ? "" : `+0..${formatCompact(margin)}`, className: "margin", title: bounds },
-    { text: formatRate(trend.findKeyRate(entry.key)), className: "rate" },
+    { text: formatRate(trend.findKeyRate(entry.key), "/s"), className: "rate" },
   ];
-}
-
-/**
- * @param {string} key
- * @returns {Cell}
- */
-function createKeyCell(key) {
-  const text = escapeKey(key);
-  return { text, className: "key", title: text };
 }
 
 /**

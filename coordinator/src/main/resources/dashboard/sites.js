@@ -2,46 +2,59 @@
 
 /** @import {Answer, Site} from "./types.js" */
 
-import { getElement, updateCell, updateChildren, updateRow } from "./dom.js";
+import { getElement, updateCell, updateChildren, updateRows } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 
 /** Most urgent first. */
-const STATES = /** @type {const} */ (["log-lost", "unreachable", "stale", "current", "retired"]);
+const STATES = /** @type {const} */ (["log-lost", "unreachable", "stale", "reporting", "current", "retired"]);
 const MAX_LABELLED_SITE_COUNT = 36;
 const GRID_AREA_PIXELS = 90_000;
 const MIN_TABLE_ROW_COUNT = 3;
 const MAX_TABLE_ROW_COUNT = 8;
 const ID_ORDER = new Intl.Collator("en", { numeric: true });
 
-/** @param {Site} site */
-export function getSiteState(site) {
-  if (site.state !== "active") return site.state === "retired" ? "retired" : "log-lost";
-  if (!site.reachable) return "unreachable";
-  return site.stale ? "stale" : "current";
-}
+/** @typedef {{id: string, state: typeof STATES[number], lagMs: number, watermark: number}} SiteRow */
 
 /**
- * Returns the answer's sites, with the lag of each stale one raised to the age of the proof: while no site reports, there
- * is no new version. A fresh site's lag does not use the browser's clock.
+ * Raises the lag of each stale site to the age of the proof: while no site reports, there is no new version. A fresh
+ * site's lag does not use the browser's clock.
  * @param {Answer} answer
  * @param {number} nowMs
+ * @returns {SiteRow[]}
  */
-export function updateLags(answer, nowMs) {
+export function describeSites(answer, nowMs) {
   const ageMs = nowMs - Date.parse(answer.as_of);
-  return answer.sites.map((site) => (site.stale && site.lag_ms >= 0 ? { ...site, lag_ms: Math.max(site.lag_ms, ageMs) } : site));
+  return answer.sites.map((site) => ({
+    id: site.id,
+    state: getSiteState(site, answer),
+    lagMs: site.stale && site.lag_ms >= 0 ? Math.max(site.lag_ms, ageMs) : site.lag_ms,
+    watermark: site.watermark,
+  }));
 }
 
 /**
- * @param {Site[]} sites
+ * A blocked answer is stale at every site, also at those that report in time.
+ * @param {Site} site
+ * @param {Answer} answer
+ */
+function getSiteState(site, answer) {
+  if (site.state !== "active") return site.state === "log_lost" ? "log-lost" : "retired";
+  if (!site.reachable) return "unreachable";
+  if (!site.stale) return "current";
+  return answer.status === "blocked" ? "reporting" : "stale";
+}
+
+/**
+ * @param {SiteRow[]} sites
  * @param {string} query part of a site ID
  */
 export function renderSites(sites, query) {
-  const matches = sites.filter((site) => site.id.toLowerCase().includes(query.toLowerCase()));
+  const matches = sites.filter((site) => site.id.toLowerCase().includes(query.trim().toLowerCase()));
   renderGrid(
     sites.toSorted((a, b) => ID_ORDER.compare(a.id, b.id)),
     new Set(matches),
   );
-  const legend = STATES.map((state) => ({ state, count: sites.filter((site) => getSiteState(site) === state).length }))
+  const legend = STATES.map((state) => ({ state, count: sites.filter((site) => site.state === state).length }))
     .filter(({ count }) => count > 0)
     .map(({ state, count }) => ({ text: `${formatCount(count)} ${formatState(state)}`, className: state }));
   updateChildren(getElement("site-legend"), "li", legend, updateCell);
@@ -50,8 +63,8 @@ export function renderSites(sites, query) {
 }
 
 /**
- * @param {Site[]} sites
- * @param {Set<Site>} matches
+ * @param {SiteRow[]} sites
+ * @param {Set<SiteRow>} matches
  */
 function renderGrid(sites, matches) {
   const grid = getElement("site-grid");
@@ -61,38 +74,35 @@ function renderGrid(sites, matches) {
   grid.style.setProperty("--cell", `${isLabelled ? 70 : cellPixels}px`);
   grid.style.setProperty("--gap", `${isLabelled ? 4 : Math.ceil(cellPixels / 8)}px`);
   updateChildren(grid, "div", sites, (cell, site) => {
-    const state = getSiteState(site);
+    const state = site.state;
     updateCell(cell, {
       text: isLabelled ? site.id : "",
       className: matches.has(site) ? state : `${state} excluded`,
-      title: `${site.id}: ${formatState(state)}, lag ${formatDuration(site.lag_ms)}`,
+      title: `${site.id}: ${formatState(state)}, lag ${formatDuration(site.lagMs)}`,
     });
   });
 }
 
 /**
- * @param {Site[]} sites
+ * @param {SiteRow[]} sites
  * @param {number} rowCount
  */
 function renderTable(sites, rowCount) {
-  const worst = sites.toSorted((a, b) => getUrgency(b) - getUrgency(a) || b.lag_ms - a.lag_ms).slice(0, rowCount);
-  updateChildren(getElement("site-rows"), "tr", worst, (row, site) => {
-    row.className = getSiteState(site);
-    updateRow(row, [
-      { text: site.id, title: site.id },
-      { text: formatState(getSiteState(site)) },
-      { text: formatDuration(site.lag_ms), className: "number" },
-      { text: formatCount(site.watermark), className: "number" },
-    ]);
-  });
+  const worst = sites.toSorted((a, b) => getUrgency(b) - getUrgency(a) || b.lagMs - a.lagMs).slice(0, rowCount);
+  updateRows(getElement("site-rows"), worst, (site) => [
+    { text: site.id, title: site.id },
+    { text: formatState(site.state), className: site.state },
+    { text: formatDuration(site.lagMs), className: "number" },
+    { text: formatCount(site.watermark), className: "number" },
+  ]);
 }
 
 /**
- * @param {Site} site
+ * @param {SiteRow} site
  * @returns {number} positive if the site needs attention
  */
-export function getUrgency(site) {
-  return STATES.indexOf("current") - STATES.indexOf(getSiteState(site));
+function getUrgency(site) {
+  return STATES.indexOf("reporting") - STATES.indexOf(site.state);
 }
 
 /** @param {string} state */

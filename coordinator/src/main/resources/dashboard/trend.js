@@ -3,17 +3,18 @@
  * and exits. `edgetopk top` applies the same rules.
  */
 
-/** @import {Answer, Entry, RateBounds} from "./types.js" */
+/** @import {Answer, Bounds, Entry, RateBounds} from "./types.js" */
 
 const RATE_WINDOW_MS = 30_000;
 const MOVEMENT_WINDOW_MS = 60_000;
-const MAX_CHANGE_COUNT = 10;
+const MAX_CHANGE_COUNT = 500;
 
 /**
  * @typedef {object} Sample
  * @property {number} timeMs
  * @property {Map<string, Entry>} entries
  * @property {number} eventCount
+ * @property {string} siteSet
  * @property {string} countedRange identifies the events that the counts start from
  * @property {string} staleWatermarks
  * @property {number} maxLagMs the largest age of a fresh site's cut, or -1 if no site is fresh
@@ -23,15 +24,23 @@ const MAX_CHANGE_COUNT = 10;
 export class RankingTrend {
   /** @type {Answer | null} the latest answer, with the lower bounds that earlier ones have raised */
   answer = null;
-  /** @type {Change[]} newest first */
+  /** @type {Change[]} the latest change of each key, newest first */
   changes = [];
+  entryCount = 0;
+  exitCount = 0;
   /** @type {Sample[]} oldest first */
   #samples = [];
   /** @type {Sample[]} the samples that the latest one can be compared with for a rate, oldest first */
   #rateSamples = [];
 
-  /** @param {Answer} answer */
+  /**
+   * @param {Answer} answer
+   * @throws {Error} if its version is older than the latest one
+   */
   addAnswer(answer) {
+    const version = this.answer?.version ?? -1;
+    if (answer.version < version) throw new Error(`version=${answer.version} is older than ${version}`);
+    if (answer.version === version) return;
     const previous = this.#samples.at(-1);
     const sample = createSample(answer);
     const ranking = raiseLowerBounds(
@@ -39,11 +48,8 @@ export class RankingTrend {
       previous?.countedRange === sample.countedRange ? previous.entries : new Map(),
     );
     sample.entries = new Map(ranking.map((entry) => [entry.key, entry]));
-    if (previous) {
-      const changes = [...findChanges(sample, previous, true), ...findChanges(previous, sample, false)];
-      this.changes = [...changes.map((change) => ({ ...change, timeMs: sample.timeMs })), ...this.changes];
-      this.changes.splice(MAX_CHANGE_COUNT);
-    }
+    if (previous)
+      this.#addChanges(findChanges(sample, previous, true), findChanges(previous, sample, false), sample.timeMs);
     this.answer = { ...answer, ranking };
     const earlier = this.#samples.filter(({ timeMs }) => timeMs <= sample.timeMs);
     this.#samples = selectWindow([...earlier, sample], sample.timeMs - MOVEMENT_WINDOW_MS);
@@ -56,7 +62,7 @@ export class RankingTrend {
 
   /** Returns the events per second of all keys at the fresh sites. */
   findEventRate() {
-    return this.#findRate(({ eventCount }) => ({ count_min: eventCount, count_max: eventCount }));
+    return this.#findRate(({ eventCount }) => ({ count_min: BigInt(eventCount), count_max: BigInt(eventCount) }));
   }
 
   /**
@@ -64,7 +70,8 @@ export class RankingTrend {
    * @param {string} key
    */
   findKeyRate(key) {
-    return this.#findRate((sample) => sample.entries.get(key));
+    const countedRange = this.#samples.at(-1)?.countedRange;
+    return this.#findRate((sample) => (sample.countedRange === countedRange ? sample.entries.get(key) : undefined));
   }
 
   /**
@@ -77,7 +84,20 @@ export class RankingTrend {
   }
 
   /**
-   * @param {(sample: Sample) => Pick<Entry, "count_min" | "count_max"> | undefined} selectCount
+   * @param {Omit<Change, "timeMs">[]} entries
+   * @param {Omit<Change, "timeMs">[]} exits
+   * @param {number} timeMs
+   */
+  #addChanges(entries, exits, timeMs) {
+    this.entryCount += entries.length;
+    this.exitCount += exits.length;
+    const changes = [...entries, ...exits].map((change) => ({ ...change, timeMs }));
+    const changedKeys = new Set(changes.map(({ key }) => key));
+    this.changes = [...changes, ...this.changes.filter(({ key }) => !changedKeys.has(key))].slice(0, MAX_CHANGE_COUNT);
+  }
+
+  /**
+   * @param {(sample: Sample) => Bounds | undefined} selectCount
    * @returns {RateBounds | undefined}
    */
   #findRate(selectCount) {
@@ -113,7 +133,8 @@ function createSample({ as_of: asOf, sites }) {
     timeMs: Date.parse(asOf),
     entries: new Map(),
     eventCount: sites.reduce((sum, site) => sum + site.watermark, 0),
-    countedRange: String(sites.map((site) => [site.id, site.generation])),
+    siteSet: String(sites.map((site) => [site.id, site.generation])),
+    countedRange: String(sites.map((site) => [site.id, site.generation, site.first, site.window_start])),
     staleWatermarks: String(sites.filter((site) => site.stale).map((site) => [site.id, site.watermark])),
     maxLagMs: Math.max(-1, ...sites.filter((site) => !site.stale).map((site) => site.lag_ms)),
   };
@@ -130,7 +151,7 @@ function canBoundRate(earlier, later) {
     later.maxLagMs >= 0 &&
     elapsedMs > later.maxLagMs &&
     elapsedMs <= RATE_WINDOW_MS &&
-    earlier.countedRange === later.countedRange &&
+    earlier.siteSet === later.siteSet &&
     earlier.staleWatermarks === later.staleWatermarks
   );
 }
@@ -160,6 +181,5 @@ function raiseLowerBounds(ranking, earlierEntries) {
 function findChanges(sample, other, isEntry) {
   return [...sample.entries.values()]
     .filter((entry) => !other.entries.has(entry.key))
-    .slice(0, MAX_CHANGE_COUNT / 2)
     .map(({ key, rank }) => ({ key, rank, isEntry }));
 }

@@ -1,6 +1,12 @@
 /** @file The JSON of the coordinator's API, as far as the dashboard reads it. */
 
-/** @typedef {{rank: number, key: string, count_min: number, count_max: number}} Entry */
+/** @typedef {{count_min: bigint, count_max: bigint}} Bounds */
+/** @typedef {Bounds & {rank: number, key: string}} Entry */
+/** @typedef {Bounds & {sites: (Bounds & {id: string, labels?: Record<string, string>})[]}} KeyTotal */
+/** @typedef {Partial<Bounds> & {time: string, rank?: number}} HistoryPoint */
+
+/** @typedef {{key?: string[], where?: string[], weight?: string, window?: string, time_zone?: string}} Definition */
+/** @typedef {{name: string, definition: Definition, skipped: number, too_old: number}} RankingSummary */
 
 /** @typedef {{min: number, max: number}} RateBounds bounds on a mean rate per second */
 
@@ -8,6 +14,8 @@
  * @typedef {object} Site
  * @property {string} id
  * @property {number} generation
+ * @property {number} first
+ * @property {string} [window_start]
  * @property {number} watermark
  * @property {boolean} stale
  * @property {boolean} reachable

@@ -46,6 +46,16 @@ final class Browser implements AutoCloseable {
         driver.get(url.toString());
     }
 
+    void reloadPage() {
+        driver.navigate().refresh();
+    }
+
+    void setViewportWidth(int pixels) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", pixels, "height", 844, "deviceScaleFactor", 1, "mobile", true));
+    }
+
     WebElement findElement(String selector) {
         return driver.findElement(By.cssSelector(selector));
     }
