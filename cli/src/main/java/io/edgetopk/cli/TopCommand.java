@@ -14,9 +14,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -26,10 +28,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-@Command(name = "top", description = "Print the ranking, or watch it.")
+@Command(name = "top", description = "Print a ranking, or watch it.")
 final class TopCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(TopCommand.class);
-    private static final long REACHABLE_POLL_INTERVAL_MS = 1000;
 
     enum Output {
         TABLE,
@@ -54,60 +55,90 @@ final class TopCommand implements Callable<Integer> {
     @Option(names = "--limit", paramLabel = "N", description = "Show the first N keys. Default: all k.")
     private int limit = Integer.MAX_VALUE;
 
+    @Option(names = "--ranking", paramLabel = "NAME", description = "The ranking to show. Default: default.")
+    private String rankingName = "default";
+
     @Option(names = "--reachable", description = "Show the ranking over reachable sites only.")
     private boolean reachable;
+
+    @Option(
+            names = "--prefix",
+            description = "Show the leading ranks that are proved now, also while the rest is blocked.")
+    private boolean prefix;
+
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            description = "Show the last stored answer at or before this time, such as 2027-01-08T10:00:00Z.")
+    private @Nullable Instant time;
 
     @Override
     public Integer call() throws IOException {
         if (limit < 1) {
             throw new ParameterException(spec.commandLine(), "--limit=" + limit + " must be at least 1");
         }
+        if ((reachable && prefix) || (time != null && (reachable || prefix || watch))) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--reachable and --prefix exclude each other, and --at excludes both and --watch");
+        }
         PrintWriter out = spec.commandLine().getOut();
+        var reader = new TopKReader(
+                coordinators.getUrls(), coordinators.createBuilder().build(), rankingName);
         // Also with --watch, so that a wrong URL or token is an error and not an endless retry.
-        TopK answer = readAnswer(new TopKReader(
-                coordinators.getUrls(), coordinators.createBuilder().build()));
+        TopK answer = readAnswer(reader);
         if (output == Output.CSV) {
             out.println(RankingText.CSV_HEADER);
         }
         if (!watch) {
-            printAnswer(out, answer.limitRanking(limit));
+            printSections(
+                    out, showsPartialRankings() ? TopSections.readSections(reader, answer) : createSections(answer));
             if (out.checkError()) {
                 throw new IOException("cannot write to standard output");
             }
         } else if (output == Output.TABLE) {
             try (var display = RankingDisplay.open(out, limit, Thread.currentThread()::interrupt)) {
-                watchAnswers(
-                        out,
-                        next -> display.showSections(List.of(new Section("All sites", next, true))),
-                        failure -> display.showConnectionError(describeFailure(failure)));
+                watchSections(
+                        out, display::showSections, failure -> display.showConnectionError(describeFailure(failure)));
             }
         } else {
-            watchAnswers(
-                    out, next -> printAnswer(out, next), failure -> LOG.warn("Retrying: {}", describeFailure(failure)));
+            watchSections(
+                    out,
+                    next -> printSections(out, next),
+                    failure -> LOG.warn("Retrying: {}", describeFailure(failure)));
         }
         return 0;
     }
 
     /** Returns when the user quits or the reader of {@code out} has closed it. */
-    private void watchAnswers(PrintWriter out, Consumer<TopK> answerListener, Consumer<IOException> retryListener)
+    private void watchSections(
+            PrintWriter out, Consumer<List<Section>> sectionListener, Consumer<IOException> retryListener)
             throws IOException {
         ClientOptions options = coordinators
                 .createBuilder()
                 .retryTimeout(ClientOptions.UNLIMITED)
                 .retryListener(retryListener)
                 .build();
-        var reader = new TopKReader(coordinators.getUrls(), options);
-        Consumer<TopK> listener = answer -> {
-            answerListener.accept(answer.limitRanking(limit));
+        var reader = new TopKReader(coordinators.getUrls(), options, rankingName);
+        Thread watcher = Thread.currentThread();
+        Consumer<List<Section>> listener = sections -> {
+            sectionListener.accept(sections.stream()
+                    .map(section -> TopSections.createSection(
+                            section.title(), section.answer().limitRanking(limit)))
+                    .toList());
             if (out.checkError()) {
-                Thread.currentThread().interrupt();
+                watcher.interrupt();
             }
         };
         try {
-            if (reachable) {
-                pollReachable(reader, listener);
+            if (reachable || prefix) {
+                pollAnswers(reader, listener);
+            } else if (showsPartialRankings()) {
+                try (var sections = new TopSections(reader, listener)) {
+                    reader.streamTopK(sections::setAnswer);
+                }
             } else {
-                reader.streamTopK(listener);
+                reader.streamTopK(answer -> listener.accept(createSections(answer)));
             }
         } catch (IOException e) {
             if (!Thread.interrupted()) {
@@ -118,24 +149,37 @@ final class TopCommand implements Callable<Integer> {
         }
     }
 
-    private static void pollReachable(TopKReader reader, Consumer<TopK> listener)
+    private void pollAnswers(TopKReader reader, Consumer<List<Section>> listener)
             throws IOException, InterruptedException {
-        for (long shownVersion = -1; ; Thread.sleep(REACHABLE_POLL_INTERVAL_MS)) {
-            TopK answer = reader.getReachableTopK();
+        for (long shownVersion = -1; ; Thread.sleep(TopSections.POLL_INTERVAL_MS)) {
+            TopK answer = readAnswer(reader);
             if (answer.version() > shownVersion) {
                 shownVersion = answer.version();
-                listener.accept(answer);
+                listener.accept(createSections(answer));
             }
         }
     }
 
     private TopK readAnswer(TopKReader reader) throws IOException {
-        return reachable ? reader.getReachableTopK() : reader.getTopK();
+        if (time != null) {
+            return reader.getTopKAt(time);
+        }
+        return reachable ? reader.getReachableTopK() : prefix ? reader.getPrefix() : reader.getTopK();
     }
 
-    private void printAnswer(PrintWriter out, TopK answer) {
+    /** JSON and CSV are read by programs, which get only the ranking that they asked for. */
+    private boolean showsPartialRankings() {
+        return output == Output.TABLE && !reachable && !prefix && time == null;
+    }
+
+    private List<Section> createSections(TopK answer) {
+        return List.of(TopSections.createSection(rankingName, answer));
+    }
+
+    private void printSections(PrintWriter out, List<Section> sections) {
+        TopK answer = sections.get(0).answer().limitRanking(limit);
         List<String> lines = switch (output) {
-            case TABLE -> RankingText.formatTables(List.of(new Section("All sites", answer, true)), limit);
+            case TABLE -> RankingText.formatTables(sections, limit);
             case JSON -> List.of(formatJson(answer));
             case CSV -> {
                 RankingText.formatWarnings(answer).forEach(LOG::warn); // CSV has no field for them.

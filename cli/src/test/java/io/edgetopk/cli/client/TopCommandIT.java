@@ -1,0 +1,86 @@
+package io.edgetopk.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.cli.process.ProgramRun;
+import io.edgetopk.client.api.TopK;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code top} on scripted responses, in which site s2 blocks the ranking {@code hot}. */
+class TopCommandIT {
+    private static final String PATH = "/v1/rankings/hot";
+
+    @TempDir
+    private Path directory;
+
+    private ScriptedCoordinator coordinator;
+
+    @BeforeEach
+    void startCoordinator() throws IOException {
+        coordinator = new ScriptedCoordinator();
+        coordinator.setResponse(PATH, createAnswer(1, TopK.Status.BLOCKED, "/old", List.of()));
+        coordinator.setResponse(PATH + "/prefix", createAnswer(1, TopK.Status.DEGRADED, "/proved", List.of()));
+        coordinator.setResponse(PATH + "/reachable", createAnswer(1, TopK.Status.LIVE, "/partial", List.of("s2")));
+        coordinator.setResponse(PATH + "/history", createAnswer(1, TopK.Status.LIVE, "/stored", List.of()));
+    }
+
+    @AfterEach
+    void stopCoordinator() {
+        coordinator.close();
+    }
+
+    @Test
+    void showsThePartialRankingsInATableButNotToPrograms() throws Exception {
+        assertThat(ProgramRun.runEdgetopk(directory, createArguments()))
+                .containsSubsequence("BLOCKED", "/old", "Proved now", "/proved", "Reachable sites only", "/partial")
+                .doesNotContain("s1");
+        assertThat(ProgramRun.runEdgetopk(directory, createArguments("--output=csv")))
+                .isEqualTo("rank,key,count_min,count_max,version\n1,/old,5,5,1\n");
+    }
+
+    @Test
+    void followsThePrefixWhileTheStreamIsBlocked() throws Exception {
+        try (ProgramRun top = ProgramRun.startEdgetopk(directory, createArguments("--watch"))) {
+            top.waitForStdout("/proved");
+            coordinator.setResponse(PATH + "/prefix", createAnswer(2, TopK.Status.DEGRADED, "/later", List.of()));
+            top.waitForStdout("/later");
+        }
+    }
+
+    @Test
+    void readsThePrefixOrAStoredAnswer() throws Exception {
+        assertThat(ProgramRun.runEdgetopk(directory, createArguments("--prefix")))
+                .contains("/proved")
+                .doesNotContain("/old");
+        assertThat(ProgramRun.runEdgetopk(directory, createArguments("--at=2027-01-08T11:00:00+01:00")))
+                .contains("/stored");
+        assertThat(coordinator.getRequests()).last().asString().contains("at=2027-01-08T10");
+    }
+
+    private Object[] createArguments(String... arguments) {
+        return Stream.concat(Stream.of("top", "--ranking=hot", "--url=" + coordinator.getUrl()), Stream.of(arguments))
+                .toArray();
+    }
+
+    private static TopK createAnswer(long version, TopK.Status status, String key, List<String> excludedSites) {
+        boolean isBlocked = status == TopK.Status.BLOCKED;
+        return new TopK(
+                version,
+                1,
+                status,
+                Instant.EPOCH,
+                isBlocked ? List.of("s2") : List.of(),
+                isBlocked ? TopK.BlockedReason.UNREACHABLE_SITES : null,
+                List.of(new TopK.Entry(1, key, 5, 5)),
+                List.of(new TopK.Site("s1", 1, 5, isBlocked, true, TopK.SiteState.ACTIVE, 10)),
+                excludedSites);
+    }
+}
