@@ -21,18 +21,41 @@ groups:
           summary: The cluster has published nothing. It waits for init, or for the sites of a rebuild.
 
       - alert: EdgetopkRankingBlocked
-        expr: count(edgetopk_answer_status{status="blocked"} == 1 and on (instance) instance:edgetopk_serving_leader)
+        expr: max by (ranking) (edgetopk_ranking_status{status="blocked"} == 1 and on (instance) instance:edgetopk_serving_leader)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The ranking cannot be proved at newer watermarks.
+          summary: Ranking {{ $labels.ranking }} cannot be proved at newer watermarks.
 
+      - alert: EdgetopkRankingOmitsRecords
+        expr: |
+          sum by (ranking) (rate(edgetopk_ranking_events_total{outcome!="counted"}[5m]) and on (instance) instance:edgetopk_serving_leader)
+            > on (ranking) max by (ranking) (rate(edgetopk_ranking_events_total{outcome="counted"}[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Most records lack a field of ranking {{ $labels.ranking }}, or are older than its window.
+
+      # A blocked answer is stale at every site. These two metrics name only the sites that are at fault.
       - alert: EdgetopkSiteStale
-        expr: max by (site) (edgetopk_answer_site_stale == 1 and on (instance) instance:edgetopk_serving_leader)
+        expr: max by (site) (edgetopk_site_unreachable + edgetopk_site_late > 0 and on (instance) instance:edgetopk_serving_leader)
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Recent events of site {{ $labels.site }} may be missing from the ranking.
+          summary: Recent events of site {{ $labels.site }} may be missing from the rankings.
+
+      - alert: EdgetopkSiteForked
+        expr: max by (site) (edgetopk_site_forked == 1 and on (instance) instance:edgetopk_serving_leader)
+        labels: {severity: critical}
+        annotations:
+          summary: Two processes have run as site {{ $labels.site }}, and the events of one are not counted.
+
+      - alert: EdgetopkSiteClockOffset
+        expr: max by (site) (abs(edgetopk_site_clock_offset_seconds) > 0 and on (instance) instance:edgetopk_serving_leader)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of site {{ $labels.site }} is {{ $value | humanizeDuration }} off the leader's.
 
       - alert: EdgetopkSiteLogLost
         expr: max(edgetopk_sites{state="log_lost"} > 0 and on (instance) instance:edgetopk_serving_leader)
@@ -52,7 +75,7 @@ groups:
   - name: edgetopk-nodes
     rules:
       - alert: EdgetopkNodeDown
-        expr: up{job=~"edgetopk-(coordinator|site|mirror)"} == 0
+        expr: up{job=~"edgetopk-(coordinator|site|mirror|ship)"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -65,6 +88,12 @@ groups:
         annotations:
           summary: Replica {{ $labels.instance }} has not caught up, or knows no leader.
 
+      - alert: EdgetopkCoordinatorDiskLow
+        expr: edgetopk_coordinator_disk_free_bytes < 2 ^ 30
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk, and stops serving at 64 MiB.
+
       - alert: EdgetopkFrequentElections
         expr: max(delta(edgetopk_raft_term[15m])) > 5
         labels: {severity: warning}
@@ -75,7 +104,7 @@ groups:
         expr: edgetopk_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: The certificate of {{ $labels.instance }} expires in less than 30 days.
+          summary: A certificate of {{ $labels.instance }} expires in less than 30 days.
 
   - name: edgetopk-ingest
     rules:
@@ -106,15 +135,41 @@ groups:
         annotations:
           summary: Site {{ $labels.instance }} rejects more than 1% of its records.
 
-      - alert: EdgetopkEventsExpired
-        expr: increase(edgetopk_site_expired_events_total[15m]) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: Site {{ $labels.instance }} skipped events whose source offsets were too old to judge.
-
       - alert: EdgetopkMirrorBehind
         expr: edgetopk_site_mirror_in_sync == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Mirror {{ $labels.mirror }} of site {{ $labels.instance }} is not in sync.
+
+  - name: edgetopk-shippers
+    rules:
+      - alert: EdgetopkShipperRejectsLines
+        expr: rate(edgetopk_ship_rejected_lines_total[5m]) > 0.01 * rate(edgetopk_ship_counted_lines_total[5m])
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 1% of the lines of shipper {{ $labels.instance }} do not match its format.
+
+      - alert: EdgetopkShipperCannotSend
+        expr: rate(edgetopk_ship_retries_total[2m]) > 0 and rate(edgetopk_ship_counted_lines_total[2m]) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Shipper {{ $labels.instance }} gets no acknowledgement from its site.
+
+      - alert: EdgetopkShipperBehind
+        expr: edgetopk_ship_backlog_bytes > 100e6
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Shipper {{ $labels.instance }} has {{ $value | humanize }}B of log left to send.
+
+      - alert: EdgetopkShipperIdle
+        expr: |
+          rate(edgetopk_ship_counted_lines_total[15m]) + rate(edgetopk_ship_rejected_lines_total[15m])
+            + rate(edgetopk_ship_retries_total[15m]) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Shipper {{ $labels.instance }} has read no line for 30 minutes.

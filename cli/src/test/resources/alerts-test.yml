@@ -1,6 +1,7 @@
 # Unit tests of the alert rules, for "promtool test rules".
 rule_files:
   - ../../../../conf/prometheus/alerts.yml
+  - ../../../../conf/prometheus/hot-key-alert.yml
 
 tests:
   - name: the state of a follower that is cut off raises no alert on the answer
@@ -11,8 +12,9 @@ tests:
       - {series: 'edgetopk_raft_available{instance="c1"}', values: 1x30}
       - {series: 'edgetopk_raft_leader{instance="c2"}', values: 0x30}
       - {series: 'edgetopk_raft_available{instance="c2"}', values: 0x30}
-      - {series: 'edgetopk_answer_status{instance="c2", status="blocked"}', values: 1x30}
-      - {series: 'edgetopk_answer_site_stale{instance="c2", site="s1"}', values: 1x30}
+      - {series: 'edgetopk_ranking_status{instance="c2", ranking="default", status="blocked"}', values: 1x30}
+      - {series: 'edgetopk_site_unreachable{instance="c2", site="s1"}', values: 1x30}
+      - {series: 'edgetopk_site_late{instance="c2", site="s1"}', values: 0x30}
     promql_expr_test:
       - expr: count by (alertname, instance, site) (ALERTS{alertstate="firing"})
         eval_time: 1m
@@ -49,15 +51,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="EdgetopkNoAnswer"}', value: 1}
 
-  - name: a lost site blocks the ranking
+  - name: a lost site blocks the ranking, and only that site is named
     interval: 1m
     input_series:
       - {series: 'up{job="edgetopk-coordinator", instance="c1"}', values: 1x30}
       - {series: 'edgetopk_raft_leader{instance="c1"}', values: 1x30}
       - {series: 'edgetopk_raft_available{instance="c1"}', values: 1x30}
-      - {series: 'edgetopk_answer_status{instance="c1", status="blocked"}', values: 0 1 0 1x27}
+      - {series: 'edgetopk_ranking_status{instance="c1", ranking="default", status="blocked"}', values: 0 1 0 1x27}
       - {series: 'edgetopk_answer_site_stale{instance="c1", site="s1"}', values: 0 1x29}
-      - {series: 'edgetopk_answer_site_stale{instance="c1", site="s2"}', values: 0x30}
+      - {series: 'edgetopk_answer_site_stale{instance="c1", site="s2"}', values: 0 1x29}
+      - {series: 'edgetopk_site_unreachable{instance="c1", site="s1"}', values: 0 1x29}
+      - {series: 'edgetopk_site_unreachable{instance="c1", site="s2"}', values: 0x30}
+      - {series: 'edgetopk_site_late{instance="c1", site="s1"}', values: 0x30}
+      - {series: 'edgetopk_site_late{instance="c1", site="s2"}', values: 0x30}
       - {series: 'edgetopk_sites{instance="c1", state="log_lost"}', values: 0x5 1x24}
     promql_expr_test:
       - expr: count by (alertname, instance, site) (ALERTS{alertstate="firing"})
@@ -109,7 +115,6 @@ tests:
       - {series: 'edgetopk_http_responses_total{job="edgetopk-site", instance="s1", status="429"}', values: 0+10x30}
       - {series: 'edgetopk_site_rejected_records_total{instance="s1"}', values: 0+2000x30}
       - {series: 'edgetopk_site_watermark{instance="s1"}', values: 0+100000x30}
-      - {series: 'edgetopk_site_expired_events_total{instance="s1"}', values: 0+1x30}
       - {series: 'edgetopk_site_mirror_in_sync{instance="s1", mirror="m1:7201"}', values: 0x30}
       - {series: 'edgetopk_certificate_expiry_timestamp_seconds{instance="s1"}', values: 900000x30}
     promql_expr_test:
@@ -120,6 +125,59 @@ tests:
           - {labels: '{alertname="EdgetopkSiteDiskFull", instance="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkSiteOverloaded", instance="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkRecordsRejected", instance="s1"}', value: 1}
-          - {labels: '{alertname="EdgetopkEventsExpired", instance="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkMirrorBehind", instance="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkCertificateExpiring", instance="s1"}', value: 1}
+
+  - name: a fork, a wrong clock, a late site, a full disk, a ranking without its field and a hot key
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_raft_leader{instance="c1"}', values: 1x30}
+      - {series: 'edgetopk_raft_available{instance="c1"}', values: 1x30}
+      - {series: 'edgetopk_site_forked{instance="c1", site="s1"}', values: 1x30}
+      - {series: 'edgetopk_site_clock_offset_seconds{instance="c1", site="s2"}', values: -60x30}
+      - {series: 'edgetopk_site_unreachable{instance="c1", site="s3"}', values: 0x30}
+      - {series: 'edgetopk_site_late{instance="c1", site="s3"}', values: 1x30}
+      - {series: 'edgetopk_coordinator_disk_free_bytes{instance="c1"}', values: 500000000x30}
+      - {series: 'edgetopk_ranking_events_total{instance="c1", ranking="a", outcome="counted"}', values: 0x30}
+      - {series: 'edgetopk_ranking_events_total{instance="c1", ranking="a", outcome="skipped"}', values: 0+100x30}
+      - {series: 'edgetopk_ranking_events_total{instance="c1", ranking="b", outcome="counted"}', values: 0+900x30}
+      - {series: 'edgetopk_ranking_events_total{instance="c1", ranking="b", outcome="too_old"}', values: 0+5x30}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/a"}', values: 40000000x30}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/b"}', values: 1000x30}
+    promql_expr_test:
+      - expr: count by (alertname, site, ranking, key) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkSiteForked", site="s1"}', value: 1}
+          - {labels: '{alertname="EdgetopkSiteClockOffset", site="s2"}', value: 1}
+          - {labels: '{alertname="EdgetopkSiteStale", site="s3"}', value: 1}
+          - {labels: '{alertname="EdgetopkCoordinatorDiskLow"}', value: 1}
+          - {labels: '{alertname="EdgetopkRankingOmitsRecords", ranking="a"}', value: 1}
+          - {labels: '{alertname="EdgetopkHotKey", ranking="hot", key="/a"}', value: 1}
+
+  - name: shippers that are stopped, reject every line, cannot send, are idle or are healthy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgetopk-ship", instance="stopped"}', values: 0x40}
+      - {series: 'edgetopk_ship_counted_lines_total{instance="rejecting"}', values: 0x40}
+      - {series: 'edgetopk_ship_rejected_lines_total{instance="rejecting"}', values: 0+100x40}
+      - {series: 'edgetopk_ship_retries_total{instance="rejecting"}', values: 0x40}
+      - {series: 'edgetopk_ship_counted_lines_total{instance="refused"}', values: 0x40}
+      - {series: 'edgetopk_ship_rejected_lines_total{instance="refused"}', values: 0x40}
+      - {series: 'edgetopk_ship_retries_total{instance="refused"}', values: 0+9x40}
+      - {series: 'edgetopk_ship_counted_lines_total{instance="idle"}', values: 0x40}
+      - {series: 'edgetopk_ship_rejected_lines_total{instance="idle"}', values: 0x40}
+      - {series: 'edgetopk_ship_retries_total{instance="idle"}', values: 0x40}
+      - {series: 'edgetopk_ship_counted_lines_total{instance="healthy"}', values: 0+9000x40}
+      - {series: 'edgetopk_ship_rejected_lines_total{instance="healthy"}', values: 0+1x40}
+      - {series: 'edgetopk_ship_retries_total{instance="healthy"}', values: 0+1x40}
+      - {series: 'edgetopk_ship_backlog_bytes{instance="refused"}', values: 0+50000000x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkNodeDown", instance="stopped"}', value: 1}
+          - {labels: '{alertname="EdgetopkShipperRejectsLines", instance="rejecting"}', value: 1}
+          - {labels: '{alertname="EdgetopkShipperCannotSend", instance="refused"}', value: 1}
+          - {labels: '{alertname="EdgetopkShipperBehind", instance="refused"}', value: 1}
+          - {labels: '{alertname="EdgetopkShipperIdle", instance="idle"}', value: 1}

@@ -8,16 +8,20 @@ import io.edgetopk.cli.process.ProgramRun;
 import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import java.io.IOException;
+import java.io.StringReader;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the alert rules with a real Prometheus. */
 @Tag("system")
@@ -30,6 +34,7 @@ class PrometheusIT {
             scrape_configs:
               - {job_name: edgetopk-coordinator, static_configs: [{targets: ["%s"]}]}
               - {job_name: edgetopk-site, static_configs: [{targets: ["%s"]}]}
+              - {job_name: edgetopk-ship, static_configs: [{targets: ["%s"]}]}
             """;
 
     @TempDir
@@ -45,9 +50,21 @@ class PrometheusIT {
                 .contains("SUCCESS");
     }
 
+    @ParameterizedTest
+    @CsvSource({"site,listen", "mirror,listen", "ship,metrics-listen"})
+    void scrapesEachEdgeProcessAsItsExampleConfigurationServes(String command, String option) throws IOException {
+        var config = new Properties();
+        config.load(new StringReader(Files.readString(HOME.resolve("conf/" + command + ".conf"))));
+        assertThat(config).doesNotContainKeys("https", "read-token-file");
+        assertThat(Files.readString(HOME.resolve("conf/prometheus/prometheus.yml")))
+                .contains("job_name: edgetopk-%s\n    static_configs:\n      - targets: [%s]"
+                        .formatted(command, config.getProperty(option)));
+    }
+
     @Test
     void scrapesEveryMetricOfTheRulesAndAlertsOnALostSite() throws Exception {
         String address = "127.0.0.1:" + TestCluster.findFreePort();
+        String shipperAddress = "127.0.0.1:" + TestCluster.findFreePort();
         prometheusApi = new AdminClient(
                 List.of(URI.create("http://" + address)),
                 ClientOptions.builder().retryTimeout(ProgramRun.TIMEOUT).build());
@@ -57,13 +74,26 @@ class PrometheusIT {
                     CONFIG.formatted(
                             RULES,
                             cluster.getUrl("c1").getAuthority(),
-                            cluster.getUrl("s1").getAuthority()));
+                            cluster.getUrl("s1").getAuthority(),
+                            shipperAddress));
             var command = new ProcessBuilder(
                     "prometheus",
                     "--config.file=prometheus.yml",
                     "--storage.tsdb.path=data",
                     "--web.listen-address=" + address);
-            try (var unusedPrometheus = new ProgramRun(command, directory)) {
+            Path log = Files.writeString(directory.resolve("keys.log"), "/a\n");
+            try (var unusedPrometheus = new ProgramRun(command, directory);
+                    var unusedShipper = ProgramRun.startEdgetopk(
+                            directory,
+                            "ship",
+                            "--url",
+                            cluster.getUrl("s1"),
+                            "--format=keys",
+                            "--follow",
+                            "--state-dir=state",
+                            "--metrics-listen",
+                            shipperAddress,
+                            log)) {
                 List<String> usedMetrics = Pattern.compile("[a-z:]*edgetopk_[a-z_]+")
                         .matcher(Files.readString(RULES))
                         .results()
@@ -72,11 +102,12 @@ class PrometheusIT {
                 awaitCondition()
                         .untilAsserted(() -> assertThat(getMetricNames()).containsAll(usedMetrics));
                 awaitCondition()
-                        .untilAsserted(() -> assertThat(getActiveAlerts()).isEmpty());
+                        .untilAsserted(() -> assertThat(getActiveAlerts()).containsExactly("EdgetopkShipperIdle"));
                 cluster.killNode("s1");
                 awaitCondition()
                         .untilAsserted(() -> assertThat(getActiveAlerts())
-                                .containsExactlyInAnyOrder("EdgetopkSiteStale", "EdgetopkNodeDown"));
+                                .containsExactlyInAnyOrder(
+                                        "EdgetopkShipperIdle", "EdgetopkSiteStale", "EdgetopkNodeDown"));
                 cluster.killNode("c1");
                 awaitCondition()
                         .untilAsserted(() -> assertThat(getActiveAlerts()).contains("EdgetopkNoLeader"));

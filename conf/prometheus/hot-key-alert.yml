@@ -1,0 +1,10 @@
+# An example alert on traffic. It needs the job edgetopk-rankings, and `edgetopk rankings create hot --window 5m`.
+groups:
+  - name: edgetopk-traffic
+    rules:
+      # count_min is a proved lower bound, so the alert is never false. 30 million in 5 minutes is 100,000 a second.
+      - alert: EdgetopkHotKey
+        expr: max by (ranking, key) (edgetopk_key_count_min{ranking="hot"}) > 30e6
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.key }} had {{ $value | humanize }} requests in the last 5 minutes."
