@@ -9,6 +9,9 @@ const BLOCKED_CAUSES = {
   unreachable_sites: "The proof needs counts from sites that do not report",
   resolving: "Sites are still sending the counts that the proof needs",
   state_limit: "The proof needs more entries than --max-tracked-entries allows",
+  link_limit: "The proof needs every key, and new keys arrive faster than the links carry them",
+  merge_conflict: "A merged log is also counted elsewhere",
+  total_limit: "A site's total has reached its limit, so the ranking has stopped",
 };
 
 /** @typedef {{status: string, title?: string, text?: string}} Banner it is hidden without a title */
@@ -53,7 +56,24 @@ export function describeStoredAnswer(answer) {
  * @param {Answer} answer
  * @returns {Banner}
  */
-export function describeAnswer({ status, sites, as_of: asOf, blocked_by: blockedBy, blocked_reason: reason }) {
+export function describeAnswer(answer) {
+  const banner = describeStatus(answer);
+  const forkedIds = answer.sites.filter((site) => site.forked).map((site) => site.id);
+  const offsetIds = answer.sites.filter((site) => site.clock_offset_ms).map((site) => site.id);
+  const warnings = [
+    forkedIds.length > 0 &&
+      `Events that a second process of ${formatSiteList(forkedIds)} acknowledged are not counted.`,
+    offsetIds.length > 0 && `A wrong clock shifts the windows of ${formatSiteList(offsetIds)}.`,
+  ].filter(Boolean);
+  if (warnings.length === 0) return banner;
+  return { title: "Sites need attention", ...banner, text: [banner.text ?? "", ...warnings].join(" ").trim() };
+}
+
+/**
+ * @param {Answer} answer
+ * @returns {Banner}
+ */
+function describeStatus({ status, sites, as_of: asOf, blocked_by: blockedBy, blocked_reason: reason }) {
   if (status === "blocked") {
     const cause = BLOCKED_CAUSES[reason ?? "resolving"] ?? reason;
     return {

@@ -17,6 +17,8 @@
  * @property {number} first
  * @property {string} [window_start]
  * @property {number} watermark
+ * @property {boolean} [forked]
+ * @property {number} [clock_offset_ms]
  * @property {boolean} stale
  * @property {boolean} reachable
  * @property {"active" | "log_lost" | "retired"} state
@@ -30,7 +32,7 @@
  * @property {"live" | "degraded" | "blocked"} status
  * @property {string} as_of
  * @property {string[]} blocked_by
- * @property {"unreachable_sites" | "resolving" | "state_limit"} [blocked_reason]
+ * @property {"unreachable_sites" | "resolving" | "state_limit" | "link_limit" | "total_limit" | "merge_conflict"} [blocked_reason]
  * @property {Entry[]} ranking
  * @property {Site[]} sites
  * @property {string[]} excluded_sites

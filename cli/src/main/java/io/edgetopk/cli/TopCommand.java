@@ -2,17 +2,14 @@ package io.edgetopk.cli;
 
 import static io.edgetopk.cli.ErrorReporter.describeFailure;
 
-import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
-import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -180,7 +177,7 @@ final class TopCommand implements Callable<Integer> {
         TopK answer = sections.get(0).answer().limitRanking(limit);
         List<String> lines = switch (output) {
             case TABLE -> RankingText.formatTables(sections, limit);
-            case JSON -> List.of(formatJson(answer));
+            case JSON -> List.of(ListingOptions.formatJson(answer));
             case CSV -> {
                 RankingText.formatWarnings(answer).forEach(LOG::warn); // CSV has no field for them.
                 yield RankingText.formatCsvRows(answer);
@@ -188,18 +185,5 @@ final class TopCommand implements Callable<Integer> {
         };
         lines.forEach(line -> out.append(line).append('\n'));
         out.flush();
-    }
-
-    /** The output is ASCII without control characters, so that it is safe in a terminal. */
-    private static String formatJson(TopK answer) {
-        try {
-            return Json.MAPPER
-                    .writer()
-                    .with(JsonWriteFeature.ESCAPE_NON_ASCII)
-                    .writeValueAsString(answer)
-                    .replace("\177", "\\u007F");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -79,20 +80,35 @@ public final class RankingText {
             };
             warnings.add("This is the last proven ranking: " + cause + formatSites(answer.blockedBy()));
         }
-        List<String> staleSites = answer.sites().stream()
-                .filter(site -> site.stale() && site.state() != TopK.SiteState.RETIRED)
-                // A blocked answer is stale at every site, also at those that report in time.
-                .filter(site -> answer.status() != TopK.Status.BLOCKED || !site.reachable())
-                .map(TopK.Site::id)
-                .toList();
-        if (!staleSites.isEmpty()) {
-            warnings.add("Recent events may be missing from stale sites" + formatSites(staleSites));
-        }
+        // A blocked answer is stale at every site, also at those that report in time.
+        addSiteWarning(
+                warnings,
+                answer,
+                "Recent events may be missing from stale sites",
+                site -> site.stale()
+                        && site.state() != TopK.SiteState.RETIRED
+                        && (answer.status() != TopK.Status.BLOCKED || !site.reachable()));
+        addSiteWarning(
+                warnings,
+                answer,
+                "Events that a second process of a site acknowledged are not counted",
+                site -> Boolean.TRUE.equals(site.forked()));
+        addSiteWarning(
+                warnings, answer, "A wrong clock shifts the windows of sites", site -> site.clockOffsetMs() != null);
         if (!answer.excludedSites().isEmpty()) {
             warnings.add("Reachable sites only; all events of the others are excluded"
                     + formatSites(answer.excludedSites()));
         }
         return warnings;
+    }
+
+    private static void addSiteWarning(
+            List<String> warnings, TopK answer, String text, Predicate<TopK.Site> isAffected) {
+        List<String> ids =
+                answer.sites().stream().filter(isAffected).map(TopK.Site::id).toList();
+        if (!ids.isEmpty()) {
+            warnings.add(text + formatSites(ids));
+        }
     }
 
     static String formatTotals(TopK answer) {

@@ -30,7 +30,7 @@ class DashboardViewIT {
     private static final String DEFAULT = "/v1/rankings/default";
     private static final String KEYS = "#ranking td.key";
     private static final String HOSTILE_KEY = "=<img src=x onerror=alert(1)>,\"\033\u200b";
-    private static final Instant START = Instant.now().plus(Duration.ofHours(1)); // Adds no age to a lag.
+    private static final Instant START = Instant.parse("2100-01-01T12:00:00Z"); // A future time adds no age to a lag.
 
     @TempDir
     private Path directory;
@@ -135,6 +135,17 @@ class DashboardViewIT {
         assertThat(browser.getTexts("#site-grid div")).hasSize(4000);
         assertThat(browser.getTexts("#site-rows tr:first-child td")).containsExactly("s1", "unreachable", "90 s", "10");
         assertThat(browser.getTexts("#banner-text")).singleElement().asString().contains("do not report: s1.");
+    }
+
+    @Test
+    void warnsOfAForkAndOfAWrongClock() {
+        var site = new TopK.Site("s1", 1, 10, false, true, TopK.SiteState.ACTIVE, 50, 1, START, null, true, 9000L);
+        var answer = new TopK(7, 1, TopK.Status.LIVE, START, List.of(), null, List.of(), List.of(site), List.of());
+        openPage(answer);
+        waitForTexts(
+                "#banner-text",
+                "Events that a second process of s1 acknowledged are not counted. A wrong clock shifts the windows of s1.");
+        assertThat(RankingText.formatWarnings(answer)).hasSize(2).allMatch(warning -> warning.endsWith("(s1)."));
     }
 
     @Test
