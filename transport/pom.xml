@@ -32,7 +32,6 @@
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-29</version>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
