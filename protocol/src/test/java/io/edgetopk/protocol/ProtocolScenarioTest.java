@@ -234,6 +234,7 @@ class ProtocolScenarioTest {
         cluster.connect(cluster.sites.get(1));
         cluster.runFor(3000);
         assertThat(cluster.coordinator.getUnavailableReason()).contains("not initialized");
+        assertThat(first.protocol.getCoordinatorRefusal()).isEmpty();
         cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, List.of("s0", "s1", "s2")));
         cluster.runFor(3000);
         assertThat(cluster.coordinator.getAnswer()).isEmpty();

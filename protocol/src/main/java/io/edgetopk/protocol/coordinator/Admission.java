@@ -59,9 +59,9 @@ final class Admission {
         }
     }
 
-    /** Asks the log for a session by {@code dueMs}, and returns true; or refuses the link for now. */
+    /** Asks the log for a session by {@code dueMs}, and returns true; or refuses the link for now. A cluster that is not initialized gives no answer. */
     boolean requestSession(SiteLink link, long dueMs, long nowMs, Output output) {
-        if (refuseTemporarily(link, nowMs, output)) {
+        if (state.clusterId == 0 || refuseTemporarily(link, nowMs, output)) {
             return false;
         }
         Hello hello = link.hello();
@@ -91,10 +91,7 @@ final class Admission {
         boolean hasLaterHello =
                 openingCounts.computeIfPresent(ProcessId.of(link), (id, count) -> count == 1 ? null : count - 1)
                         != null;
-        if (hasLaterHello
-                || state.clusterId == 0
-                || !link.equals(links.get(link.id()))
-                || refuseTemporarily(link, nowMs, output)) {
+        if (hasLaterHello || !link.equals(links.get(link.id())) || refuseTemporarily(link, nowMs, output)) {
             return Optional.empty();
         }
         SiteRecord site = state.sites.find(link.siteId());
