@@ -25,9 +25,10 @@ final class RankedSite {
         return site.id;
     }
 
-    /** Returns true if the site reports on this ranking now. */
+    /** Returns true if the site reports on this ranking now. In a rebuilt cluster its watermark is unknown until it has. */
     boolean isReachable() {
-        return site.reachable && site.canServe(rankingId);
+        boolean isAwaited = site.awaited && sequence == 0 && site.wireVersion > 1;
+        return site.reachable && site.canServe(rankingId) && !isAwaited;
     }
 
     /** Rejects the rest of the stream, so that the site's next session starts from the empty certificate. */

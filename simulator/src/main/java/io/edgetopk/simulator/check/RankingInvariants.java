@@ -32,6 +32,7 @@ public final class RankingInvariants {
     private final AnswerSeries reachableSeries = new AnswerSeries(this::computeRanking);
     private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking);
     private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
+    private boolean hasAnswer;
 
     RankingInvariants(Map<String, ExpectedLog> expectedLogs, List<Key> keys, RankingDefinition definition) {
         this.expectedLogs = expectedLogs;
@@ -41,6 +42,11 @@ public final class RankingInvariants {
         keys.forEach(key -> keyIds.put(key, keyIds.size()));
         expectedLogs.forEach((siteId, expectedLog) -> certificates.put(
                 siteId, new TrueCertificates(siteId, expectedLog, definition.projection(), keys, keyIds)));
+    }
+
+    /** Returns false until the first answer, and again after a rebuild until the next. */
+    public boolean hasAnswer() {
+        return hasAnswer;
     }
 
     public Window getWindow() {
@@ -61,6 +67,7 @@ public final class RankingInvariants {
 
     void checkState(CoordinatorProtocol protocol, String name, RankingStatus ranking) {
         Answer answer = ranking.answer();
+        hasAnswer = answer != null;
         Optional<Answer> previous = mainSeries.getLatest();
         if (answer != null && mainSeries.checkNext(answer)) {
             previous.ifPresent(older -> checkSameBranches(older, answer));

@@ -128,6 +128,7 @@ final class Liveness {
                 .allMatch(ranking -> condition.test(ranking)
                         || (hasLowLimit()
                                 && ranking.getLatest()
+                                        .filter(answer -> ranking.hasAnswer())
                                         .map(answer -> answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT)
                                         .orElse(true)));
     }
