@@ -384,6 +384,7 @@ paths:
       security: [{adminToken: []}]
       parameters: [{$ref: "#/components/parameters/RankingName"}]
       requestBody:
+        required: true
         content:
           application/json:
             schema: {$ref: "#/components/schemas/RankingSpec"}

@@ -160,10 +160,8 @@ final class AdminApi {
 
     private static RankingDefinition parseDefinition(Request request) {
         Map<String, Object> fields = new LinkedHashMap<>();
-        if (request.getBody().hasRemaining()) {
-            Map<?, ?> body = parseBody(request, Map.class);
-            body.forEach((field, value) -> fields.put(field.toString(), value));
-        }
+        Map<?, ?> body = parseBody(request, Map.class);
+        body.forEach((field, value) -> fields.put(field.toString(), value));
         try {
             return RankingDefinition.fromFields(fields);
         } catch (IllegalArgumentException e) {

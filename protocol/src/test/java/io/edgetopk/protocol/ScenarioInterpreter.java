@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** The commands of the text scenarios. Times are milliseconds, and a process is named after its site unless it is a copy. */
 final class ScenarioInterpreter {
@@ -36,7 +37,8 @@ final class ScenarioInterpreter {
             case "sites" -> startCluster(Integer.parseInt(subject), parseOptions(arguments));
             case "run" -> cluster.runFor(Long.parseLong(subject));
             case "trace" -> output.addAll(traceMessages(Long.parseLong(subject)));
-            case "answer" -> output.addAll(describeAnswer(subject));
+            case "answer" -> output.addAll(describeAnswer(subject, RankingStatus::answer));
+            case "reachable" -> output.addAll(describeAnswer(subject, RankingStatus::reachableAnswer));
             case "ingest" -> output.add(site.protocol.getIngestRefusal().orElse("accepted"));
             case "add" -> parseOptions(arguments).forEach((key, count) -> addEvents(site, key, (Integer) count));
             case "copy" -> copyDirectory(site, arguments.get(0));
@@ -142,13 +144,13 @@ final class ScenarioInterpreter {
         return message.getClass().getSimpleName() + (message instanceof Refusal refusal ? " " + refusal.reason() : "");
     }
 
-    private List<String> describeAnswer(String name) {
+    private List<String> describeAnswer(String name, Function<RankingStatus, Answer> resource) {
         cluster.commit(Commands.barrier());
         RankingStatus ranking = cluster.coordinator.getRankings().get(name);
-        if (ranking == null || ranking.answer() == null) {
+        if (ranking == null || resource.apply(ranking) == null) {
             return List.of(ranking == null ? "no such ranking" : cluster.coordinator.getUnavailableReason());
         }
-        Answer answer = ranking.answer();
+        Answer answer = resource.apply(ranking);
         List<String> lines = new ArrayList<>();
         lines.add(answer.status() + " "
                 + answer.ranking().stream().map(Answer.RankedKey::key).toList());
