@@ -1,5 +1,8 @@
 package io.edgetopk.cli;
 
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ApiException;
+import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
@@ -14,8 +17,7 @@ import picocli.CommandLine.Parameters;
 final class SitesCommand {
     @Command(name = "list", description = "List every registered site, as of the latest answer.")
     void listSites(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
-        List<TopK.Site> sites =
-                coordinators.createClient().get("/v1/topk", TopK.class).sites();
+        List<TopK.Site> sites = fetchSites(coordinators.createClient());
         var table = new TextTable("SITE", "STATE", "GENERATION", "WATERMARK", "REACHABLE", "STALE", "LAG_MS");
         for (TopK.Site site : sites) {
             Long lagMs = site.lagMs() < 0 ? null : site.lagMs();
@@ -53,6 +55,22 @@ final class SitesCommand {
                         + " that its log no longer holds, and raises its generation.",
                 siteId);
         coordinators.postCommand(resource + "/reset", null);
+    }
+
+    /** Every ranking lists all sites, so another one serves if {@code default} has been deleted. */
+    private static List<TopK.Site> fetchSites(AdminClient client) throws IOException {
+        try {
+            return client.get("/v1/topk", TopK.class).sites();
+        } catch (ApiException e) {
+            List<RankingList.Ranking> rankings = e.getStatusCode() == 404
+                    ? client.get("/v1/rankings", RankingList.class).rankings()
+                    : List.of();
+            if (rankings.isEmpty()) {
+                throw e;
+            }
+            return client.get("/v1/rankings/" + rankings.get(0).name(), TopK.class)
+                    .sites();
+        }
     }
 
     private static String getResource(String siteId) {

@@ -1,6 +1,7 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.RankingList;
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
@@ -83,7 +84,14 @@ final class ReadApi {
 
     private static PublishedAnswer requireAnswer(AppliedState state, @Nullable PublishedAnswer answer) {
         if (answer == null) {
-            throw new HttpException(503, "no_answer", state.unavailableReason());
+            boolean isUpgrading = state.featureLevel() == FormatVersion.FIRST
+                    && state.findNotReadyReason().isEmpty();
+            throw new HttpException(
+                    503,
+                    "no_answer",
+                    isUpgrading
+                            ? "this resource exists once every coordinator is upgraded"
+                            : state.unavailableReason());
         }
         return answer;
     }

@@ -154,7 +154,10 @@ class OpenApiIT {
             Operation operation, String nodeId, String scope, String query, String body, String... headers)
             throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(cluster.getUrl(nodeId)
-                        + operation.path().replace("{id}", "unknown").replace("{name}", "default")
+                        + operation
+                                .path()
+                                .replace("{id}", "unknown")
+                                .replace("{name}", operation.method().equals("get") ? "default" : "INVALID")
                         + query))
                 .method(operation.method().toUpperCase(Locale.ROOT), HttpRequest.BodyPublishers.ofString(body));
         for (int i = 0; i < headers.length; i += 2) {
