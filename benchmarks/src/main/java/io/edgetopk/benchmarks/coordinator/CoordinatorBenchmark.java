@@ -45,6 +45,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         FOLLOWER_READS,
         /** The streams are all on the leader. */
         STREAMS,
+        /** Both on the leader, at once. */
+        READS_AND_STREAMS,
         KILL,
         PAUSE
     }
@@ -146,7 +148,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         ReplicaProcess leader = findReplica(CoordinatorStatus.Role.LEADER);
         ReplicaProcess follower = findReplica(CoordinatorStatus.Role.FOLLOWER);
         ReplicaProcess measured = switch (phase) {
-            case STEADY, LEADER_READS, STREAMS -> leader;
+            case STEADY, LEADER_READS, STREAMS, READS_AND_STREAMS -> leader;
             case FOLLOWER_READS, KILL, PAUSE -> follower;
         };
         var usage = new ProcessUsage(measured.getPid());
@@ -182,6 +184,10 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             case LEADER_READS, FOLLOWER_READS ->
                 runReadLoad(urls, readsPerSecond, 0).requests().toString();
             case STREAMS -> runReadLoad(urls, 0, streamCount).streams().toString();
+            case READS_AND_STREAMS -> {
+                ReadLoadReport report = runReadLoad(urls, readsPerSecond, streamCount);
+                yield "reads: " + report.requests() + "; streams: " + report.streams();
+            }
             case KILL -> {
                 leader.killProcess();
                 Thread.sleep(FAULT_MS);
