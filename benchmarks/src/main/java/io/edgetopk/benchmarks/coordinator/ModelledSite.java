@@ -53,7 +53,7 @@ final class ModelledSite implements LinkListener {
         for (Link link : links.values()) {
             output.sends().stream()
                     .filter(send -> send.linkId() == link.getId())
-                    .forEach(send -> link.send(send.frame()));
+                    .forEach(send -> link.send(send.frame(), send.delivery(), send.linkBytesPerSecond()));
             output.closes().stream()
                     .filter(close -> close.linkId() == link.getId())
                     .forEach(close -> link.close(close.reason()));

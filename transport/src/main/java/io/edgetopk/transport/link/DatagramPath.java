@@ -25,6 +25,9 @@ final class DatagramPath {
     /** Bounds the unauthenticated datagrams that wait for the I/O thread. */
     private static final int MAX_QUEUED_DATAGRAMS = 64;
 
+    /** What a socket's buffer is to TLS while the receiver has suspended reading. Further ones are repaired later. */
+    static final int MAX_DATAGRAMS_WHILE_SUSPENDED = 16;
+
     /** Creates the path of a link that has negotiated one. */
     interface Factory {
         /** Returns null if the link cannot have one. */
@@ -42,6 +45,7 @@ final class DatagramPath {
     private @Nullable InetSocketAddress peerAddress;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = NEVER;
+    private int acceptedWhileSuspendedCount;
     private boolean isClosed;
     private volatile boolean usesDatagrams;
 
@@ -83,7 +87,10 @@ final class DatagramPath {
         if (queuePermits.tryAcquire()) {
             execute(nowMs -> {
                 queuePermits.release();
-                if (channel.config().isAutoRead()) { // Otherwise the receiver is behind, and asks for it later.
+                if (channel.config().isAutoRead()) {
+                    acceptedWhileSuspendedCount = 0;
+                }
+                if (acceptedWhileSuspendedCount < MAX_DATAGRAMS_WHILE_SUSPENDED) {
                     acceptDatagram(datagram, source, nowMs);
                 }
             });
@@ -100,8 +107,12 @@ final class DatagramPath {
     }
 
     private void acceptDatagram(byte[] datagram, InetSocketAddress source, long nowMs) {
+        boolean isSuspended = !channel.config().isAutoRead();
         LinkEnd.Receipt receipt = end.handleDatagram(datagram, nowMs);
         link.getCounters().countReceivedDatagram(datagram.length, receipt != LinkEnd.Receipt.REJECTED);
+        if (receipt != LinkEnd.Receipt.REJECTED && isSuspended) {
+            acceptedWhileSuspendedCount++;
+        }
         if (receipt == LinkEnd.Receipt.NEWEST && end instanceof CoordinatorEnd coordinator) {
             if (peerAddress != null && !peerAddress.equals(source)) {
                 coordinator.handleAddressChanged(nowMs);

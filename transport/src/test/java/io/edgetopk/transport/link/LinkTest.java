@@ -142,6 +142,26 @@ class LinkTest {
         await().until(() -> serverCounters.getDatagramLinkCount() + clientCounters.getDatagramLinkCount() == 0);
     }
 
+    /** A site suspends reading after each frame, and a plan often follows a schedule at once. */
+    @Test
+    void acceptsALimitedNumberOfDatagramsWhileReadingIsSuspended() throws Exception {
+        Link link = createSiteClient()
+                .connect(startLeader(ANY_PORT).getAddress(), clientEvents)
+                .get();
+        Link accepted = serverEvents.links.take();
+        accepted.expectFrame(60_000);
+        await().until(accepted::usesDatagrams);
+        link.setReading(false);
+        for (int count = 0; count < DatagramPath.MAX_DATAGRAMS_WHILE_SUSPENDED; count++) {
+            accepted.send(createFrame(1), Delivery.ROUTINE, 1_000_000);
+            assertThat(clientEvents.frames.poll(5, TimeUnit.SECONDS)).hasSize(1);
+        }
+        accepted.send(createFrame(2), Delivery.URGENT, 1_000_000);
+        assertThat(clientEvents.frames.poll(200, TimeUnit.MILLISECONDS)).isNull();
+        link.setReading(true);
+        assertThat(clientEvents.frames.take()).hasSize(2);
+    }
+
     @Test
     void peerOfTheFirstReleaseGetsBareFramesAndNoOffer() throws Exception {
         InetSocketAddress address = startLeader(ANY_PORT).getAddress();
