@@ -135,6 +135,12 @@ groups:
         annotations:
           summary: Site {{ $labels.instance }} rejects more than 1% of its records.
 
+      - alert: EdgetopkRecordsUntimed
+        expr: increase(edgetopk_site_untimed_records_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Site {{ $labels.instance }} counted records without a valid time at their arrival instead.
+
       - alert: EdgetopkMirrorBehind
         expr: edgetopk_site_mirror_in_sync == 0
         for: 5m

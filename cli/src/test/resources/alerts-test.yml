@@ -115,6 +115,7 @@ tests:
       - {series: 'edgetopk_http_responses_total{job="edgetopk-site", instance="s1", status="429"}', values: 0+10x30}
       - {series: 'edgetopk_site_rejected_records_total{instance="s1"}', values: 0+2000x30}
       - {series: 'edgetopk_site_watermark{instance="s1"}', values: 0+100000x30}
+      - {series: 'edgetopk_site_untimed_records_total{instance="s1"}', values: 0+1x30}
       - {series: 'edgetopk_site_mirror_in_sync{instance="s1", mirror="m1:7201"}', values: 0x30}
       - {series: 'edgetopk_certificate_expiry_timestamp_seconds{instance="s1"}', values: 900000x30}
     promql_expr_test:
@@ -125,6 +126,7 @@ tests:
           - {labels: '{alertname="EdgetopkSiteDiskFull", instance="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkSiteOverloaded", instance="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkRecordsRejected", instance="s1"}', value: 1}
+          - {labels: '{alertname="EdgetopkRecordsUntimed", instance="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkMirrorBehind", instance="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkCertificateExpiring", instance="s1"}', value: 1}
 
