@@ -144,7 +144,7 @@ unreachable from 3 to 4.5 s after it was ready again, although its omitted event
 
 | Change | Safety | Availability that it gave up |
 |---|---|---|
-| `MirrorIT`: a skip after one of two stopped mirrors returns (fcbb94b) | Stricter. It now also requires an unchanged watermark before the skip | In [Mirrors](../docs/mirrors.md#a-mirror-is-unverified) |
+| `MirrorIT`: a skip after one of two stopped mirrors returns (fcbb94b) | Stricter. It now also requires an unchanged watermark before the skip | In [Mirrors](../docs/internals/mirrors.md#a-mirror-is-unverified) |
 | `CrashSchedule`: a skip if no mirror kept a log | As strict: the skip follows the end of the replaced process, and every acknowledged event is still required. Seeds 0 to 2,999 and 7,041,100 to 7,044,099 pass | The manual lacked the case of a restart during the first copy; added |
 | `MirrorModelTest`: the planted skip tolerates a refusal | As strict: each bug must still lose or repeat an event, in seeds that pass without it | None |
 | The simulator skips for an only mirror that lost its disk | As strict; it has no second site process. It may also skip at a later plain restart of that mirror, which `restartOfAllMirrorsNeedsNoOperator` covers | In Mirrors |
