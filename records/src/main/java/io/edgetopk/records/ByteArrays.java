@@ -36,8 +36,14 @@ public final class ByteArrays {
     /** Returns how often {@code value} occurs. */
     public static int count(byte[] bytes, int start, int end, char value) {
         int count = 0;
-        for (int index = find(bytes, start, end, value); index < end; index = find(bytes, index + 1, end, value)) {
-            count++;
+        int index = start;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long difference = (long) WORDS.get(bytes, index) ^ (value * LOW_BITS);
+            // The sum sets the high bit of each byte that has another bit set, and carries into no other byte.
+            count += Long.bitCount(~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS);
+        }
+        for (; index < end; index++) {
+            count += bytes[index] == value ? 1 : 0;
         }
         return count;
     }

@@ -30,14 +30,16 @@ class ByteArraysTest {
                         .orElse(end),
                 IntStream.range(start, end).filter(i -> bytes[i] <= '\r').min().orElse(end),
                 IntStream.range(start, end).filter(i -> bytes[i] < 0).min().orElse(end),
-                IntStream.range(start, end).filter(i -> bytes[i] < 0).max().orElse(start - 1) + 1
+                IntStream.range(start, end).filter(i -> bytes[i] < 0).max().orElse(start - 1) + 1,
+                (int) IntStream.range(start, end).filter(i -> bytes[i] == '\n').count()
             };
             int[] actual = {
                 ByteArrays.find(bytes, start, end, '\n'),
                 ByteArrays.findLineFeedOrNonAscii(bytes, start, end),
                 ByteArrays.findControl(bytes, start, end, true),
                 ByteArrays.findNonAscii(bytes, start, end),
-                ByteArrays.findNonAsciiEnd(bytes, start, end)
+                ByteArrays.findNonAsciiEnd(bytes, start, end),
+                ByteArrays.count(bytes, start, end, '\n')
             };
             assertThat(actual).as("seed=%d", seed).isEqualTo(expected);
         }

@@ -4,9 +4,6 @@ import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.Producer;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.api.TopK;
-import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.workload.stream.Workload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,17 +11,11 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +29,6 @@ import picocli.CommandLine.Option;
         description = "Measure 'edgetopk ship' and the Java producer on Zipf 0.9 keys of about 64 bytes.")
 public final class ClientBenchmark implements Callable<Integer> {
     private static final int KEY_COUNT = 5_000_000;
-    private static final int FOLLOW_LINES_PER_MS = 200;
     private static final int FILE_CHUNK_LINE_COUNT = 100_000;
     private static final long POLL_INTERVAL_NANOS = 5_000_000;
 
@@ -93,8 +83,7 @@ public final class ClientBenchmark implements Callable<Integer> {
             measureFile(BodyForm.GZIP, "keys");
             measureFile(BodyForm.COMBINED, "combined");
             measureFile(BodyForm.NDJSON, "json");
-            measureFollow();
-            checkRanking(keys);
+            checkRanking();
         }
 
         private void measureProducer(String name, List<String> keys) throws IOException {
@@ -122,47 +111,9 @@ public final class ClientBenchmark implements Callable<Integer> {
                 channel.force(false);
             }
             long startNanos = System.nanoTime();
-            Process ship = startShip("--format=" + format, file.toString(), "-");
+            Process ship = launch.startShip(site, directory, "--format=" + format, file.toString(), "-");
             finishShip("ship, " + form.name().toLowerCase(Locale.ROOT), ship, startNanos);
             Files.delete(file);
-        }
-
-        /** Appends access-log lines every millisecond, and samples the age of the oldest line that is not counted. */
-        private void measureFollow() throws Exception {
-            Path file = Files.createFile(directory.resolve("access.log"));
-            Process ship = startShip("--format=combined", "--follow", file.toString());
-            long startNanos = System.nanoTime();
-            var writer = new FutureTask<Void>(() -> {
-                try (OutputStream output = Files.newOutputStream(file)) {
-                    for (int start = 0; start < lineCount; start += FOLLOW_LINES_PER_MS) {
-                        LockSupport.parkNanos(getWriteNanos(startNanos, start) - System.nanoTime());
-                        writeLines(BodyForm.COMBINED, start, FOLLOW_LINES_PER_MS, output);
-                    }
-                }
-                return null;
-            });
-            new Thread(writer).start();
-            var delayMs = new Histogram(2);
-            while (!writer.isDone()) {
-                long countedCount = siteClient.getStatus().watermark() - (long) passCount * lineCount;
-                if (countedCount > lineCount / 5) {
-                    delayMs.recordValue(
-                            Math.max(0, System.nanoTime() - getWriteNanos(startNanos, countedCount)) / 1_000_000);
-                }
-                LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-            }
-            writer.get();
-            finishShip("ship --follow, combined", ship, startNanos);
-            System.out.printf(
-                    Locale.ROOT,
-                    "%nOldest uncounted line while following, after the first fifth: p50 %d ms, p99 %d ms, max %d ms.%n",
-                    delayMs.getValueAtPercentile(50),
-                    delayMs.getValueAtPercentile(99),
-                    delayMs.getMaxValue());
-        }
-
-        private static long getWriteNanos(long startNanos, long lineIndex) {
-            return startNanos + lineIndex / FOLLOW_LINES_PER_MS * 1_000_000;
         }
 
         private void writeLines(BodyForm form, int start, int maxCount, OutputStream output) throws IOException {
@@ -170,22 +121,6 @@ public final class ClientBenchmark implements Callable<Integer> {
             var bytes = new ByteArrayOutputStream();
             form.writeBody(workload.getKeyFormat(), chunk, chunk.length, bytes);
             bytes.writeTo(output);
-        }
-
-        private Process startShip(String... arguments) throws IOException {
-            var command = new ArrayList<>(List.of(
-                    launch.getLauncher().toString(),
-                    "ship",
-                    "--url=" + site.getSiteUrl(),
-                    "--state-dir=" + directory,
-                    "--log-level=warn"));
-            command.addAll(List.of(arguments));
-            Process ship = new ProcessBuilder(command)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
-            Runtime.getRuntime().addShutdownHook(new Thread(ship::destroy));
-            return ship;
         }
 
         private void finishShip(String name, Process ship, long startNanos) throws IOException {
@@ -213,26 +148,13 @@ public final class ClientBenchmark implements Callable<Integer> {
                     residentMegabytes);
         }
 
-        private void checkRanking(List<String> keys) throws IOException, InterruptedException {
-            Map<String, Long> counts =
-                    keys.stream().collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-            List<KeyCount> expected = counts.entrySet().stream()
-                    .map(entry -> new KeyCount(Key.of(entry.getKey()), entry.getValue() * passCount))
-                    .sorted(KeyCount.RANKING_ORDER)
-                    .limit(workload.getK())
-                    .toList();
-            List<TopK.Entry> ranking =
-                    site.waitForAnswer((long) passCount * lineCount).ranking();
-            for (int index = 0; index < expected.size(); index++) {
-                TopK.Entry entry = ranking.get(index);
-                KeyCount count = expected.get(index);
-                if (!Key.of(entry.key()).equals(count.key())
-                        || count.count() < entry.countMin()
-                        || count.count() > entry.countMax()) {
-                    throw new IllegalStateException("expected " + count + " but the answer has " + entry);
-                }
+        private void checkRanking() throws IOException, InterruptedException {
+            var expected = new ExpectedRanking(workload.getKeyFormat()::getKey, new long[workload.getKeyIdLimit()]);
+            for (int keyId : keyIds) {
+                expected.totals()[keyId] += passCount;
             }
-            System.out.println("The top " + expected.size() + " is exact.");
+            expected.checkAnswer(site.waitForAnswer((long) passCount * lineCount));
+            System.out.println("The top " + workload.getK() + " is exact.");
         }
     }
 }

@@ -4,13 +4,11 @@ import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.workload.stream.Workload;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,9 +61,6 @@ public final class IngestBenchmark implements Callable<Integer> {
                     "With --single-use: repeat the last scenario up to this many distinct keys, kill the site while it moves cold keys to disk, and lift a cold key into the top k.")
     private long targetKeyCount;
 
-    @Option(names = "--valkey", description = "A valkey-server or redis-server executable to measure as the peer.")
-    private @Nullable Path valkeyExecutable;
-
     public static void main(String[] args) {
         System.exit(new CommandLine(new IngestBenchmark())
                 .registerConverter(IngestScenario.class, IngestScenario::parse)
@@ -102,13 +97,6 @@ public final class IngestBenchmark implements Callable<Integer> {
                     "\nThe top " + workload.getK() + " of " + load.getSentEventCount() + " events is exact.");
         }
         Roofline.runInNewJvm(seed, keyCount);
-        if (valkeyExecutable != null) {
-            System.out.printf(
-                    Locale.ROOT,
-                    "%s: %,.0f events/CPU-s%n",
-                    valkeyExecutable.getFileName(),
-                    ValkeyPeer.measureRate(valkeyExecutable, launchOptions.getParentDirectory(), workload, seconds));
-        }
         return 0;
     }
 

@@ -73,7 +73,11 @@ final class SiteProcess implements AutoCloseable {
     }
 
     TopK waitForAnswer(long watermark) throws IOException, InterruptedException {
-        var reader = new TopKReader(List.of(getCoordinatorUrl()), ClientOptions.createDefault());
+        return waitForAnswer("default", watermark);
+    }
+
+    TopK waitForAnswer(String ranking, long watermark) throws IOException, InterruptedException {
+        var reader = new TopKReader(List.of(getCoordinatorUrl()), ClientOptions.createDefault(), ranking);
         for (int second = 0; second < ANSWER_TIMEOUT_SECONDS; second++) {
             TopK answer = reader.getTopK();
             if (answer.sites().get(0).watermark() == watermark) {

@@ -18,6 +18,9 @@ final class LogFile implements Closeable {
     /** How much of an archive is decompressed to identify it. */
     static final int SAMPLE_SIZE = 1 << 16;
 
+    /** The JDK reads through a direct buffer of the requested size, which should stay in the CPU's cache. */
+    private static final int MAX_READ_SIZE = 1 << 17;
+
     /** How the content compares with a part of it that was read earlier. */
     enum Match {
         /** The fingerprint is present. */
@@ -228,7 +231,7 @@ final class LogFile implements Closeable {
 
         @Override
         public int read(byte[] target, int start, int length) throws IOException {
-            int count = channel.read(ByteBuffer.wrap(target, start, length), offset);
+            int count = channel.read(ByteBuffer.wrap(target, start, Math.min(length, MAX_READ_SIZE)), offset);
             offset += Math.max(count, 0);
             lastReadOffset = offset;
             return count;

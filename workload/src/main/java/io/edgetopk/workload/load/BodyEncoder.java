@@ -12,7 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 
 /** Writes one site's events as lines: plain keys, or records in the combined log format. Not thread-safe. */
-final class BodyEncoder {
+public final class BodyEncoder {
     private static final DateTimeFormatter REQUEST_START = DateTimeFormatter.ofPattern(
                     "' - - ['dd/MMM/yyyy:HH:mm:ss' +0000] \"GET '", Locale.US)
             .withZone(ZoneOffset.UTC);
@@ -29,7 +29,7 @@ final class BodyEncoder {
     private int[] keyIds = new int[0];
     private ByteBuffer body = ByteBuffer.allocate(0);
 
-    BodyEncoder(Workload workload, int siteIndex, SiteStream stream) {
+    public BodyEncoder(Workload workload, int siteIndex, SiteStream stream) {
         this.stream = stream;
         fields = workload.getRecordFields(siteIndex);
         hasRecords = workload.getSettings().hasRecords();
@@ -50,7 +50,7 @@ final class BodyEncoder {
     }
 
     /** Returns the lines of {@code eventCount} events from {@code position}. The next call overwrites them. */
-    ByteBuffer encodeEvents(long position, int eventCount, long timeMs) {
+    public ByteBuffer encodeEvents(long position, int eventCount, long timeMs) {
         if (keyIds.length < eventCount) {
             keyIds = new int[eventCount + eventCount / 4];
             body = ByteBuffer.allocate(keyIds.length * maxLineBytes);

@@ -1,0 +1,245 @@
+package io.edgetopk.benchmarks.ingest;
+
+import io.edgetopk.benchmarks.ProcessUsage;
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.workload.load.BodyEncoder;
+import io.edgetopk.workload.stream.RecordFields;
+import io.edgetopk.workload.stream.SiteStream;
+import io.edgetopk.workload.stream.Workload;
+import io.edgetopk.workload.stream.WorkloadKind;
+import io.edgetopk.workload.stream.WorkloadSettings;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What an edge pays from the log line to the saved event. Every ranking is checked at the end. Linux only. */
+@Command(
+        name = "benchmarks/edge",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Append combined log lines at a steady rate, and measure 'ship --follow' and the site together.")
+@SuppressWarnings("ByteBufferBackingArray") // BodyEncoder allocates its buffer.
+public final class EdgeBenchmark implements Callable<Integer> {
+    private static final int K = 100;
+    private static final int WRITES_PER_SECOND = 200;
+    private static final int CHUNK_LINE_COUNT = 10_000;
+    private static final long SAMPLE_INTERVAL_NANOS = 97_000_000; // Not a multiple of the shipper's poll interval.
+
+    /** With {@code default}, the six rankings of a content network. */
+    private static final Map<String, String> CDN_RANKINGS = Map.of(
+            "objects-5m", "{\"window\": \"5m\"}",
+            "objects-1h", "{\"window\": \"1h\"}",
+            "bytes-1h", "{\"window\": \"1h\", \"weight\": \"bytes\"}",
+            "clients-5m", "{\"window\": \"5m\", \"key\": [\"client\"]}",
+            "errors-5m", "{\"window\": \"5m\", \"key\": [\"path\"], \"where\": [\"status>=500\"]}");
+
+    @Mixin
+    private LaunchOptions launch = new LaunchOptions();
+
+    @Option(names = "--rate", defaultValue = "200000", description = "Lines a second.")
+    private int linesPerSecond;
+
+    @Option(
+            names = "--preload",
+            defaultValue = "20000000",
+            description = "Lines posted first, to fill the site's tables.")
+    private long preloadCount;
+
+    @Option(names = "--warm-up", defaultValue = "15", description = "Seconds of following before the measurement.")
+    private int warmUpSeconds;
+
+    @Option(
+            names = "--seconds",
+            defaultValue = "30",
+            description = "Measured seconds. With --cdn, all must end within 5 minutes.")
+    private int seconds;
+
+    @Option(names = "--single-use-share", defaultValue = "0", description = "Share of the lines whose key occurs once.")
+    private double singleUseShare;
+
+    @Option(
+            names = "--cdn",
+            description = "Add rankings over 5 minutes and 1 hour, by bytes, of clients and of errors.")
+    private boolean hasCdnRankings;
+
+    @Option(names = "--seed", defaultValue = "1", description = "Seed of the keys and the stream.")
+    private long seed;
+
+    @Option(names = "--write-log", description = "Only write the --preload lines to this file, for benchmarks/peers.")
+    private @Nullable Path logFile;
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new EdgeBenchmark()).execute(args));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        var workload = new Workload(
+                WorkloadSettings.of(WorkloadKind.ZIPF, seed, linesPerSecond, WorkloadSettings.DEFAULT_KEY_COUNT)
+                        .withRecords(singleUseShare),
+                1,
+                K);
+        var encoder = new BodyEncoder(workload, 0, workload.openStream(0));
+        if (logFile != null) {
+            try (OutputStream output = Files.newOutputStream(logFile)) {
+                for (long position = 0; position < preloadCount; position += CHUNK_LINE_COUNT) {
+                    ByteBuffer lines = encodeChunk(encoder, position);
+                    output.write(lines.array(), 0, lines.limit());
+                }
+            }
+            return 0;
+        }
+        Path directory = Files.createTempDirectory(launch.getParentDirectory(), "edgetopk-edge");
+        try (SiteProcess site = launch.startSite(K, 0)) {
+            var admin = new AdminClient(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault());
+            for (var ranking : (hasCdnRankings ? CDN_RANKINGS : Map.<String, String>of()).entrySet()) {
+                admin.put(
+                        "/v1/admin/rankings/" + ranking.getKey(),
+                        Json.MAPPER.readTree(ranking.getValue()),
+                        Object.class);
+            }
+            var client = new SiteClient(site.getSiteUrl(), ClientOptions.createDefault());
+            for (long position = 0; position < preloadCount; position += CHUNK_LINE_COUNT) {
+                ByteBuffer lines = encodeChunk(encoder, position);
+                client.sendLines(
+                        null,
+                        "preload",
+                        position / CHUNK_LINE_COUNT + 1,
+                        "format=combined",
+                        lines.array(),
+                        0,
+                        lines.limit());
+            }
+            long lineCount = measureFollowing(site, client, encoder, directory);
+            checkRankings(site, workload, lineCount);
+        } finally {
+            SiteProcess.deleteRecursively(directory);
+        }
+        return 0;
+    }
+
+    private ByteBuffer encodeChunk(BodyEncoder encoder, long position) {
+        return encoder.encodeEvents(
+                position, (int) Math.min(CHUNK_LINE_COUNT, preloadCount - position), System.currentTimeMillis());
+    }
+
+    /** Returns the number of lines that the site has then. */
+    private long measureFollowing(SiteProcess site, SiteClient client, BodyEncoder encoder, Path directory)
+            throws Exception {
+        Path file = Files.createFile(directory.resolve("access.log"));
+        Process ship = launch.startShip(site, directory, "--format=combined", "--follow", file.toString());
+        long startNanos = System.nanoTime();
+        var writer = new FutureTask<>(() -> appendLines(encoder, file, startNanos));
+        new Thread(writer).start();
+        Thread.sleep(warmUpSeconds * 1000L);
+
+        var shipUsage = new ProcessUsage(ship.pid());
+        double shipStartSeconds = shipUsage.getCpuSeconds();
+        double siteStartSeconds = site.getUsage().getCpuSeconds();
+        long startWatermark = client.getStatus().watermark();
+        long watermark = startWatermark;
+        var delayMs = new Histogram(2);
+        while (!writer.isDone()) {
+            LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
+            watermark = client.getStatus().watermark();
+            delayMs.recordValue(Math.max(0, System.nanoTime() - getWriteNanos(startNanos, watermark)) / 1_000_000);
+        }
+        double trafficSeconds = (double) (watermark - startWatermark) / linesPerSecond;
+        double shipCores = (shipUsage.getCpuSeconds() - shipStartSeconds) / trafficSeconds;
+        double siteCores = (site.getUsage().getCpuSeconds() - siteStartSeconds) / trafficSeconds;
+        System.out.printf(
+                Locale.ROOT,
+                "%.3f cores: ship %.3f, site %.3f. Peak RSS: ship %d MB, site %d MB. Oldest unsaved line: p50 %d ms, max %d ms.%n",
+                shipCores + siteCores,
+                shipCores,
+                siteCores,
+                shipUsage.getPeakResidentBytes() / 1_000_000,
+                site.getUsage().getPeakResidentBytes() / 1_000_000,
+                delayMs.getValueAtPercentile(50),
+                delayMs.getMaxValue());
+        site.waitForAnswer("default", writer.get());
+        ship.destroy();
+        ship.waitFor();
+        return writer.get();
+    }
+
+    private long appendLines(BodyEncoder encoder, Path file, long startNanos) throws IOException {
+        int linesPerWrite = Math.max(1, linesPerSecond / WRITES_PER_SECOND);
+        long position = preloadCount;
+        try (OutputStream output = Files.newOutputStream(file)) {
+            for (;
+                    position < preloadCount + (long) linesPerSecond * (warmUpSeconds + seconds);
+                    position += linesPerWrite) {
+                ByteBuffer lines = encoder.encodeEvents(position, linesPerWrite, System.currentTimeMillis());
+                LockSupport.parkNanos(getWriteNanos(startNanos, position) - System.nanoTime());
+                output.write(lines.array(), 0, lines.limit());
+            }
+        }
+        return position;
+    }
+
+    private long getWriteNanos(long startNanos, long position) {
+        return startNanos + (long) ((double) (position - preloadCount) * 1e9 / linesPerSecond);
+    }
+
+    /** Single-use keys are far below rank k in every ranking, so they are left out. */
+    private void checkRankings(SiteProcess site, Workload workload, long lineCount)
+            throws IOException, InterruptedException {
+        var objects = new ExpectedRanking(workload.getKeyFormat()::getKey, new long[workload.getKeyIdLimit()]);
+        var bytes = new ExpectedRanking(objects.keyNames(), new long[workload.getKeyIdLimit()]);
+        var errors = new ExpectedRanking(objects.keyNames(), new long[workload.getKeyIdLimit()]);
+        var clients = new ExpectedRanking(RecordFields::formatClient, new long[RecordFields.CLIENT_COUNT]);
+        SiteStream stream = workload.openStream(0);
+        RecordFields fields = workload.getRecordFields(0);
+        int[] keyIds = new int[CHUNK_LINE_COUNT];
+        for (long position = 0; position < lineCount; position++) {
+            if (position % CHUNK_LINE_COUNT == 0) {
+                stream.readKeyIds(position, keyIds, CHUNK_LINE_COUNT);
+            }
+            int keyId = keyIds[(int) (position % CHUNK_LINE_COUNT)];
+            clients.totals()[fields.getClient(position)]++;
+            if (keyId != SiteStream.SINGLE_USE) {
+                objects.totals()[keyId]++;
+                bytes.totals()[keyId] += fields.getBytes(keyId, position);
+                errors.totals()[keyId] += fields.getStatus(position) >= 500 ? 1 : 0;
+            }
+        }
+        Map<String, ExpectedRanking> expected = hasCdnRankings
+                ? Map.of(
+                        "default",
+                        objects,
+                        "objects-5m",
+                        objects,
+                        "objects-1h",
+                        objects,
+                        "bytes-1h",
+                        bytes,
+                        "clients-5m",
+                        clients,
+                        "errors-5m",
+                        errors)
+                : Map.of("default", objects);
+        for (var ranking : expected.entrySet()) {
+            ranking.getValue().checkAnswer(site.waitForAnswer(ranking.getKey(), lineCount));
+        }
+        System.out.println("Exact: "
+                + String.join(", ", expected.keySet().stream().sorted().toList()) + ".");
+    }
+}
