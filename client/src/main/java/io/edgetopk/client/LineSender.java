@@ -54,18 +54,18 @@ final class LineSender {
             rejectedCount.addAndGet(ack.rejected());
             return true;
         } catch (ApiException e) {
-            int lineCount = ByteArrays.count(lines, start + 1, end, '\n');
-            if (e.getErrorCode().equals("invalid_records")) {
-                rejectedCount.addAndGet(lineCount);
-                return true;
-            } else if (e.getStatusCode() != 413 || !isDivisible) {
+            boolean isInvalid = e.getErrorCode().equals("invalid_records");
+            if (e.getStatusCode() == 413 && isDivisible) {
+                maxRequestSize = (end - start) / 2;
+            } else if (!isInvalid) {
                 throw e;
             }
-            maxRequestSize = (end - start) / 2;
-            // An earlier attempt, whose response was lost, can have saved the batch.
+            // An earlier attempt can have been saved, under another limit or with other rankings.
             boolean wasSaved = !site.cancelBatch(null, producerId, ++sequence);
-            savedCount.addAndGet(wasSaved ? lineCount : 0);
-            return wasSaved;
+            if (wasSaved || isInvalid) {
+                (wasSaved ? savedCount : rejectedCount).addAndGet(ByteArrays.count(lines, start + 1, end, '\n'));
+            }
+            return wasSaved || isInvalid;
         }
     }
 }

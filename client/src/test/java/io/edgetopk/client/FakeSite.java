@@ -40,6 +40,7 @@ public final class FakeSite implements AutoCloseable {
     private String logId = UUID.randomUUID().toString();
     private Supplier<Fault> faults = () -> Fault.NONE;
     private boolean isLogReplacementDue;
+    private boolean rejectsDuplicates;
     private int maxBodySize = Integer.MAX_VALUE;
 
     public URI getUrl() {
@@ -58,6 +59,11 @@ public final class FakeSite implements AutoCloseable {
     /** Answers 413 to a larger body, as a proxy does. */
     public synchronized void setMaxBodySize(int maxBodySize) {
         this.maxBodySize = maxBodySize;
+    }
+
+    /** Finds a repeated batch invalid, as a site does if the only ranking that counted it was deleted meanwhile. */
+    public synchronized void rejectDuplicates() {
+        rejectsDuplicates = true;
     }
 
     /** Acts like a new site at the same URL. */
@@ -110,7 +116,7 @@ public final class FakeSite implements AutoCloseable {
         var parsed = new ParsedBody();
         new RecordReader(LogFormat.fromQuery(exchange.getRequestURI().getRawQuery()), List.of())
                 .readLines(bytes, 0, bytes.length, parsed);
-        if (parsed.keys.isEmpty() && !parsed.errors.isEmpty()) {
+        if (parsed.keys.isEmpty() ? !parsed.errors.isEmpty() : isDuplicate && rejectsDuplicates) {
             FakeServer.sendJson(
                     exchange,
                     400,

@@ -82,11 +82,13 @@ class ShipSamplesIT {
                 String name = fields.get(0);
                 names.add(name + ".log");
                 int dryRunExitCode = runShip(name, fields.get(1) + " --dry-run");
+                boolean hasNoKeys =
+                        output.toString().contains(", no key"); // Only the site knows if a ranking needs one.
                 int exitCode = runShip(name, fields.get(1) + " --url " + cluster.getUrl("s1"));
                 assertThat(exitCode == 0)
                         .as(run + output)
                         .isEqualTo(fields.get(2).isEmpty());
-                assertThat(exitCode).as(run).isEqualTo(dryRunExitCode);
+                assertThat(dryRunExitCode).as(run).isEqualTo(hasNoKeys ? 0 : exitCode);
                 assertThat(output.toString()).as(run).contains(fields.get(2));
                 for (String line :
                         exitCode == 0 ? Files.readAllLines(SAMPLES.resolve(name + ".expected")) : List.<String>of()) {

@@ -156,26 +156,31 @@ final class BatchSender {
 
     /** Returns false if the lines have to be sent again. */
     private boolean handleRefusedBatch(String name, Batch batch, State next, ApiException refusal) throws IOException {
-        if (refusal.getErrorCode().equals("invalid_records")) {
-            statistics.addRejectedLines(name, batch, refusal.readBody(IngestAck.class));
-            hasRejectedLine = true;
-            saveCursors(next.cursors());
-            return true;
-        } else if (refusal.getStatusCode() == 413 && batch.getSize() >= 2 * MIN_BATCH_SIZE) {
+        boolean isInvalid = refusal.getErrorCode().equals("invalid_records");
+        boolean isTooLarge = refusal.getStatusCode() == 413 && batch.getSize() >= 2 * MIN_BATCH_SIZE;
+        if (isTooLarge) {
             maxBatchSize = batch.getSize() / 2;
             settings.reportNotice(name + ": HTTP 413 for a batch of " + batch.getSize()
                     + " bytes; continuing with at most " + maxBatchSize);
-            try {
-                boolean wasSaved = !cancelBatch(next); // By an earlier attempt, whose response was lost.
-                statistics.addCountedLines(wasSaved ? batch.getLineCount() : 0);
-                return wasSaved;
-            } catch (ApiException e) {
-                handleRefusal(e);
-                return false;
-            }
         }
-        handleRefusal(refusal);
-        return false;
+        try {
+            if (!isInvalid && !isTooLarge) {
+                throw refusal;
+            } else if (!cancelBatch(
+                    next)) { // An earlier attempt was saved, under another limit or with other rankings.
+                statistics.addCountedLines(batch.getLineCount());
+                return true;
+            }
+        } catch (ApiException e) {
+            handleRefusal(e);
+            return false;
+        }
+        if (isInvalid) {
+            statistics.addRejectedLines(name, batch, refusal.readBody(IngestAck.class));
+            hasRejectedLine = true;
+            saveCursors(next.cursors());
+        }
+        return isInvalid;
     }
 
     /** Returns false if the site had saved the batch that leads to {@code pending}. */

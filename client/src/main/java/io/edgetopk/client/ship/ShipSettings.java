@@ -4,7 +4,6 @@ import io.edgetopk.records.LogFormat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -26,10 +25,6 @@ public record ShipSettings(
     public ShipSettings {
         var parameters = new HashMap<>(format.parameters());
         parameters.put("origin", "file");
-        if (List.of("json", "csv", "tsv").contains(parameters.getOrDefault("format", ""))) {
-            parameters.putIfAbsent(
-                    "key_field", "key"); // Otherwise a log without that field would be saved without keys.
-        }
         format = LogFormat.fromParameters(parameters);
     }
 

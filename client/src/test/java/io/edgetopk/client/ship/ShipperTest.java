@@ -297,6 +297,20 @@ class ShipperTest {
     }
 
     @Test
+    void continuesIfASavedBatchIsInvalidWhenItIsRepeated() throws IOException {
+        site.rejectDuplicates();
+        site.setFaults(() -> {
+            site.setFaults(() -> Fault.NONE);
+            return Fault.LOSE_ACK;
+        });
+        var settings =
+                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), Duration.ZERO, false, notices::add);
+        new Shipper(new SiteClient(site.getUrl(), ClientOptions.createDefault()), settings)
+                .shipFile(Files.writeString(file, "a\nb"), false);
+        assertThat(site.getKeys()).containsExactly("a", "b");
+    }
+
+    @Test
     void reportsARerunWithAnotherKey() throws IOException {
         formatQuery = "format=json&key_field=a";
         createShipper(site).shipFile(Files.writeString(file, "{\"a\": 1, \"b\": 2}\n"), false);
