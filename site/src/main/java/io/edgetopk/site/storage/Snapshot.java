@@ -11,8 +11,8 @@ import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.DiskFile;
 import io.edgetopk.site.storage.disk.StoreDirectory;
-import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.run.RunSet;
+import io.edgetopk.site.storage.run.RunWriter;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.util.Map;
@@ -105,7 +105,13 @@ final class Snapshot {
     void writeAndSync(StoreDirectory directory) throws IOException {
         counts.writeRuns(directory);
         if (!senders.evicted().isEmpty()) {
-            Run.writeAndSync(directory, senderRunName, state.getSenders().openCursor(senders.evicted()), 0, 0);
+            RunWriter.writeAndSync(
+                    directory,
+                    senderRunName,
+                    state.getSenders().openCursor(senders.evicted()),
+                    0,
+                    0,
+                    /* compresses= */ false);
         }
         try (var writer = new BlockFileWriter(directory, getFileName(position), formatVersion)) {
             ByteWriter output = writer.getOutput();

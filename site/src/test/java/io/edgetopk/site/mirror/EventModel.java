@@ -64,7 +64,7 @@ final class EventModel {
 
     void recordCut(Cut cut) {
         Map<Key, Long> counts = new HashMap<>();
-        for (KeyCount entry : cut.findLargest(0, MAX_CUT_KEYS)) {
+        for (KeyCount entry : cut.findLargest(0, MAX_CUT_KEYS, Long.MAX_VALUE).keys()) {
             counts.put(entry.key(), entry.count());
         }
         uncheckedCuts.add(new SealedCut(cut.getWatermark(), counts));

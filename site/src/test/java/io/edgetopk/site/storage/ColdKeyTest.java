@@ -49,6 +49,21 @@ final class ColdKeyTest {
     }
 
     @Test
+    void manyKeysNearTheTopStayInMemoryAndNeedNoScan() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(400_000, 1 << 30, 1 << 20));
+        for (int i = 0; i < 20; i++) {
+            fixture.commitKeys(createKeys("segment/", 20_000));
+        }
+        fixture.commitKeys(createKeys("single-use/", 380_000));
+        fixture.finishTasks();
+
+        assertThat(fixture.store.getStatistics().coldEntryCount()).isEqualTo(380_000);
+        assertThat(StoreFixture.findLargest(fixture.store.sealCut(), 15, 30_000))
+                .hasSize(20_000);
+        assertThat(fixture.store.getStatistics().coldScanCount()).isZero();
+    }
+
+    @Test
     void heldCutSurvivesSpillsAndMerges() throws IOException {
         var fixture = new StoreFixture(SMALL_TABLE);
         fixture.commitKeys("0/1", "5/1", "5/1");

@@ -11,6 +11,7 @@ import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.disk.Blocks;
+import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +34,9 @@ import org.junit.jupiter.api.Test;
 final class FormatTest {
     private static final StoreSettings SETTINGS = StoreFixture.createSettings(48, 512, 1024);
     private static final Registration VERSION_1_REGISTRATION = new Registration(0x1122334455667788L, 3, false);
+    private static final String COMPRESSED_RUN_HEX =
+            "8101549e020000000e00000000000000000000003063676060d048241230ae610200492f16a7020000000c0000002200"
+                    + "00000000000001ac020100070000008827013c846f6c020000000800000042000000000000002200000000000000";
     private static final long START_MS = 1_800_000_000_000L;
     private static final int SPARSE_EVENT_COUNT = 4098;
 
@@ -119,6 +124,19 @@ final class FormatTest {
                     .isNotEmpty()
                     .isEqualTo(StoreFixture.findLargest(expectedCut, 0, 1000));
         }
+    }
+
+    /** Another zlib can write other bytes, so only reading is pinned. */
+    @Test
+    void compressedRunIsRead() throws IOException {
+        byte[] bytes = HexFormat.of().parseHex(COMPRESSED_RUN_HEX);
+        var disk = new MemoryDisk();
+        disk.createFile("run").write(0, bytes, 0, bytes.length);
+
+        Run run = Run.open(disk, "run");
+
+        assertThat(run.findValues(7, "a".repeat(40).getBytes(UTF_8))).containsExactly(300);
+        assertThat(run.getNewestPane()).isEqualTo(5000);
     }
 
     /** The log is retained from its start, so it has every record type. */

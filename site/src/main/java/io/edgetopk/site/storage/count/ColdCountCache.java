@@ -29,6 +29,10 @@ final class ColdCountCache {
         this.runSet = runSet;
     }
 
+    boolean containsKey(Key key) {
+        return entries.containsKey(key);
+    }
+
     /** Returns the part of the key's count at the view's cut that is in runs. */
     long getCount(CountView view, Key key) throws IOException {
         if (view.runs().isEmpty()) {

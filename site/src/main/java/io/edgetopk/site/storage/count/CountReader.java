@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class CountReader {
     /** A cut that this many queries could not be answered from is being held for them, so it is worth a scan. */
     private static final int FAILURES_PER_HELD_CUT = 4;
+
+    /** The most blocks that one query reads for new keys, which takes about a second. More need a scan. */
+    private static final int MAX_BLOCK_READS = 32_768;
 
     interface Query<T> {
         T run(CountView view) throws IOException;
@@ -74,7 +78,7 @@ final class CountReader {
     }
 
     long getCount(CountView view, Key key) throws IOException {
-        Long scannedCount = finishedScan == null ? null : finishedScan.findExactCount(view, key);
+        Long scannedCount = findScannedCount(view, key);
         return scannedCount == null ? getTableCount(view, key) + coldCounts.getCount(view, key) : scannedCount;
     }
 
@@ -115,7 +119,7 @@ final class CountReader {
                 }
             });
         }
-        if (candidates.size() > (long) limit + KeyScan.MAX_EXTRA_LOOKUPS) {
+        if (candidates.size() > (long) limit + KeyScan.MAX_EXTRA_KEYS) {
             return Optional.empty();
         }
         List<KeyCount> grown = new ArrayList<>();
@@ -167,37 +171,43 @@ final class CountReader {
             coldKeys = finishedScan.listColdKeys(view, coldBound);
         }
         long tableThreshold = Math.max(0, query.threshold() - coldBound) / tables.size();
-        int depth = (int) Math.min(Integer.MAX_VALUE, (long) query.limit() + KeyScan.MAX_EXTRA_LOOKUPS);
+        int depth = (int) Math.min(Integer.MAX_VALUE, (long) query.limit() + KeyScan.MAX_EXTRA_KEYS);
         long unseenBound = coldBound;
-        List<int[]> largestIds = new ArrayList<>();
+        Stream<Key> candidates = Stream.empty(); // Lazy, because the keys can be long.
         for (TableCounts table : tables) {
             int[] ids = table.getSealedCounts().findLargest(tableThreshold, depth);
             unseenBound += ids.length < depth
                     ? tableThreshold
                     : table.getSealedCounts().getCount(ids[depth - 1]);
-            largestIds.add(ids);
+            candidates = Stream.concat(candidates, Arrays.stream(ids).mapToObj(id -> getKey(table, id)));
         }
-        var selection = new KeySelection(query);
-        for (int index = 0; index < tables.size(); index++) {
-            for (int id : largestIds.get(index)) {
-                offerCandidate(view, getKey(tables.get(index), id), unseenBound, selection);
-            }
-        }
-        for (Key key : coldKeys) {
-            offerCandidate(view, key, unseenBound, selection);
-        }
-        return selection.createResult(unseenBound);
+        return selectKeys(
+                view, query, Stream.concat(candidates, coldKeys.stream()).iterator(), unseenBound);
     }
 
-    /** Reads no run for a key that {@code unseenBound} covers. */
-    private void offerCandidate(CountView view, Key key, long unseenBound, KeySelection selection) throws IOException {
-        long tableCount = getTableCount(view, key);
-        long coldBound = getColdBound(view, key);
-        if (coldBound == 0) {
-            selection.offerKey(key.toByteArray(), tableCount);
-        } else if (tableCount + coldBound > unseenBound && selection.acceptsCount(tableCount + coldBound)) {
-            selection.offerKey(key.toByteArray(), getCount(view, key));
+    /** Reads no run for a key that the bound covers. Beyond a number of lookups it raises the bound instead. */
+    private Cut.LargestKeys selectKeys(
+            CountView view, KeySelection.Query query, Iterator<Key> candidates, long unseenBound) throws IOException {
+        var selection = new KeySelection(query);
+        long bound = unseenBound;
+        long readCount = 0;
+        while (candidates.hasNext()) {
+            Key key = candidates.next();
+            long tableCount = getTableCount(view, key);
+            long maxCount = tableCount + getColdBound(view, key);
+            if (maxCount == tableCount) {
+                selection.offerKey(key.toByteArray(), tableCount);
+            } else if (maxCount > bound && selection.acceptsCount(maxCount)) {
+                if (coldCounts.containsKey(key)
+                        || findScannedCount(view, key) != null
+                        || (readCount += view.runs().size()) <= MAX_BLOCK_READS) {
+                    selection.offerKey(key.toByteArray(), getCount(view, key));
+                } else {
+                    bound = maxCount;
+                }
+            }
         }
+        return selection.createResult(bound);
     }
 
     private static Cut.LargestKeys findInTable(TableCounts table, KeySelection.Query query) {
@@ -246,7 +256,7 @@ final class CountReader {
     private void startScanIfUseful(CountView view, KeySelection.Query query) throws IOException {
         var scan = new KeyScan(view, query);
         // A scan's largest keys are of use only if the cuts that follow it add little.
-        boolean isCutStable = grownEntryCount < KeyScan.MAX_EXTRA_LOOKUPS / 4 || failureCount >= FAILURES_PER_HELD_CUT;
+        boolean isCutStable = grownEntryCount < KeyScan.MAX_EXTRA_KEYS / 4 || failureCount >= FAILURES_PER_HELD_CUT;
         if (scan.isShort()) {
             context.scanCount().incrementAndGet();
             while (!scan.isDone()) {
@@ -269,6 +279,10 @@ final class CountReader {
             });
         }
         return scan;
+    }
+
+    private @Nullable Long findScannedCount(CountView view, Key key) {
+        return finishedScan == null ? null : finishedScan.findExactCount(view, key);
     }
 
     private long getColdBound(CountView view, Key key) {

@@ -109,9 +109,7 @@ public final class CountSnapshot {
     public long estimateBytes() {
         long bytes = keyBytes + getKeyCount();
         for (int index = 0; index < rankings.size(); index++) {
-            bytes += listDeltas(rankings.get(index).parts()).stream()
-                    .mapToLong(delta -> delta.getBytes().length)
-                    .sum();
+            bytes += Delta.sumBytes(listDeltas(rankings.get(index).parts()));
             bytes +=
                     spill == null ? 0 : estimateRunBytes(spill, spill.rankings().get(index));
         }

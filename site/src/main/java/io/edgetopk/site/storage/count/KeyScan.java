@@ -29,8 +29,8 @@ final class KeyScan {
     /** A step takes about 20 ms. */
     private static final int ENTRIES_PER_STEP = 1 << 15;
 
-    /** The most keys that a query looks up in the runs besides those that it returns. */
-    static final int MAX_EXTRA_LOOKUPS = 8192;
+    /** The most keys that a query examines besides those that it returns. */
+    static final int MAX_EXTRA_KEYS = 8192;
 
     private static final long HASH_COUNT = 1L << Integer.SIZE;
 
@@ -69,7 +69,7 @@ final class KeyScan {
         recordedThreshold = query.threshold() / 4;
         var recorded = new KeySelection.Query(
                 recordedThreshold,
-                (int) Math.min(Integer.MAX_VALUE, 2L * query.limit() + MAX_EXTRA_LOOKUPS),
+                (int) Math.min(Integer.MAX_VALUE, 2L * query.limit() + MAX_EXTRA_KEYS),
                 2 * Math.min(query.maxKeyBytes(), Integer.MAX_VALUE) + (1 << 20));
         largest = new KeySelection(recorded);
         largestCold = new KeySelection(recorded);
@@ -104,7 +104,7 @@ final class KeyScan {
             if (grownKeys == null || change.sign() < 0) {
                 continue;
             }
-            if (grownKeys.size() + change.delta().getEntryCount() > MAX_EXTRA_LOOKUPS) {
+            if (grownKeys.size() + change.delta().getEntryCount() > MAX_EXTRA_KEYS) {
                 grownKeys = null;
                 return;
             }

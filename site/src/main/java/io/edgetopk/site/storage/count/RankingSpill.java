@@ -3,7 +3,7 @@ package io.edgetopk.site.storage.count;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.StoreDirectory;
-import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.run.RunWriter;
 import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.DeltaMerger;
 import io.edgetopk.site.storage.table.HashOrderCursor;
@@ -81,7 +81,8 @@ final class RankingSpill {
         } else {
             var entries = new HashOrderCursor(keys, Integer.MIN_VALUE, Integer.MAX_VALUE, counts);
             long newestPane = ranking.getDefinition().window().isAllTime() ? 0 : counts.newestPane;
-            maxSpilledCount = Run.writeAndSync(directory, runName, entries, runBytes, newestPane);
+            maxSpilledCount =
+                    RunWriter.writeAndSync(directory, runName, entries, runBytes, newestPane, /* compresses= */ false);
         }
     }
 
@@ -102,6 +103,11 @@ final class RankingSpill {
         CountsById(int keyCount, int[] retainedIds, AtomicLong visitedCount) {
             this.visitedCount = visitedCount;
             offsets = new int[keyCount / IDS_PER_OFFSET + 1];
+            // Growing by steps would leave several times the size as garbage in the old generation.
+            bytes.ensureCapacity(Math.toIntExact(keyCount
+                    + parts.stream()
+                            .mapToLong(part -> Delta.sumBytes(part.deltas()))
+                            .sum()));
             retainedTotals = new long[retainedIds.length];
             var isRetained = new BitSet();
             Arrays.stream(retainedIds).forEach(isRetained::set);

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage.count;
 
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.DeltaMerger;
 import io.edgetopk.site.storage.table.KeyDictionary;
@@ -22,6 +23,12 @@ public record SpillPlan(int[] retainedIds, int deadKeyCount) {
     /** Each kind of retained set takes at most this fraction of the table, in all rankings together. */
     private static final int RETAINED_DIVISOR = 16;
 
+    /**
+     * Keys with more than this fraction of a top key's total are retained beyond {@link #MAX_HOT_KEY_COUNT}. Finished
+     * video segments stay that large for ever, and one of them in a run would make every later spill need a scan.
+     */
+    private static final int NEAR_TOP_DIVISOR = 8;
+
     /** One ranking's deltas, and the totals that its first ids had when they were retained. */
     record Input(List<Delta> deltas, long[] retainedTotals) {}
 
@@ -36,14 +43,23 @@ public record SpillPlan(int[] retainedIds, int deadKeyCount) {
             // A single event shows nothing about a key.
             var byTotal = new LargestIds(capacity, 1);
             var byGrowth = new LargestIds(capacity, 1);
+            var top = new LargestIds(RankingDefinition.DEFAULT_K, 0);
             long[] retainedTotals = ranking.retainedTotals();
             merger.visitSums(ranking.deltas(), (id, total) -> {
                 liveIds.set(id);
+                top.offerId(id, total);
                 byTotal.offerId(id, total);
                 byGrowth.offerId(id, total - (id < retainedTotals.length ? retainedTotals[id] : 0));
             });
             retainIds(keys, byTotal.selectIds(), keyBytes / divisor, retainedIds);
             retainIds(keys, byGrowth.selectIds(), keyBytes / divisor, retainedIds);
+            top.selectIds();
+            long nearTopTotal = top.getFloor() / NEAR_TOP_DIVISOR;
+            if (nearTopTotal > 1 && byTotal.getFloor() > nearTopTotal) {
+                var nearTop = new LargestIds(Math.max(1, keyCount / divisor), nearTopTotal);
+                merger.visitSums(ranking.deltas(), nearTop::offerId);
+                retainIds(keys, nearTop.selectIds(), keyBytes / divisor, retainedIds);
+            }
         }
         int liveCount = liveIds.cardinality();
         // A table that is mostly dead keeps its few live keys, and so writes no run.

@@ -37,7 +37,7 @@ public final class BlockFileWriter implements Closeable {
         return writtenBytes + blockStart;
     }
 
-    public int getPayloadSize() {
+    private int getPayloadSize() {
         return output.getSize() - blockStart - Blocks.HEADER_BYTES;
     }
 

@@ -23,6 +23,10 @@ public final class ByteReader {
         return offset < end;
     }
 
+    public int getRemainingBytes() {
+        return end - offset;
+    }
+
     /** Consumes {@code length} bytes and returns their offset in {@link #getBytes()}. */
     public int skip(int length) {
         Objects.checkFromIndexSize(offset, length, end);

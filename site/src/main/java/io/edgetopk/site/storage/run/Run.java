@@ -1,29 +1,26 @@
 package io.edgetopk.site.storage.run;
 
 import io.edgetopk.site.storage.disk.BlockFileReader;
-import io.edgetopk.site.storage.disk.BlockFileWriter;
 import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteReader;
-import io.edgetopk.site.storage.disk.ByteWriter;
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.DiskFile;
 import io.edgetopk.site.storage.disk.ReferenceCount;
 import io.edgetopk.site.storage.disk.StoreDirectory;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of sorted entries: data blocks, an index block, and a trailer block with the index's offset.
  *
  * <p>Entries with one hash are in one block, so a lookup reads one block. Blocks grow with the file, so the index in
- * memory stays below 1 MB. Thread-safe.
+ * memory stays within a few megabytes. A compressed data block is its length, and then raw DEFLATE. Thread-safe.
  */
 public final class Run {
-    private static final int MIN_BLOCK_BYTES = 16 << 10;
-    private static final int MAX_BLOCK_COUNT = 1 << 16;
     private static final int TRAILER_BYTES = Blocks.HEADER_BYTES + Long.BYTES;
 
     private final String name;
@@ -33,6 +30,7 @@ public final class Run {
     private final long entryCount;
     private final long maxFirstValue;
     private final long newestPane;
+    private final boolean isCompressed;
     private final ReferenceCount references = new ReferenceCount();
     private final int[] firstHashes;
     private final long[] blockOffsets;
@@ -49,6 +47,7 @@ public final class Run {
         firstHashes = new int[blockOffsets.length];
         Arrays.setAll(firstHashes, i -> index.readInt());
         newestPane = index.hasRemaining() ? index.readVarint() : 0;
+        isCompressed = index.hasRemaining() && index.readVarint() != 0;
     }
 
     public static Run open(Disk disk, String name) throws IOException {
@@ -59,49 +58,6 @@ public final class Run {
             file.close();
             throw e;
         }
-    }
-
-    /** Writes a run, and returns its {@link #getMaxFirstValue()}. */
-    public static long writeAndSync(
-            StoreDirectory directory, String name, RunCursor entries, long expectedBytes, long newestPane)
-            throws IOException {
-        long blockBytes = Math.max(MIN_BLOCK_BYTES, expectedBytes / MAX_BLOCK_COUNT);
-        var firstHashes = new IntArrayList();
-        var blockOffsets = new LongArrayList();
-        long entryCount = 0;
-        long maxFirstValue = 0;
-        int previousHash = 0;
-        try (var writer = new BlockFileWriter(directory, name, directory.getFormatVersion())) {
-            ByteWriter output = writer.getOutput();
-            for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
-                if (writer.getPayloadSize() >= blockBytes && entry.hash() != previousHash) {
-                    writer.endBlock();
-                }
-                if (writer.getPayloadSize() == 0) {
-                    firstHashes.add(entry.hash());
-                    blockOffsets.add(writer.getBlockOffset());
-                }
-                entry.writeTo(output);
-                previousHash = entry.hash();
-                entryCount++;
-                maxFirstValue = Math.max(maxFirstValue, entry.values()[0]);
-            }
-            if (entryCount > 0) {
-                writer.endBlock();
-            }
-            long indexOffset = writer.getBlockOffset();
-            output.writeVarint(entryCount);
-            output.writeVarint(maxFirstValue);
-            output.writeVarintArray(blockOffsets.toLongArray());
-            firstHashes.forEach(output::writeInt);
-            if (newestPane > 0) {
-                output.writeVarint(newestPane);
-            }
-            writer.endBlock();
-            output.writeLong(indexOffset);
-            writer.finishAndSync();
-        }
-        return maxFirstValue;
     }
 
     public String getName() {
@@ -149,7 +105,7 @@ public final class Run {
         if (blockIndex < 0) {
             return null;
         }
-        for (ByteReader block = readBlockAt(blockOffsets[blockIndex]); block.hasRemaining(); ) {
+        for (ByteReader block = decodeBlock(readBlockAt(blockOffsets[blockIndex])); block.hasRemaining(); ) {
             int entryHash = block.readInt();
             if (entryHash > hash) {
                 break;
@@ -170,14 +126,20 @@ public final class Run {
     public RunCursor openCursor(int firstHash, int lastHash) {
         int blockIndex = findBlockIndex(firstHash);
         var reader = new BlockFileReader(name, file, blockIndex < 0 ? 0 : blockOffsets[blockIndex], indexOffset);
-        return () -> {
-            while (reader.hasRemaining()) {
-                RunEntry entry = RunEntry.readFrom(reader.getInput());
-                if (entry.hash() >= firstHash) {
-                    return entry.hash() <= lastHash ? entry : null;
+        return new RunCursor() {
+            private ByteReader block = new ByteReader(new byte[0], 0, 0);
+
+            @Override
+            public @Nullable RunEntry readNext() throws IOException {
+                while (block.hasRemaining() || reader.hasRemaining()) {
+                    block = block.hasRemaining() ? block : decodeBlock(reader.getInput());
+                    RunEntry entry = RunEntry.readFrom(block);
+                    if (entry.hash() >= firstHash) {
+                        return entry.hash() <= lastHash ? entry : null;
+                    }
                 }
+                return null;
             }
-            return null;
         };
     }
 
@@ -197,6 +159,29 @@ public final class Run {
     private int findBlockIndex(int hash) {
         int searchResult = Arrays.binarySearch(firstHashes, hash);
         return searchResult >= 0 ? searchResult : -searchResult - 2;
+    }
+
+    /** Consumes the {@code payload} of a data block, and returns its entries. */
+    private ByteReader decodeBlock(ByteReader payload) throws IOException {
+        int length = isCompressed ? payload.readVarintAsInt() : payload.getRemainingBytes();
+        int storedLength = payload.getRemainingBytes();
+        int offset = payload.skip(storedLength);
+        if (!isCompressed) {
+            return new ByteReader(payload.getBytes(), offset, length);
+        }
+        var inflater = new Inflater(/* nowrap= */ true);
+        try {
+            byte[] bytes = new byte[length];
+            inflater.setInput(payload.getBytes(), offset, storedLength);
+            if (inflater.inflate(bytes) != length) {
+                throw new DataFormatException("it is shorter than length=" + length);
+            }
+            return new ByteReader(bytes, 0, length);
+        } catch (DataFormatException e) {
+            throw new CorruptDataException("file " + name + " has a block that cannot be inflated: " + e.getMessage());
+        } finally {
+            inflater.end();
+        }
     }
 
     private ByteReader readBlockAt(long offset) throws IOException {

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage.run;
 
 import io.edgetopk.site.storage.disk.BackgroundTask;
+import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.Closeable;
@@ -25,8 +26,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class RunSet implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSet.class);
-    /** A run is merged with all newer ones when they are together this many times its size. */
+    /** A run is merged with all newer ones when they together have this many times its entries. */
     private static final double MERGE_SIZE_RATIO = 2.5;
+
+    /** Merges compress runs of this size or more. A spill does not, because ingest waits for its memory. */
+    private static final long MIN_COMPRESSED_BYTES = 64 << 10;
 
     /**
      * Which data is still needed.
@@ -150,6 +154,7 @@ public final class RunSet implements Closeable {
         List<Run> inputs = List.of();
         long inputBytes = 0;
         long newerBytes = 0;
+        long newerEntryCount = 0;
         long minPane = Long.MAX_VALUE;
         long maxPane = 0;
         for (int index = runs.size() - 1; merge == null && index >= 0; index--) {
@@ -159,12 +164,14 @@ public final class RunSet implements Closeable {
             if (minPane < retention.firstPane() || maxPane - minPane > retention.maxPaneSpan()) {
                 break;
             }
-            if (newerBytes >= MERGE_SIZE_RATIO * (double) run.getSize()
+            if (newerBytes > 0
+                    && newerEntryCount >= MERGE_SIZE_RATIO * (double) run.getEntryCount()
                     && directory.hasSpaceFor(newerBytes + run.getSize())) {
                 inputs = runs.subList(index, runs.size());
                 inputBytes = newerBytes + run.getSize();
             }
             newerBytes += run.getSize();
+            newerEntryCount += run.getEntryCount();
         }
         if (!inputs.isEmpty()) {
             startMerge(inputs, inputBytes, retention);
@@ -204,13 +211,16 @@ public final class RunSet implements Closeable {
     private void startMerge(List<Run> inputs, long inputBytes, Retention retention) {
         String name = formatName(inputs.get(0).getFirstSpill(), spillCount);
         long newestPane = inputs.stream().mapToLong(Run::getNewestPane).max().orElseThrow();
+        boolean compresses =
+                inputBytes >= MIN_COMPRESSED_BYTES && directory.getFormatVersion() != Blocks.FIRST_FORMAT_VERSION;
         merge = new Merge(inputs, directory.startTask(() -> {
             var merged = new MergingCursor(
                     inputs.stream()
                             .map(run -> run.openCursor(Integer.MIN_VALUE, Integer.MAX_VALUE))
                             .toList(),
                     combiner);
-            Run.writeAndSync(directory, name, () -> readNextNeeded(merged, retention), inputBytes, newestPane);
+            RunWriter.writeAndSync(
+                    directory, name, () -> readNextNeeded(merged, retention), inputBytes, newestPane, compresses);
             return name;
         }));
     }

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage.table;
 
 import io.edgetopk.site.storage.disk.ByteWriter;
+import java.util.List;
 
 /**
  * An immutable, sparse list of amounts by key id: what some events have added to the counts of one pane.
@@ -36,6 +37,11 @@ public final class Delta {
 
     public long getHeapBytes() {
         return bytes.length + OVERHEAD_BYTES;
+    }
+
+    /** Returns the size of the entries of {@code deltas}, which that of their sum does not exceed. */
+    public static long sumBytes(List<Delta> deltas) {
+        return deltas.stream().mapToLong(delta -> delta.bytes.length).sum();
     }
 
     public Cursor openCursor() {
@@ -90,6 +96,10 @@ public final class Delta {
         private final ByteWriter output = new ByteWriter();
         private int entryCount;
         private int previousId;
+
+        void ensureCapacity(long byteCount) {
+            output.ensureCapacity(Math.toIntExact(byteCount + ByteWriter.MAX_VARINT_BYTES));
+        }
 
         public boolean isEmpty() {
             return entryCount == 0;

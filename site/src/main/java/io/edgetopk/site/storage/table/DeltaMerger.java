@@ -15,7 +15,11 @@ public final class DeltaMerger {
 
     /** Returns the sum of {@code deltas}, with their highest watermark. */
     public Delta mergeDeltas(List<Delta> deltas) {
+        if (deltas.size() == 1) {
+            return deltas.get(0);
+        }
         var builder = new Delta.Builder();
+        builder.ensureCapacity(Delta.sumBytes(deltas));
         visitSums(deltas, builder::addEntry);
         return builder.build(
                 deltas.stream().mapToLong(Delta::getWatermark).max().orElseThrow());

@@ -7,6 +7,7 @@ import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.StoreFixture;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.run.RunWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ final class CountTableTest {
         }
         var directory = new StoreDirectory(new MemoryDisk(), Runnable::run);
         var entries = new HashOrderCursor(dictionary, Integer.MIN_VALUE, Integer.MAX_VALUE, id -> new long[] {id + 1});
-        Run.writeAndSync(directory, "run", entries, 0, 0);
+        RunWriter.writeAndSync(directory, "run", entries, 0, 0, /* compresses= */ true);
         Run run = Run.open(directory.getDisk(), "run");
         for (int id : ids) {
             byte[] key = keys.get(id).getBytes(UTF_8);
