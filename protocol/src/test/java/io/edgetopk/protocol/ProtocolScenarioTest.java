@@ -329,7 +329,7 @@ class ProtocolScenarioTest {
         TestCluster limited = new TestCluster(3, new CoordinatorSettings(2, false, 600));
         for (TestSite site : limited.sites) {
             addTiedKeys(site, 1000, 20);
-            for (int index = 0; index < 150; index++) {
+            for (int index = 0; index < 190; index++) {
                 site.add("tied-" + index + site.id, 4);
             }
         }
@@ -378,6 +378,7 @@ class ProtocolScenarioTest {
             tested.runFor(10_000);
         }
         TestSite lost = tested.sites.get(2);
+        lost.journal.clear();
         tested.restart(lost);
         tested.runFor(12_000);
         tested.disconnect(lost);

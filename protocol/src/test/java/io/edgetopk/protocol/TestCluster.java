@@ -171,6 +171,7 @@ final class TestCluster {
         coordinator.getRankings().forEach((name, ranking) -> {
             checkAnswer(name, ranking.answer());
             checkAnswer(name + "/reachable", ranking.reachableAnswer());
+            checkAnswer(name + "/prefix", ranking.prefixAnswer());
         });
         return coordinator.getLastCommandError();
     }

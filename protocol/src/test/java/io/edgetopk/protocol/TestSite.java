@@ -5,6 +5,7 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.JournalStore;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
@@ -17,9 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** One process of a site of a {@link TestCluster}, with its log in memory. Every ranking counts every event. */
-final class TestSite implements SiteLog {
+final class TestSite implements SiteLog, JournalStore {
     /** {@code count} events of one key, the last of which has the position {@code watermark}. */
     private record Events(Key key, long count, long timeMs, long watermark, long incarnationId) {}
 
@@ -39,6 +41,10 @@ final class TestSite implements SiteLog {
 
     Registration registration;
     SiteProtocol protocol;
+    final Map<Integer, List<byte[]>> journal = new HashMap<>();
+
+    /** The stopped sites whose events this one counts too. */
+    final List<TestSite> mergedSites = new ArrayList<>();
 
     private final LongSupplier clusterEpochMs;
     private final List<Events> events = new ArrayList<>();
@@ -75,6 +81,7 @@ final class TestSite implements SiteLog {
         endedIncarnations.put(incarnationId, getWatermark());
         incarnationId = newIncarnationId;
         protocol = new SiteProtocol(new SiteSettings(id, 32_000), this, this::readEpochMs, readClockMs(nowMs));
+        protocol.restoreCertificates(this);
     }
 
     long readClockMs(long clusterTimeMs) {
@@ -156,12 +163,17 @@ final class TestSite implements SiteLog {
         sealedRankings.add(ranking.name());
         sealedEvents.put(getWatermark(), List.copyOf(events));
         Map<Key, Long> counts = countEvents(events, adoption);
+        mergedSites.forEach(
+                merged -> merged.events.forEach(added -> counts.merge(added.key(), added.count(), Long::sum)));
         Window window = ranking.definition().window();
         long windowEndMs = events.stream()
                 .filter(added -> !window.isAllTime() && added.watermark() >= adoption.first())
                 .mapToLong(added -> window.getPaneEndMs(added.timeMs()))
                 .reduce(adoption.windowStartMs(), Math::max);
-        long progress = getWatermark() - adoption.first() + 1;
+        long progress = getWatermark()
+                - adoption.first()
+                + 1
+                + mergedSites.stream().mapToLong(TestSite::getWatermark).sum();
         return new MapCut(
                 counts,
                 new Coverage(
@@ -173,8 +185,24 @@ final class TestSite implements SiteLog {
                         false,
                         adoption.windowStartMs(),
                         windowEndMs,
-                        List.of()),
+                        mergedSites.stream()
+                                .map(merged -> new Coverage.MergedLog(merged.logId, 1, merged.getWatermark()))
+                                .toList()),
                 null);
+    }
+
+    @Override
+    public Map<Integer, List<byte[]>> readRecords() {
+        return journal;
+    }
+
+    @Override
+    public boolean writeRecords(int rankingId, List<byte[]> records, Mode mode) {
+        journal.put(
+                rankingId,
+                Stream.concat(mode == Mode.REPLACE ? Stream.empty() : journal.get(rankingId).stream(), records.stream())
+                        .toList());
+        return true;
     }
 
     private long readEpochMs() {

@@ -178,6 +178,7 @@ public final class SiteServer {
     private void runWriter(SiteStore store, Committer committer, CoordinatorLinks links) throws InterruptedException {
         LOG.info("Opened {} at watermark={}", settings.dataDirectory(), store.getWatermark());
         var protocol = new SiteProtocol(settings.protocol(), store, System::currentTimeMillis, SiteWriter.getNowMs());
+        protocol.restoreCertificates(new JournalFiles(settings.dataDirectory()));
         SiteProtocolDriver driver = links.createDriver(protocol, store);
         var writer = new SiteWriter(store, committer, queue, driver, wakeup);
         var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);

@@ -113,6 +113,11 @@ public record Certificate(
         return FixedPointRatio.toDouble(entry.slope()) * progressPerTick;
     }
 
+    /** Returns the part of the estimate that was subtracted for the panes that expired since the last certificate. */
+    double getExpectedExpiry(Entry entry) {
+        return FixedPointRatio.toDouble(expiredShare) * getEstimate(entry);
+    }
+
     /** An idle site has no guards, so its counts are exact. */
     public long getGuardWidth(Entry entry) {
         if (entry.anchorProgress() == coverage.progress() || progressPerTick == 0) {
@@ -268,7 +273,7 @@ public record Certificate(
     /** Returns {@code entry} of this draft, anchored at {@code count}. */
     public Entry anchorEntry(Entry entry, long count) {
         return entry.isReported()
-                ? Estimator.updateEntry(entry, formatVersion, coverage, count)
+                ? Estimator.updateEntry(entry, formatVersion, coverage, count, getExpectedExpiry(entry))
                 : Estimator.startEntry(entry, coverage, count, 0);
     }
 
@@ -333,9 +338,15 @@ public record Certificate(
                     Entry.createUnreported(handle, added.key()),
                     coverage,
                     checkRange("count", added.count(), 0, coverage.total()),
-                    added.rising() ? Math.max(1, progressPerTick) : 0));
+                    added.rising() ? estimateRisingSlope(added.count()) : 0));
         }
         return created;
+    }
+
+    /** One tick ago the key was somewhere below the border, and more probably near it. */
+    private long estimateRisingSlope(long count) {
+        double growth = count - Estimator.RISING_START_SHARE * Math.min(count, getPlannedBorder());
+        return Math.max(1, FixedPointRatio.divide(growth, (double) progressPerTick));
     }
 
     private List<Key> appendNamedKeys(List<Key> keys) {

@@ -18,8 +18,7 @@ import java.util.function.UnaryOperator;
 /**
  * The encoding of a report's diff, relative to the certificate that it extends.
  *
- * <p>A count is coded as its residual, in a code that fits the key's deviation. A count that {@link
- * Certificate#isCountDue} needs no index, so a contested key takes about six bits. A keepalive takes three bytes.
+ * <p>A count that {@link Certificate#isCountDue} needs no index, so a contested key takes about six bits. A keepalive takes three bytes.
  *
  * <p>A version 2 diff ends with bits of the new certificate's digest: its padding, and one more byte if it has counts.
  * The digest covers the whole stream, so a divergence fails this check in every later report too.
@@ -70,8 +69,9 @@ public final class DiffCodec {
                 .filter(index -> !draft.isCountDue(draft.entries().get(index)))
                 .toList();
         writeIndexes(writer, violations, draft.entries().size());
+        CountCodec counts = new CountCodec(draft);
         for (IndexedCount exact : diff.exactCounts()) {
-            writeCount(writer, draft, draft.entries().get(exact.index()), exact.count());
+            counts.writeCount(writer, draft.entries().get(exact.index()), exact.count());
         }
         if (!isVersion1) {
             writer.writeBits(
@@ -121,10 +121,11 @@ public final class DiffCodec {
 
         BitSet violations = readIndexes(reader, entryCount);
         List<IndexedCount> exactCounts = new ArrayList<>();
+        CountCodec counts = new CountCodec(draft);
         for (int index = removed.nextClearBit(0); index < entryCount; index = removed.nextClearBit(index + 1)) {
             Entry entry = draft.entries().get(index);
             if (violations.get(index) || draft.isCountDue(entry)) {
-                exactCounts.add(new IndexedCount(index, readCount(reader, draft, entry)));
+                exactCounts.add(new IndexedCount(index, counts.readCount(reader, entry)));
             }
         }
         CertificateDiff diff =
@@ -179,53 +180,6 @@ public final class DiffCodec {
 
     private static int getMinCheckWidth(CertificateDiff diff) {
         return diff.exactCounts().isEmpty() && diff.addedKeys().isEmpty() ? 0 : Byte.SIZE;
-    }
-
-    /** A count that has left its guard is coded by how far it is outside. */
-    private static void writeCount(BitWriter writer, Certificate draft, Entry entry, long count) {
-        if (!entry.isReported()) {
-            writer.writeUnsigned(count, getOrder(draft.getPlannedBorder()));
-            return;
-        }
-        long residual = count - draft.getEstimate(entry);
-        long guard = draft.getGuardWidth(entry);
-        boolean outside = guard > 0 && Math.abs(residual) > guard;
-        if (guard > 0) {
-            writer.writeBoolean(outside);
-        }
-        if (outside) {
-            writer.writeBoolean(residual < 0);
-            writer.writeUnsigned(Math.abs(residual) - guard - 1, getOrder((long) getResidualScale(draft, entry)));
-        } else {
-            writer.writeResidual(residual, getDivisor(draft, entry, guard));
-        }
-    }
-
-    private static long readCount(BitReader reader, Certificate draft, Entry entry) {
-        if (!entry.isReported()) {
-            return reader.readUnsigned(getOrder(draft.getPlannedBorder()));
-        }
-        long guard = draft.getGuardWidth(entry);
-        if (guard > 0 && reader.readBoolean()) {
-            int sign = reader.readBoolean() ? -1 : 1;
-            return draft.getEstimate(entry)
-                    + sign * (guard + 1 + reader.readUnsigned(getOrder((long) getResidualScale(draft, entry))));
-        }
-        return draft.getEstimate(entry) + reader.readResidual(getDivisor(draft, entry, guard));
-    }
-
-    /** Returns the expected size of a residual: the noise of one tick and of an expired pane, or a change of rate. */
-    private static double getResidualScale(Certificate draft, Entry entry) {
-        double growth = draft.getGrowthPerTick(entry);
-        double expired = FixedPointRatio.toDouble(draft.expiredShare()) * draft.getEstimate(entry);
-        double noise = Math.sqrt((growth + expired) * entry.dispersion());
-        double scale = entry.exactAllowance() > 0 ? Math.max(noise, Estimator.RISING_RATE_CHANGE * growth) : noise;
-        return Math.min(scale, (double) Coverage.MAX_PROGRESS);
-    }
-
-    private static long getDivisor(Certificate draft, Entry entry, long guard) {
-        return Math.max(
-                Math.max(1, guard / 2), Math.round(Estimator.DIVISOR_DEVIATIONS * getResidualScale(draft, entry)));
     }
 
     private static void writeAddedKeys(BitWriter writer, List<AddedKey> addedKeys, Certificate draft) {

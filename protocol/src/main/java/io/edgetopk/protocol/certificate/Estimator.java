@@ -30,6 +30,14 @@ final class Estimator {
     /** Version 2: how many exact counts a rising or constant key gets unasked. They cost about as much as one plan. */
     static final int EXACT_REPORT_ALLOWANCE = 30;
 
+    /** Version 2: a key also gets the allowance if its rate has changed by this share, beyond this much noise. */
+    private static final double RATE_JUMP_SHARE = 0.75;
+
+    private static final double RATE_JUMP_DEVIATIONS = 3;
+
+    /** Version 2: a tick before it was added, a rising key is assumed to have had this share of the border. */
+    static final double RISING_START_SHARE = 0.75;
+
     /** Version 2: the rate of a key with an allowance changes by about this fraction in a tick. */
     static final double RISING_RATE_CHANGE = 0.25;
 
@@ -38,6 +46,15 @@ final class Estimator {
 
     /** Version 2: watched keys with a guard below this level are exact in the report in which a pane expires. */
     static final int MIN_GUARD_LEVEL_AT_EXPIRY = 8;
+
+    /**
+     * Version 2: the scale of a report's code is a running mean of its residuals. The assumed scale counts as the first
+     * of these numbers of samples, the mean covers at most the second, and a sample is at most this multiple of it.
+     */
+    static final int SCALE_PRIOR_SAMPLES = 6;
+
+    static final int SCALE_MAX_SAMPLES = 32;
+    static final double SCALE_MAX_STEP = 6;
 
     /** A hash of the constants and of sample results. It is part of each version 2 digest. */
     static final long FINGERPRINT = computeFingerprint();
@@ -51,16 +68,15 @@ final class Estimator {
     /**
      * Returns {@code entry} with a first anchor.
      *
-     * @param risingProgress the progress within which the key has had most of its events, or 0 if it is a steady key
+     * @param risingSlope the slope of a rising key, or 0 for a steady key, whose slope is its share of the total
      */
-    static Entry startEntry(Entry entry, Coverage coverage, long count, long risingProgress) {
+    static Entry startEntry(Entry entry, Coverage coverage, long count, long risingSlope) {
         double meanWeight = coverage.progress() / Math.max(1.0, (double) (coverage.watermark() - coverage.first() + 1));
         return entry.withEstimate(
                 coverage.progress(),
                 count,
-                FixedPointRatio.divide(
-                        (double) count, (double) (risingProgress > 0 ? risingProgress : coverage.total())),
-                risingProgress > 0 ? EXACT_REPORT_ALLOWANCE : 0,
+                risingSlope > 0 ? risingSlope : FixedPointRatio.divide((double) count, (double) coverage.total()),
+                risingSlope > 0 ? EXACT_REPORT_ALLOWANCE : 0,
                 coverage.weighted() ? (float) Math.max(1, meanWeight) : 1,
                 0);
     }
@@ -68,8 +84,10 @@ final class Estimator {
     /**
      * Returns {@code entry} with a new anchor. The slope is never sent: it moves toward the observed one, the further
      * the less noise explains the difference.
+     *
+     * @param expired what was just subtracted for expired panes. Its error is no reason to change the slope.
      */
-    static Entry updateEntry(Entry entry, int formatVersion, Coverage coverage, long count) {
+    static Entry updateEntry(Entry entry, int formatVersion, Coverage coverage, long count, double expired) {
         long elapsed = coverage.progress() - entry.anchorProgress();
         long slope = entry.slope();
         int allowance = entry.exactAllowance();
@@ -82,13 +100,16 @@ final class Estimator {
             double expected = FixedPointRatio.toDouble(slope) * elapsed;
             double residual = count - entry.anchorCount() - expected;
             double squared = residual * residual;
-            double variance = dispersion * (expected + dispersion);
+            double variance = dispersion * (expected + expired + dispersion);
             double gain = MIN_GAIN + (1 - MIN_GAIN) * squared / (squared + HALF_GAIN_SQUARED_RESIDUAL * variance);
-            slope = FixedPointRatio.divide(expected + gain * residual, (double) elapsed);
-            allowance = Math.max(0, allowance - 1);
+            slope = FixedPointRatio.divide(
+                    expected + gain * residual * (expired > 0 ? expected / (expected + expired) : 1), (double) elapsed);
+            double change = Math.abs(residual) - RATE_JUMP_DEVIATIONS * Math.sqrt(variance);
+            boolean hasJumped = formatVersion > 1 && change > RATE_JUMP_SHARE * Math.max(expected, expected + residual);
+            allowance = hasJumped && allowance == 0 ? EXACT_REPORT_ALLOWANCE : Math.max(0, allowance - 1);
             if (coverage.weighted()) {
                 sampleCount = Math.min(DISPERSION_SAMPLE_COUNT, sampleCount + 1);
-                double sample = squared / Math.max(1, expected + Math.abs(residual));
+                double sample = squared / Math.max(1, expected + expired + Math.abs(residual));
                 dispersion = Math.max(1, dispersion + (sample - dispersion) / sampleCount);
             }
         }
@@ -118,11 +139,22 @@ final class Estimator {
 
     private static long computeFingerprint() {
         long digest = Arrays.hashCode(SLACK_MULTIPLES);
-        for (double constant :
-                new double[] {LOCAL_GUARD_DIVISOR, DIVISOR_DEVIATIONS, RISING_RATE_CHANGE, MIN_GUARD_LEVEL_AT_EXPIRY}) {
+        for (double constant : new double[] {
+            RISING_START_SHARE,
+            RATE_JUMP_SHARE,
+            RATE_JUMP_DEVIATIONS,
+            LOCAL_GUARD_DIVISOR,
+            DIVISOR_DEVIATIONS,
+            RISING_RATE_CHANGE,
+            MIN_GUARD_LEVEL_AT_EXPIRY,
+            SCALE_PRIOR_SAMPLES,
+            SCALE_MAX_SAMPLES,
+            SCALE_MAX_STEP
+        }) {
             digest = mix(digest, Double.doubleToLongBits(constant));
         }
-        Entry entry = startEntry(Entry.createUnreported(1, Key.of("k")), Coverage.createAllTime(1000), 10, 500);
+        Entry entry = startEntry(
+                Entry.createUnreported(1, Key.of("k")), Coverage.createAllTime(1000), 10, FixedPointRatio.ONE / 50);
         for (long step = 2; step < 12; step++) {
             Coverage coverage = new Coverage(
                     1, step, 1000 * step, 900 * step, true, false, Coverage.NO_WINDOW, Coverage.NO_WINDOW, List.of());
@@ -130,7 +162,8 @@ final class Estimator {
                     subtractExpired(entry, coverage.progress(), FixedPointRatio.ONE / 30),
                     2,
                     coverage,
-                    7 * step * step);
+                    7 * step * step,
+                    (double) step);
             digest = entry.mixInto(digest);
         }
         return digest;

@@ -31,6 +31,12 @@ final class RankedSite {
         return site.reachable && site.canServe(rankingId) && !isAwaited;
     }
 
+    /** Returns true if {@code next} starts from the stored certificate, and not from the empty one. */
+    boolean isContinuedBy(StreamId next, int formatVersion) {
+        boolean isRestored = formatVersion > 1 && next.number() == StreamId.RESTORED_NUMBER;
+        return sequence > 0 && (next.equals(streamId) || (isRestored && certificate.formatVersion() == formatVersion));
+    }
+
     /** Rejects the rest of the stream, so that the site's next session starts from the empty certificate. */
     void endStream() {
         streamId = StreamId.NONE;

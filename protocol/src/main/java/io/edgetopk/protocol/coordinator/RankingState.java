@@ -126,7 +126,8 @@ final class RankingState {
      */
     Certificate applyReport(Certify certify, long monotonicMs) {
         RankedSite site = getSite(certify.siteId());
-        boolean extendsStored = certify.streamId().equals(site.streamId) && certify.sequence() == site.sequence + 1;
+        boolean extendsStored = site.isContinuedBy(certify.streamId(), certify.formatVersion())
+                && certify.sequence() == site.sequence + 1;
         if (!extendsStored && certify.sequence() != 1) {
             throw new MalformedDataException(
                     "sequence=" + certify.sequence() + " does not follow sequence=" + site.sequence);

@@ -233,7 +233,7 @@ final class Session {
 
     private StreamStart addChannel(int rankingId, RankedSite site, int rankingCount) {
         StreamId streamId = link.hello().getStreamId(rankingId);
-        boolean continuesStream = streamId.equals(site.streamId);
+        boolean continuesStream = site.isContinuedBy(streamId, link.getWireVersion());
         Certificate base = continuesStream ? site.certificate : Certificate.createEmpty(link.getWireVersion());
         int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES / rankingCount);
         PlanStream plans = new PlanStream(streamId, base, link.getWireVersion(), keyByteBudget);

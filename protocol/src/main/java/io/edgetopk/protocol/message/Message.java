@@ -20,6 +20,9 @@ public sealed interface Message {
     /** Names a sequence of certificates. A site starts a new one whenever it cannot continue the last. */
     record StreamId(long incarnationId, int number) {
         public static final StreamId NONE = new StreamId(0, 0);
+
+        /** In version 2, a stream with this number continues that of an earlier process, if the site still has it. */
+        public static final int RESTORED_NUMBER = 1;
     }
 
     /**

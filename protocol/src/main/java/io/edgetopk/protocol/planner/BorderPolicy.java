@@ -19,8 +19,19 @@ final class BorderPolicy {
     /** Below this, nearly every key near rank k is tracked wherever it has events, and naming the rest is cheaper. */
     private static final double MIN_RATIO = MAX_RATIO / 64;
 
-    /** A lowered ratio doubles at this interval. Each failed attempt costs a round. */
+    /** A lowered ratio doubles at most at this interval, and keys that were named count for about twice as long. */
     private static final long RATIO_RECOVERY_MS = 120_000;
+
+    /**
+     * Under Zipf's law, halving the ratio makes a site send about {@code k / ratio} more keys. That is done once plans
+     * have recently cost as much as this many times that, for a k of at least {@link #MIN_COST_K}.
+     */
+    private static final double NAMING_COST_RATIO = 2;
+
+    private static final int MIN_COST_K = 100;
+
+    /** A plan that names keys costs as much as this many more of them, for its message. */
+    private static final double KEYS_PER_PLAN = 8;
 
     /** A plan names at most this many keys and a multiple of k: about one second of a 256 kbit/s link. */
     private static final int MAX_NEW_KEYS = 1000;
@@ -38,6 +49,8 @@ final class BorderPolicy {
 
     private double ratio = MAX_RATIO;
     private long ratioChangedAtMs;
+    private double recentlyNamedKeys;
+    private long namedAtMs;
     private long provedAtMs = Long.MIN_VALUE;
 
     /** Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders. */
@@ -48,11 +61,16 @@ final class BorderPolicy {
                 : newKeyCount > MAX_NEW_KEYS + MAX_NEW_KEYS_PER_RANK * k && ratio > MIN_RATIO;
     }
 
+    /** Records that a plan has named {@code keyCount} keys to the average site. */
+    void recordPlan(double keyCount, long nowMs) {
+        recentlyNamedKeys = getRecentlyNamedKeys(nowMs) + keyCount + Math.min(1, keyCount) * KEYS_PER_PLAN;
+        namedAtMs = nowMs;
+    }
+
     /** Returns limits with half the border, unless a site has yet to reach the border of {@code current}. */
     Limits lowerBorder(PlannerInput input, Limits current) {
         if (!isBorderFalling(input, current)) {
-            ratio /= 2;
-            ratioChangedAtMs = input.nowMs();
+            setRatio(ratio / 2, input.nowMs());
         }
         return chooseLimits(input, current);
     }
@@ -65,10 +83,7 @@ final class BorderPolicy {
         if (provedAtMs == Long.MIN_VALUE || result.isProved()) {
             provedAtMs = nowMs;
         }
-        if (ratio < MAX_RATIO && result.isProved() && nowMs - ratioChangedAtMs > RATIO_RECOVERY_MS) {
-            ratio *= 2;
-            ratioChangedAtMs = nowMs;
-        }
+        adaptRatio(input);
         // A cut that needs more keys than the sites can hold or have sent is not kept: a later one may need none.
         boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS
                 && certificates.stream().noneMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()))
@@ -86,6 +101,33 @@ final class BorderPolicy {
                 CapacityPolicy.chooseCapacity(input, current.capacity()),
                 holdCut,
                 CapacityPolicy.chooseDormancyThreshold(input, current.dormancyThreshold()));
+    }
+
+    /** The ratio doubles only if the cost of naming would stay below its limit at twice the rate. */
+    private void adaptRatio(PlannerInput input) {
+        long nowMs = input.nowMs();
+        double maxNamedKeys =
+                NAMING_COST_RATIO * Math.max(MIN_COST_K, input.result().k()) / ratio;
+        if (ratio > MIN_RATIO && getRecentlyNamedKeys(nowMs) > maxNamedKeys) {
+            setRatio(ratio / 2, nowMs);
+        } else if (ratio < MAX_RATIO
+                && input.reachableResult().isProved()
+                && nowMs - ratioChangedAtMs > RATIO_RECOVERY_MS
+                && 2 * getRecentlyNamedKeys(nowMs) < maxNamedKeys / 2) {
+            setRatio(ratio * 2, nowMs);
+        }
+    }
+
+    private void setRatio(double newRatio, long nowMs) {
+        recentlyNamedKeys *= newRatio / ratio; // The keys to name are about proportional to the borders.
+        ratio = newRatio;
+        ratioChangedAtMs = nowMs;
+    }
+
+    private double getRecentlyNamedKeys(long nowMs) {
+        return recentlyNamedKeys == 0
+                ? 0
+                : recentlyNamedKeys * Math.exp((namedAtMs - nowMs) / (2.0 * RATIO_RECOVERY_MS));
     }
 
     /**

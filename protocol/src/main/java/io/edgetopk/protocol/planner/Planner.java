@@ -91,7 +91,8 @@ public final class Planner {
                 k,
                 input.getReachableCertificates().size());
         Allocation allocation = allocator.allocate(
-                new Constraints(exactKeys, !(resolving && wasResolving), limits.capacity()), input.getAgeTicks());
+                new Constraints(exactKeys, !(resolving && wasResolving), getWatchCapacity(limits, k)),
+                input.getAgeTicks());
         double savedBytes = (allocator.estimateCurrentBytes(trends) - allocation.reportBytes())
                 * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
         if (!planNeeded && !roundNeeded && savedBytes < allocation.planBytes()) {
@@ -101,7 +102,10 @@ public final class Planner {
             targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList());
         } else {
             targets = new Targets(limits, allocation.watchList());
-            watchListFull = allocation.truncated();
+            // A list that wakes dormant keys is one step of several, after each of which its keys become dormant again.
+            watchListFull = allocation.truncated()
+                    && allocation.watchList().keySet().stream().noneMatch(key -> isDormant(key, trends));
+            borderPolicy.recordPlan(allocation.newKeysPerSite(), input.nowMs());
         }
         return new Decision(targets, roundNeeded || resolving, exactKeys);
     }
@@ -123,6 +127,12 @@ public final class Planner {
             }
         }
         return keys;
+    }
+
+    /** A site can make its waiting keys dormant only if the watch list leaves it room to send them. */
+    private static int getWatchCapacity(Limits limits, int k) {
+        int reservedUnits = Math.min(limits.dormancyThreshold() / 2, Math.max(0, limits.capacity() - 2 * k));
+        return limits.capacity() - reservedUnits;
     }
 
     /** While a site cannot lower its border, the ranks above the borders are resolved for the prefix. */

@@ -14,7 +14,7 @@ final class CertificateStream {
     /** Covers the reports that an election or a TCP timeout can lose. After a longer gap the site sends all keys. */
     private static final int HISTORY_LENGTH = 32;
 
-    /** Large certificates shorten the history, which bounds its memory to about 40 MB. */
+    /** Large certificates shorten the history, which bounds its memory to about 50 MB. */
     private static final int MAX_HISTORY_ENTRIES = 1_000_000;
 
     private final Deque<SiteCertificate> history = new ArrayDeque<>();
@@ -31,6 +31,17 @@ final class CertificateStream {
 
     SiteCertificate getLatest() {
         return history.isEmpty() ? SiteCertificate.createEmpty(FormatVersion.LATEST) : history.getLast();
+    }
+
+    long getSequence() {
+        return sequence;
+    }
+
+    /** Continues the stream of an earlier process from its certificate {@code restoredSequence}. */
+    void restore(long restoredSequence, SiteCertificate certificate) {
+        id = new StreamId(id.incarnationId(), StreamId.RESTORED_NUMBER);
+        sequence = restoredSequence;
+        history.add(certificate);
     }
 
     void append(SiteCertificate certificate) {
@@ -60,7 +71,7 @@ final class CertificateStream {
                 && CertificateCodec.computeDigest(getLatest().certificate()) == baseDigest) {
             return true;
         }
-        id = new StreamId(id.incarnationId(), id.number() + 1);
+        id = new StreamId(id.incarnationId(), Math.max(id.number(), StreamId.RESTORED_NUMBER) + 1);
         history.clear();
         sequence = 0;
         return false;

@@ -143,9 +143,12 @@ final class RankingReporter {
             long byteBudget,
             Output output) {
         Cut source = Objects.requireNonNull(cut);
+        long baseSequence = stream.certificates.getSequence();
+        SiteCertificate base = stream.certificates.getLatest();
         output.tasks().add(StoreTask.createRead(() -> {
             try {
                 CertificateBuilder.Result result = builder.build(plans, source, kind, elapsedTicks, byteBudget);
+                stream.journal.addReport(baseSequence, base, plans, result);
                 return (nowMs, unused) -> handleBuilt(result, sealTick, plans.size(), nowMs);
             } catch (RuntimeException exception) {
                 return (nowMs, unused) -> {

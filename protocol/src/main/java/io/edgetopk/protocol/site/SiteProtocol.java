@@ -51,6 +51,8 @@ public final class SiteProtocol implements LinkProtocol {
     /** By ranking id. */
     private final SortedMap<Integer, RankingStream> streams = new TreeMap<>();
 
+    private JournalStore journalStore = JournalStore.NONE;
+
     /** Null unless the locator has a session. */
     private @Nullable Reporter reporter;
 
@@ -62,6 +64,14 @@ public final class SiteProtocol implements LinkProtocol {
 
         locator = new LeaderLocator(nowMs);
         gate = new IngestGate(settings.siteId(), log, nowMs);
+    }
+
+    /** Reads the certificates that the previous process left in {@code store}, and adds to it from now on. Call it first. */
+    public void restoreCertificates(JournalStore store) {
+        journalStore = store;
+        store.readRecords()
+                .forEach(
+                        (rankingId, records) -> CertificateJournal.restore(records, getStream(rankingId).certificates));
     }
 
     /** {@code relayed} is true if the link leads to {@code replicaId}, the leader, through a follower. */
@@ -218,7 +228,7 @@ public final class SiteProtocol implements LinkProtocol {
         }
         gate.handleAnswer(null);
         closeReporter();
-        List<RankingStream> sessionStreams = adoptCatalog(resume.catalog());
+        List<RankingStream> sessionStreams = adoptCatalog(resume.catalog(), output);
         boolean offersDirectLinks = locator.isRelayed(linkId) && locator.isNewLeader(linkId, resume.term());
         if (diverged || rewindStreams(sessionStreams, resume)) {
             send(linkId, new Resumed(resume.term(), resume.sessionNumber(), diverged), Delivery.STREAM, output);
@@ -244,12 +254,21 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     /** Returns the stream of each of the catalog's rankings, and drops the others. */
-    private List<RankingStream> adoptCatalog(RankingCatalog catalog) {
+    private List<RankingStream> adoptCatalog(RankingCatalog catalog, Output output) {
         streams.forEach((id, stream) -> stream.isDeleted = !catalog.containsId(id));
+        streams.values().stream()
+                .filter(stream -> stream.isDeleted)
+                .forEach(stream -> output.tasks().add(StoreTask.createRead(() -> {
+                    stream.journal.delete();
+                    return (nowMs, nextOutput) -> {};
+                })));
         streams.values().removeIf(stream -> stream.isDeleted);
-        return catalog.entries().stream()
-                .map(entry -> streams.computeIfAbsent(entry.id(), id -> new RankingStream(log.getIncarnationId())))
-                .toList();
+        return catalog.entries().stream().map(entry -> getStream(entry.id())).toList();
+    }
+
+    private RankingStream getStream(int rankingId) {
+        return streams.computeIfAbsent(
+                rankingId, id -> new RankingStream(log.getIncarnationId(), new CertificateJournal(journalStore, id)));
     }
 
     /** Returns false if a ranking has had to start a new stream. */

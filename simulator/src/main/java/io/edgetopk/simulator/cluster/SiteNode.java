@@ -1,5 +1,6 @@
 package io.edgetopk.simulator.cluster;
 
+import io.edgetopk.protocol.site.JournalStore;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.SiteSettings;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class SiteNode extends Node {
     private final Cluster cluster;
     private final int linkBytesPerSecond;
+    private final JournalStore journalStore = new MemoryJournalStore();
     private @Nullable SiteDriver driver;
     private long maxReadDelayUs;
 
@@ -27,6 +29,7 @@ public final class SiteNode extends Node {
         var settings = new SiteSettings(getId(), linkBytesPerSecond);
         var protocol = new SiteProtocol(
                 settings, log, getClock()::getEpochMs, getClock().getMonotonicMs());
+        protocol.restoreCertificates(journalStore);
         driver = new SiteDriver(cluster, this, protocol, log);
         driver.start();
     }

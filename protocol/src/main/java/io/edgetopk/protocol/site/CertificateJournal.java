@@ -1,0 +1,102 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ranking's certificates in a {@link JournalStore}, so that a restarted site continues from the committed one and
+ * sends no key again. The first record is a whole certificate, and each later one a report. Used by one thread at a time.
+ *
+ * <p>Nothing here can make an answer wrong: the leader compares the digest, and the next report checks every statement.
+ */
+final class CertificateJournal {
+    /** Bounds the time of a restart to about a second. */
+    private static final int MAX_REPORT_COUNT = 1000;
+
+    private final JournalStore store;
+    private final int rankingId;
+
+    /** The certificate that the records lead to, or null if a write has failed. */
+    private @Nullable SiteCertificate latest = SiteCertificate.createEmpty(Certificate.FORMAT_VERSION);
+
+    private int reportCount = MAX_REPORT_COUNT;
+
+    CertificateJournal(JournalStore store, int rankingId) {
+        this.store = store;
+        this.rankingId = rankingId;
+    }
+
+    /** Gives {@code stream} the certificates of {@code records}, up to the first that this build cannot read. */
+    static void restore(List<byte[]> records, CertificateStream stream) {
+        try {
+            if (!records.isEmpty()) {
+                readCheckpoint(new BitReader(records.get(0)), stream);
+                records.stream().skip(1).forEach(record -> readReport(new BitReader(record), stream));
+            }
+        } catch (MalformedDataException expected) {
+            // The leader's certificate is then missing, and the site starts a new stream.
+        }
+    }
+
+    /** Records a report before it is sent. It extends {@code base}, which is certificate {@code baseSequence}. */
+    @SuppressWarnings("ReferenceEquality") // After a rewind the base is an earlier instance.
+    void addReport(long baseSequence, SiteCertificate base, List<byte[]> plans, CertificateBuilder.Result result) {
+        BitWriter report = new BitWriter();
+        report.writeList(plans, report::writeBytes);
+        report.writeTrailingBytes(result.diff());
+        boolean isWritten = false;
+        if (++reportCount > MAX_REPORT_COUNT || (latest != null && latest != base)) {
+            reportCount = 0;
+            isWritten = store.writeRecords(
+                    rankingId,
+                    List.of(encodeCheckpoint(baseSequence, base), report.toByteArray()),
+                    JournalStore.Mode.REPLACE);
+        } else if (latest != null) {
+            // Entries are sent again in seconds, but offsets can take minutes, so they must survive a loss of power.
+            JournalStore.Mode mode =
+                    base.offsets().getKeyCount() > 0 ? JournalStore.Mode.APPEND_AND_SYNC : JournalStore.Mode.APPEND;
+            isWritten = store.writeRecords(rankingId, List.of(report.toByteArray()), mode);
+        }
+        latest = isWritten ? result.certificate() : null;
+    }
+
+    void delete() {
+        store.writeRecords(rankingId, List.of(), JournalStore.Mode.REPLACE);
+    }
+
+    private static byte[] encodeCheckpoint(long sequence, SiteCertificate certificate) {
+        BitWriter writer = new BitWriter();
+        writer.writeUnsigned(Certificate.FORMAT_VERSION);
+        writer.writeUnsigned(sequence);
+        CertificateCodec.writeCertificate(writer, certificate.certificate(), writer::writeKey);
+        writer.writeList(certificate.offsets().toList(), offset -> {
+            writer.writeKey(offset.key());
+            writer.writeUnsigned(offset.count());
+        });
+        return writer.toByteArray();
+    }
+
+    private static void readCheckpoint(BitReader reader, CertificateStream stream) {
+        int version = reader.readInt("journal format version", Certificate.FORMAT_VERSION, Certificate.FORMAT_VERSION);
+        long sequence = reader.readUnsigned();
+        Certificate certificate = CertificateCodec.readCertificate(reader, version, reader::readKey);
+        List<KeyCount> offsets = reader.readList(() -> new KeyCount(reader.readKey(), reader.readUnsigned()));
+        stream.restore(sequence, new SiteCertificate(certificate, DormantOffsets.EMPTY.update(List.of(), offsets)));
+    }
+
+    private static void readReport(BitReader reader, CertificateStream stream) {
+        SiteCertificate base = stream.getLatest();
+        Certificate draft =
+                PlanCodec.adopt(base.certificate(), reader.readList(reader::readBytes), UnaryOperator.identity());
+        stream.append(base.apply(draft, DiffCodec.decode(draft, reader.readTrailingBytes(), UnaryOperator.identity())));
+    }
+}

@@ -1,0 +1,200 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
+import io.edgetopk.protocol.coordinator.Answer.Status;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Video segments, ties, floods and merges. {@link TestCluster} also checks every version that they publish. */
+class NewContentScenarioTest {
+    /** Each of three sites may track 200 entries, and 300 keys may be dormant. */
+    private final TestCluster cluster = new TestCluster(3, new CoordinatorSettings(2, false, 600));
+
+    private final TestSite first = cluster.sites.get(0);
+    private final TestSite last = cluster.sites.get(2);
+    private final Random random = new Random(1);
+
+    @Test
+    void moreSegmentsThanEntriesStayLive() {
+        playSegments(340);
+        assertCurrent();
+        assertThat(cluster.coordinator.getStatistics().trackedEntries()).isLessThan(400);
+    }
+
+    @Test
+    void dormantKeyThatGrowsAtOneSiteIsRanked() {
+        playSegments(250);
+        cluster.failOver();
+        last.add(getSegment(20), 500);
+        cluster.runFor(2000);
+        assertCurrent();
+        assertThat(getKeys(cluster.getAnswer()).get(0)).isEqualTo(getSegment(20));
+    }
+
+    @Test
+    void restartResendsNoDormantOrLongKey() {
+        byte[] longKey = new byte[2000];
+        random.nextBytes(longKey);
+        cluster.sites.forEach(site -> site.add(HexFormat.of().formatHex(longKey), 5000));
+        playSegments(250);
+        cluster.sent.clear();
+        last.add(getSegment(20), 1);
+        cluster.restart(last);
+        cluster.runFor(2000);
+        assertCurrent();
+        assertThat(cluster.sent).allMatch(sent -> sent.byteCount() < 150);
+    }
+
+    @Test
+    void siteWithoutItsJournalIsCountedOnce() {
+        playSegments(250);
+        last.journal.clear();
+        cluster.restart(last);
+        cluster.runFor(20_000);
+        assertCurrent();
+    }
+
+    @Test
+    void resetSiteLeavesNoOffsetInTheRanking() {
+        playSegments(250);
+        cluster.disconnect(last);
+        cluster.runFor(3000);
+        last.rollBack(0);
+        cluster.commit(Commands.reset("s2"));
+        cluster.restart(last);
+        cluster.runFor(20_000);
+        assertCurrent();
+    }
+
+    @Test
+    void oneSiteDecidesTiesWithoutSendingThem() {
+        addSingleUseKeys(first, 20_000);
+        cluster.runFor(2500);
+        assertCurrent();
+        assertThat(cluster.sent.stream().mapToInt(TestCluster.Sent::byteCount).sum())
+                .isLessThan(5000);
+    }
+
+    @Test
+    void floodBlocksTheRankingButNotItsPrefix() {
+        TestCluster flooded = new TestCluster(2, new CoordinatorSettings(3, false, 1_000_000));
+        flooded.checksRestoredReplica = false;
+        for (int second = 0; second < 12; second++) {
+            flooded.sent.removeIf(sent -> sent.timeMs() < 9000);
+            for (TestSite site : flooded.sites) {
+                site.add("a", 200);
+                site.add("b" + site.id, site.id.equals("s0") ? 100 : 0);
+                addSingleUseKeys(site, 6000);
+            }
+            flooded.runFor(1000);
+        }
+        assertThat(flooded.getAnswer().blockedReason()).isEqualTo(BlockedReason.LINK_LIMIT);
+        assertThat(getPrefix(flooded).status()).isEqualTo(Status.LIVE);
+        assertThat(getKeys(getPrefix(flooded))).containsExactly("a", "bs0");
+        assertThat(flooded.sent.stream().mapToInt(TestCluster.Sent::byteCount).sum())
+                .as("the links could carry 256,000 bytes in the last 4 s")
+                .isLessThan(100_000);
+    }
+
+    @Test
+    void mergeEndsTheBlockOfARetiredSite() {
+        blockByRetiredSite();
+        assertThat(getKeys(getPrefix(cluster))).containsExactly("a");
+
+        first.mergedSites.add(last);
+        cluster.runFor(2500);
+        assertCurrent();
+        assertThat(getKeys(cluster.getAnswer())).containsExactly("a", "new");
+        assertThat(cluster.getAnswer().sites().get(2).mergedInto()).isEqualTo("s0");
+    }
+
+    @Test
+    void logThatIsMergedTwiceBlocksTheRanking() {
+        blockByRetiredSite();
+        first.mergedSites.add(last);
+        cluster.sites.get(1).mergedSites.add(last);
+        cluster.runFor(5000);
+        assertThat(cluster.getAnswer().blockedReason()).isEqualTo(BlockedReason.MERGE_CONFLICT);
+        assertThat(cluster.getAnswer().blockedBy()).containsExactly("s0", "s1");
+        assertThat(getPrefix(cluster).ranking()).isEmpty();
+    }
+
+    @Test
+    void mergedSiteCanItselfBeMerged() {
+        blockByRetiredSite();
+        TestSite second = cluster.sites.get(1);
+        second.mergedSites.add(last);
+        cluster.runFor(2500);
+        cluster.disconnect(second);
+        cluster.runFor(3000);
+        cluster.commit(Commands.retire("s1"));
+        first.mergedSites.addAll(List.of(second, last));
+        cluster.runFor(2500);
+        assertCurrent();
+        assertThat(cluster.getAnswer().sites())
+                .extracting(Answer.Site::mergedInto)
+                .containsExactly(null, "s0", "s0");
+    }
+
+    /** Only the retired site's untracked count of "new" can decide rank 2. */
+    private void blockByRetiredSite() {
+        cluster.sites.forEach(site -> Map.of("a", 9000L, "b", 2000L).forEach(site::add));
+        cluster.runFor(3000);
+        last.add("new", 5);
+        cluster.runFor(2000);
+        cluster.disconnect(last);
+        first.add("new", 5998);
+        cluster.runFor(5000);
+        cluster.commit(Commands.retire("s2"));
+        assertThat(cluster.getAnswer().blockedReason()).isEqualTo(BlockedReason.UNREACHABLE_SITES);
+    }
+
+    /** Every segment ends within a few percent of rank k, so no border can cover it. */
+    private void playSegments(int segmentCount) {
+        for (int segment = 0; segment < segmentCount; segment++) {
+            for (TestSite site : cluster.sites) {
+                site.add(getSegment(segment), 1000 + random.nextInt(50));
+            }
+            cluster.runFor(100);
+        }
+        cluster.runFor(3000);
+    }
+
+    private void addSingleUseKeys(TestSite site, int keyCount) {
+        for (int index = 0; index < keyCount; index++) {
+            site.add("/search?q=" + new UUID(random.nextLong(), random.nextLong()), 1);
+        }
+    }
+
+    private void assertCurrent() {
+        Answer answer = cluster.getAnswer();
+        assertThat(answer.status()).isEqualTo(Status.LIVE);
+        assertThat(answer.sites().stream().map(Answer.Site::watermark).toList())
+                .isEqualTo(cluster.sites.stream().map(TestSite::getWatermark).toList());
+    }
+
+    private static Answer getPrefix(TestCluster tested) {
+        return tested.coordinator
+                .getRankings()
+                .get(RankingDefinition.DEFAULT_NAME)
+                .prefixAnswer();
+    }
+
+    private static String getSegment(int segment) {
+        return "/live/segment-" + segment + ".m4s";
+    }
+
+    private static List<String> getKeys(Answer answer) {
+        return answer.ranking().stream().map(ranked -> ranked.key().toString()).toList();
+    }
+}

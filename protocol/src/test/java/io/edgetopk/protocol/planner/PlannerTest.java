@@ -1,0 +1,197 @@
+package io.edgetopk.protocol.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.MapCut;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.DormantKeys;
+import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.certificate.SlackLevel;
+import io.edgetopk.protocol.certificate.VerificationResult;
+import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.planner.Targets.Target;
+import io.edgetopk.protocol.site.CertificateBuilder;
+import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
+import io.edgetopk.protocol.site.SiteCertificate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** The planner against sites that adopt its plans at once. A tick runs rounds until the planner needs none. */
+class PlannerTest {
+    private static final int K = 3;
+    private static final int MAX_CAPACITY = 10_000;
+
+    private final Planner planner = new Planner();
+    private final DormantKeys dormantKeys = new DormantKeys();
+    private final List<Site> sites = List.of(new Site("s0"), new Site("s1"), new Site("s2"));
+    private final Random random = new Random(1);
+    private Targets targets = new Targets(Limits.NONE, Map.of());
+    private long nowMs;
+    private int roundCount;
+    private int planCount;
+
+    @Test
+    void emptyClusterAsksForAFewKeysPerRank() {
+        runTicks(1, Map.of());
+        assertThat(targets.limits()).isEqualTo(new Limits(0, 3 * K, false));
+    }
+
+    @Test
+    void bordersSumToHalfOfTheKthCount() {
+        runTicks(50, Map.of("a", 4000, "b", 3000, "c", 2000, "d", 100));
+        long borderSum =
+                sites.stream().mapToLong(site -> site.certificate.getBorder()).sum();
+        assertThat((double) borderSum / verify().getKthEstimate()).isBetween(0.4, 0.625);
+        assertThat(targets.watchList()).containsOnlyKeys(Key.of("a"), Key.of("b"), Key.of("c"));
+    }
+
+    @Test
+    void closeKeysAreExactAndDistantOnesHaveSlack() {
+        runTicks(100, Map.of("a", 9000, "b", 2000, "c", 2000));
+        assertThat(getTarget("a").guard()).isGreaterThan(SlackLevel.EXACT);
+        assertThat(List.of(getTarget("b"), getTarget("c"))).allMatch(target -> target.guard() == SlackLevel.EXACT);
+    }
+
+    @Test
+    void stableRankingNeedsNoMessage() {
+        Map<String, Integer> rates = Map.of("a", 4000, "b", 3000, "c", 2000, "d", 1200);
+        runTicks(100, rates);
+        roundCount = planCount = 0;
+        runTicks(100, rates);
+        assertThat(roundCount + planCount).isZero();
+    }
+
+    @Test
+    void foreseenCrossingNeedsNoRound() {
+        runTicks(50, Map.of("a", 9000, "b", 6000, "c", 3000, "d", 2000));
+        roundCount = 0;
+        runTicks(80, Map.of("a", 9000, "b", 6000, "c", 3000, "d", 4500));
+        assertThat(verify().getRanking().get(2).key()).isEqualTo(Key.of("d"));
+        assertThat(roundCount).isZero();
+    }
+
+    @Test
+    void surpriseTakesOneRoundThatSkipsTheExactSite() {
+        runTicks(20, Map.of("a", 9000, "b", 6000, "c", 3000));
+        roundCount = 0;
+        sites.forEach(site -> site.planCount = 0);
+        sites.get(0).counts.put(Key.of("new"), verify().getKthEstimate() - 5000);
+        runTicks(1, Map.of());
+        assertThat(roundCount).isOne();
+        assertThat(getTarget("new").guard()).isEqualTo(SlackLevel.EXACT);
+        assertThat(sites).extracting(site -> site.planCount).containsExactly(0, 1, 1);
+    }
+
+    @Test
+    void segmentsThatAllSitesTrackNeedNoRound() {
+        for (int tick = 0; tick < 100; tick++) {
+            roundCount = tick == 20 ? 0 : roundCount;
+            runTicks(1, Map.of("s" + tick, 10_000, "s" + (tick + 1), 10_000, "s" + (tick + 2), 10_000));
+        }
+        assertThat(roundCount).isZero();
+        assertThat(targets.watchList()).hasSizeLessThan(3 * K);
+    }
+
+    @Test
+    void bordersFallWhilePlansKeepNamingKeys() {
+        for (int tick = 0; tick < 60; tick++) {
+            for (int index = 0; index < 5; index++) {
+                sites.get(0).counts.put(Key.of(tick + "-" + index), 8000L + random.nextInt(2000));
+            }
+            runTicks(1, Map.of("steady", 100));
+        }
+        assertThat(sites.stream()
+                        .mapToLong(site -> site.certificate.getBorder())
+                        .sum())
+                .isLessThan(verify().getKthEstimate() / 3);
+    }
+
+    /** Each rate is a mean number of events at each site in a tick. */
+    private void runTicks(int tickCount, Map<String, Integer> rates) {
+        for (int tick = 0; tick < tickCount; tick++) {
+            nowMs += 1500;
+            for (Site site : sites) {
+                new TreeMap<>(rates)
+                        .forEach((key, rate) -> site.counts.merge(
+                                Key.of(key), rate + (long) (Math.sqrt(rate) * random.nextGaussian()), Long::sum));
+                site.report(CutKind.NEW);
+            }
+            for (int remaining = 5; runPlanner(); remaining--) {
+                assertThat(remaining).isPositive();
+            }
+            assertThat(verify().isProved()).isTrue();
+        }
+    }
+
+    /** Returns true if it ran a round. */
+    private boolean runPlanner() {
+        VerificationResult result = verify();
+        List<PlannerInput.Site> inputSites = sites.stream()
+                .map(site -> new PlannerInput.Site(site.certificate, true))
+                .toList();
+        Planner.Decision decision =
+                planner.update(new PlannerInput(inputSites, result, result, false, MAX_CAPACITY, true, nowMs));
+        boolean isChanged = !decision.targets().equals(targets);
+        targets = decision.targets();
+        PlanBuilder builder = new PlanBuilder(targets);
+        for (Site site : sites) {
+            if (decision.urgent()
+                    ? decision.unprovedKeys().isEmpty()
+                            || !builder.isExactFor(site.certificate, decision.unprovedKeys())
+                    : isChanged) {
+                site.addPlan(builder.computeDelta(site.certificate, decision.urgent(), Integer.MAX_VALUE)
+                        .plan());
+            }
+        }
+        roundCount += decision.urgent() ? 1 : 0;
+        planCount += isChanged ? 1 : 0;
+        return decision.urgent();
+    }
+
+    private VerificationResult verify() {
+        Verifier verifier = new Verifier(dormantKeys);
+        sites.forEach(site -> verifier.add(site.id, site.certificate));
+        return verifier.verify(K, false);
+    }
+
+    private Target getTarget(String key) {
+        return targets.watchList().get(Key.of(key));
+    }
+
+    private static final class Site {
+        final String id;
+        final Map<Key, Long> counts = new HashMap<>();
+        final CertificateBuilder builder =
+                new CertificateBuilder(SiteCertificate.createEmpty(Certificate.FORMAT_VERSION));
+        final List<byte[]> plans = new ArrayList<>();
+        Certificate certificate = Certificate.createEmpty(Certificate.FORMAT_VERSION);
+        int planCount;
+
+        Site(String id) {
+            this.id = id;
+        }
+
+        void addPlan(Plan plan) {
+            planCount++;
+            plans.add(PlanCodec.encode(plan, certificate));
+            if (plan.urgent()) {
+                report(CutKind.SAME);
+            }
+        }
+
+        void report(CutKind kind) {
+            certificate = builder.build(plans, new MapCut(counts), kind, 1, 1 << 20)
+                    .certificate()
+                    .certificate();
+            plans.clear();
+        }
+    }
+}

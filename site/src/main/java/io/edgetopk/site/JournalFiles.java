@@ -1,0 +1,111 @@
+package io.edgetopk.site;
+
+import io.edgetopk.protocol.site.JournalStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The certificate journals of a site, in a subdirectory of its data directory: one file a ranking, named by its id. Each
+ * record follows its length and its CRC32C. The files are not mirrored, and may be deleted while the site is stopped.
+ */
+final class JournalFiles implements JournalStore {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalFiles.class);
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private final Path directory;
+
+    JournalFiles(Path dataDirectory) {
+        directory = dataDirectory.resolve("certificates");
+    }
+
+    @Override
+    public Map<Integer, List<byte[]>> readRecords() {
+        Map<Integer, List<byte[]>> records = new TreeMap<>();
+        try (Stream<Path> files = Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
+            for (Path file : files.toList()) {
+                String name = file.getFileName().toString();
+                if (name.matches("[0-9]{1,9}")) {
+                    records.put(Integer.valueOf(name), parseRecords(ByteBuffer.wrap(Files.readAllBytes(file))));
+                } else if (name.matches("[0-9]+\\.tmp")) {
+                    Files.delete(file);
+                }
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot read {}, so the site sends its keys again: {}", directory, e.toString());
+        }
+        return records;
+    }
+
+    @Override
+    public boolean writeRecords(int rankingId, List<byte[]> records, Mode mode) {
+        Path file = directory.resolve(Integer.toString(rankingId));
+        try {
+            if (mode != Mode.REPLACE) {
+                writeFile(file, records, StandardOpenOption.APPEND, mode == Mode.APPEND_AND_SYNC);
+            } else if (records.isEmpty()) {
+                Files.deleteIfExists(file);
+            } else {
+                Path temporary = Files.createDirectories(directory).resolve(rankingId + ".tmp");
+                Files.deleteIfExists(temporary);
+                writeFile(temporary, records, StandardOpenOption.CREATE_NEW, /* sync= */ false);
+                Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+            }
+            return true;
+        } catch (IOException e) {
+            LOG.warn("Cannot write {}, so a restart would send the site's keys again: {}", file, e.toString());
+            return false;
+        }
+    }
+
+    private static void writeFile(Path file, List<byte[]> records, StandardOpenOption option, boolean sync)
+            throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(records.stream()
+                .mapToInt(record -> HEADER_BYTES + record.length)
+                .sum());
+        records.forEach(record ->
+                bytes.putInt(record.length).putInt(computeChecksum(record)).put(record));
+        Files.write(
+                file,
+                bytes.array(),
+                StandardOpenOption.WRITE,
+                option,
+                sync ? StandardOpenOption.DSYNC : StandardOpenOption.WRITE);
+    }
+
+    /** Stops at the first record that is incomplete or damaged. */
+    private static List<byte[]> parseRecords(ByteBuffer bytes) {
+        List<byte[]> records = new ArrayList<>();
+        while (bytes.remaining() >= HEADER_BYTES) {
+            int length = bytes.getInt();
+            int checksum = bytes.getInt();
+            if (length <= 0 || length > bytes.remaining()) {
+                break;
+            }
+            byte[] record = new byte[length];
+            bytes.get(record);
+            if (computeChecksum(record) != checksum) {
+                break;
+            }
+            records.add(record);
+        }
+        return records;
+    }
+
+    private static int computeChecksum(byte[] record) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(record);
+        return (int) checksum.getValue();
+    }
+}
