@@ -4,6 +4,7 @@ import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.transport.http.ServerEvent;
 import io.edgetopk.transport.http.ServerEventStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ final class StreamHub implements AutoCloseable {
 
     /** The delay before another read, when the leader has not yet applied the announced entry. */
     private static final long RETRY_DELAY_MS = 5;
+
+    /** Requests share the I/O threads, and wait for at most this many writes instead of a whole broadcast. */
+    private static final int BATCH_STREAM_COUNT = 32;
 
     /**
      * What one stream receives.
@@ -110,8 +114,7 @@ final class StreamHub implements AutoCloseable {
                     if (mayRepeat && MonotonicClock.getNowMs() - startMs > maxReadAgeMs) {
                         confirmAndSend(false);
                     } else {
-                        recipients.forEach(stream -> sendAnswer(state, stream));
-                        finishBroadcast(state.logIndex() < announcedIndex);
+                        sendInBatches(state, recipients);
                     }
                 }),
                 error -> thread.execute(() -> {
@@ -120,10 +123,23 @@ final class StreamHub implements AutoCloseable {
                 }));
     }
 
-    private void sendAnswer(AppliedState state, ServerEventStream stream) {
+    private void sendInBatches(AppliedState state, List<ServerEventStream> recipients) {
+        if (recipients.isEmpty()) {
+            finishBroadcast(state.logIndex() < announcedIndex);
+            return;
+        }
+        int count = Math.min(BATCH_STREAM_COUNT, recipients.size());
+        var writes = new ArrayList<CompletableFuture<Void>>();
+        recipients.subList(0, count).forEach(stream -> sendAnswer(state, stream).ifPresent(writes::add));
+        var unused = CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+                .whenCompleteAsync(
+                        (ignored, error) -> sendInBatches(state, recipients.subList(count, recipients.size())), thread);
+    }
+
+    private Optional<CompletableFuture<Void>> sendAnswer(AppliedState state, ServerEventStream stream) {
         Subscription subscription = subscriptions.get(stream);
         if (subscription == null) {
-            return;
+            return Optional.empty();
         }
         PublishedRanking ranking = state.rankings().get(subscription.rankingName());
         PublishedAnswer answer = ranking == null ? null : ranking.answer();
@@ -132,8 +148,9 @@ final class StreamHub implements AutoCloseable {
         } else if (answer != null && answer.getVersion() > subscription.sentVersion()) {
             subscriptions.put(
                     stream, new Subscription(subscription.rankingName(), subscription.encoder(), answer.getVersion()));
-            stream.sendEventLazily(() -> subscription.encoder().apply(answer));
+            return Optional.of(stream.sendEvent(() -> subscription.encoder().apply(answer)));
         }
+        return Optional.empty();
     }
 
     private void finishBroadcast(boolean isBehind) {

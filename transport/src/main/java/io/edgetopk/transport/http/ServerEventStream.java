@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,18 +41,20 @@ public final class ServerEventStream {
         addCloseListener(() -> timer.cancel(false));
     }
 
-    public void sendEvent(ServerEvent event) {
-        sendEventLazily(() -> Optional.of(event));
-    }
-
-    /** Calls {@code event} on the I/O thread when its turn comes, unless a later event has superseded it. */
-    public void sendEventLazily(Supplier<Optional<ServerEvent>> event) {
-        channel.eventLoop().execute(() -> {
-            if (!isEnded) {
-                waitingEvent = event;
-                continueWriting();
-            }
-        });
+    /**
+     * Calls {@code event} on the I/O thread when its turn comes, unless a later event has superseded it.
+     *
+     * @return completes once the I/O thread has begun the write or queued the event, however slow the reader is
+     */
+    public CompletableFuture<Void> sendEvent(Supplier<Optional<ServerEvent>> event) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (!isEnded) {
+                        waitingEvent = event;
+                        continueWriting();
+                    }
+                },
+                channel.eventLoop());
     }
 
     /** Runs {@code listener} on an I/O thread when the stream ends, also if it has ended already. */

@@ -295,7 +295,7 @@ class HttpServerTest {
                 "/stream",
                 AccessScope.READ,
                 request -> Response.ofEventStream(stream -> {
-                    stream.sendEvent(ServerEvent.of(1, "a".getBytes(UTF_8)));
+                    var unused = stream.sendEvent(() -> Optional.of(ServerEvent.of(1, "a".getBytes(UTF_8))));
                     stream.close();
                 }));
         startServer(PLAIN);

@@ -20,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -55,10 +56,10 @@ class ServerEventStreamTest {
                 }
             });
             ServerEventStream stream = streams.take();
-            stream.sendEvent(createEvent(6, firstData));
+            sendEvent(stream, createEvent(6, firstData));
             assertThat(readFields(reader, 2)).containsExactly("id: 6", "data: " + firstData);
             assertThat(reader.lines().filter(":"::equals).findFirst()).isPresent();
-            stream.sendEvent(shared);
+            sendEvent(stream, shared);
             stream.close();
             assertThat(readFields(reader, Long.MAX_VALUE)).containsExactly("id: 7", "data: abcabcabc");
         }
@@ -68,11 +69,11 @@ class ServerEventStreamTest {
     void slowReaderSkipsToTheLatestEvent() throws Exception {
         var reader = createReader(openStream(response, Duration.ofMinutes(1)));
         ServerEventStream stream = streams.take();
-        stream.sendEvent(createEvent(1, LARGE_DATA));
-        stream.sendEvent(createEvent(2, "superseded"));
-        stream.sendEvent(createEvent(3, "latest"));
+        sendEvent(stream, createEvent(1, LARGE_DATA));
+        sendEvent(stream, createEvent(2, "superseded"));
+        sendEvent(stream, createEvent(3, "latest"));
         stream.close();
-        stream.sendEvent(createEvent(4, "after the end"));
+        sendEvent(stream, createEvent(4, "after the end"));
         loops.getNextLoop().submit(() -> {}).sync();
 
         assertThat(readFields(reader, Long.MAX_VALUE).stream().map(line -> line.replace(LARGE_DATA, "large")))
@@ -84,7 +85,7 @@ class ServerEventStreamTest {
         ByteBufAllocatorMetric memory = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
         try (InputStream body = openStream(response, Duration.ofMinutes(1))) {
             long initialBytes = memory.usedDirectMemory();
-            streams.take().sendEvent(createEvent(1, LARGE_DATA));
+            sendEvent(streams.take(), createEvent(1, LARGE_DATA));
             body.skipNBytes(1000);
             assertThat(memory.usedDirectMemory() - initialBytes).isLessThan(LARGE_DATA.length() / 4);
         }
@@ -96,7 +97,7 @@ class ServerEventStreamTest {
         ServerEventStream stream = streams.take();
         var closed = new CountDownLatch(1);
         stream.addCloseListener(closed::countDown);
-        stream.sendEvent(createEvent(1, LARGE_DATA));
+        sendEvent(stream, createEvent(1, LARGE_DATA));
         closed.await();
         assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
     }
@@ -110,6 +111,10 @@ class ServerEventStreamTest {
         return HttpClient.newHttpClient()
                 .send(HttpRequest.newBuilder(URI.create("http://" + address)).build(), BodyHandlers.ofInputStream())
                 .body();
+    }
+
+    private static void sendEvent(ServerEventStream stream, ServerEvent event) {
+        var unused = stream.sendEvent(() -> Optional.of(event));
     }
 
     private static ServerEvent createEvent(long id, String data) {
