@@ -104,7 +104,7 @@ public final class ProtectionBenchmark {
         private static final int REPORTS_PER_ACKNOWLEDGEMENT = 7;
 
         private final CoordinatorEnd coordinator = new CoordinatorEnd(0, new SecureRandom());
-        private final SiteEnd site = new SiteEnd(true);
+        private final SiteEnd site = new SiteEnd(true, () -> false);
         private long nowMs;
 
         @Override

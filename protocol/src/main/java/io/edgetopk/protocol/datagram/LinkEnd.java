@@ -154,8 +154,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         // While responses show that the peer is only late, requests use datagrams alone and become rarer.
         boolean usesStream = nextRequestMs == Long.MIN_VALUE || unansweredRequestCount > 0;
         long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
+        long backoffMs = usesStream ? overdueMs / 2 : 2 * overdueMs;
         requestByDatagram(nowMs);
-        nextRequestMs = Math.max(nextRequestMs, nowMs + overdueMs / 2);
+        nextRequestMs = Math.max(nextRequestMs, nowMs + backoffMs);
         if (usesStream) {
             requestOnStream(nowMs);
         }

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
 import io.edgetopk.protocol.datagram.Packet.Kind;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** The site's end of a link. It tests each offer with a request, and ends the link if the coordinator is silent. */
 public final class SiteEnd extends LinkEnd {
@@ -21,14 +22,20 @@ public final class SiteEnd extends LinkEnd {
     }
 
     private final boolean acceptsOffers;
+    private final BooleanSupplier isStreamRetransmitting;
     private long nextPathTestMs = NEVER;
     private long lastHeardMs;
-    private long lastReportMs = Long.MIN_VALUE;
     private long silenceDeadlineMs = NEVER;
     private Optional<Failure> failure = Optional.empty();
 
-    /** @param acceptsOffers false if datagrams cannot reach the peer, as through a relay */
-    public SiteEnd(boolean acceptsOffers) {
+    /**
+     * Creates an end that uses only TLS so far.
+     *
+     * @param acceptsOffers false if datagrams cannot reach the peer, as through a relay
+     * @param isStreamRetransmitting returns true while TCP repeats a segment that was not acknowledged in time
+     */
+    public SiteEnd(boolean acceptsOffers, BooleanSupplier isStreamRetransmitting) {
+        this.isStreamRetransmitting = isStreamRetransmitting;
         this.acceptsOffers = acceptsOffers;
     }
 
@@ -39,9 +46,7 @@ public final class SiteEnd extends LinkEnd {
     @Override
     public void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond, long nowMs) {
         super.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
-        if (delivery == Delivery.ROUTINE) {
-            lastReportMs = nowMs;
-        } else if (delivery == Delivery.PROBE && usesDatagrams() && getUnansweredRequestCount() == 0) {
+        if (delivery == Delivery.PROBE && usesDatagrams() && getUnansweredRequestCount() == 0) {
             requestByDatagram(nowMs);
         }
     }
@@ -56,9 +61,8 @@ public final class SiteEnd extends LinkEnd {
     @Override
     public void handleTimer(long nowMs) {
         if (nowMs >= silenceDeadlineMs) {
-            // A link that carries no reports is in no hurry. It is left to TCP, which spares a peer that is only
-            // paused.
-            if (lastReportMs >= silenceDeadlineMs - SILENCE_TIMEOUT_MS) {
+            // A peer whose kernel acknowledges is only slow, and the handshakes of all sites would slow it further.
+            if (isStreamRetransmitting.getAsBoolean()) {
                 failure = Optional.of(Failure.TIMED_OUT);
             } else if (usesDatagrams()) {
                 fallBack(nowMs);

@@ -105,15 +105,15 @@ final class LinkEndTest {
         link.runTicks(30);
         link.coordinator.cutOff();
         link.site.send(new byte[1], Delivery.PROBE);
-        link.site.send(new byte[1], Delivery.ROUTINE);
         link.runFor(SiteEnd.SILENCE_TIMEOUT_MS);
         assertThat(link.siteEnd.getFailure()).contains(SiteEnd.Failure.TIMED_OUT);
     }
 
     @Test
-    void siteKeepsASilentLinkOnWhichItNoLongerReports() {
+    void siteKeepsASilentLinkWhileThePeersKernelAcknowledges() {
         link.coordinator.cutOff();
-        link.runFor(60_000);
+        link.isStreamRetransmitting = false;
+        link.runTicks(40);
         assertThat(link.siteEnd.getFailure()).isEmpty();
         assertThat(link.siteEnd.usesDatagrams()).isFalse();
     }

@@ -12,8 +12,9 @@ final class LinkPair {
     static final int ONE_WAY_MS = 40;
     static final int TICK_MS = 1500;
 
+    boolean isStreamRetransmitting;
     final CoordinatorEnd coordinatorEnd = new CoordinatorEnd(0x1234, new SplittableRandom(1));
-    final SiteEnd siteEnd = new SiteEnd(true);
+    final SiteEnd siteEnd = new SiteEnd(true, () -> isStreamRetransmitting);
     final Side coordinator = new Side(coordinatorEnd);
     final Side site = new Side(siteEnd);
     int linkBytesPerSecond = 32_000;
@@ -57,6 +58,7 @@ final class LinkPair {
         void cutOff() {
             blockDatagrams(true);
             streamDelayMs = () -> Integer.MAX_VALUE;
+            isStreamRetransmitting = true;
         }
 
         void flush() {

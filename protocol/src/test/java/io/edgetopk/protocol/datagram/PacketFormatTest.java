@@ -104,7 +104,7 @@ final class PacketFormatTest {
         var random = new SplittableRandom(1);
         int refusedCount = 0;
         for (int run = 0; run < 10_000; run++) {
-            LinkEnd end = random.nextBoolean() ? new SiteEnd(true) : new CoordinatorEnd(0, random);
+            LinkEnd end = random.nextBoolean() ? new SiteEnd(true, () -> false) : new CoordinatorEnd(0, random);
             try {
                 end.sendFrame(FRAME, Delivery.URGENT, 1000, 0);
                 for (int step = 0; step < 5; step++) {

@@ -33,7 +33,9 @@ public final class SimulatedLink {
         this.socket = socket;
         this.process = process;
         this.listener = listener;
-        end = socket.isClient() ? new SiteEnd(!socket.isRelayed()) : new CoordinatorEnd(0, socket.getRandom());
+        end = socket.isClient()
+                ? new SiteEnd(!socket.isRelayed(), socket::isRetransmitting)
+                : new CoordinatorEnd(0, socket.getRandom());
         if (!socket.isClient()) {
             socket.leaveKeepalivesToPeer();
         }

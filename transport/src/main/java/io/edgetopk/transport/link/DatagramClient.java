@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgetopk.protocol.datagram.SiteEnd;
 import io.edgetopk.transport.EventLoops;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,18 @@ final class DatagramClient implements DatagramPath.Factory {
     public DatagramPath createPath(Link link, Consumer<byte[]> frameHandler) {
         path = new DatagramPath(
                 link,
-                new SiteEnd(!link.isRelayed()),
+                new SiteEnd(!link.isRelayed(), () -> isRetransmitting(link.getChannel())),
                 (datagram, destination) -> sendDatagram(link.getChannel(), datagram, destination),
                 frameHandler,
                 this::closeSocket);
         return path;
+    }
+
+    /** Only epoll can tell. Elsewhere a silent link falls back to TLS and is left to TCP. */
+    private static boolean isRetransmitting(Channel stream) {
+        return stream instanceof EpollSocketChannel socket
+                && socket.isActive()
+                && socket.tcpInfo().retransmits() > 0;
     }
 
     /** The socket is not connected, because a coordinator with several addresses may answer from another one. */
