@@ -68,7 +68,7 @@ final class InputDecoder extends BulkInputStream {
                 isAfterMember = true;
             }
         } catch (UncheckedIOException e) {
-            throw new IOException(e.getCause());
+            throw e.getCause();
         } catch (IOException e) {
             failure = e instanceof InvalidContentException invalid
                     ? invalid
@@ -100,9 +100,15 @@ final class InputDecoder extends BulkInputStream {
             return input;
         }
         var shieldedInput = CloseShieldInputStream.wrap(input);
-        return compression.equals(GZIP)
-                ? new GzipCompressorInputStream(shieldedInput)
-                : new ZstdInputStream(shieldedInput);
+        try {
+            return compression.equals(GZIP)
+                    ? new GzipCompressorInputStream(shieldedInput)
+                    : new ZstdInputStream(shieldedInput);
+        } catch (LinkageError e) {
+            throw new UncheckedIOException(
+                    new IOException(
+                            "cannot load the zstd library; add -Djava.io.tmpdir=DIR to EDGETOPK_JAVA_OPTS, with a DIR that is not noexec"));
+        }
     }
 
     private void skipPadding() throws IOException {

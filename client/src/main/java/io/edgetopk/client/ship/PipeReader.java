@@ -67,7 +67,7 @@ final class PipeReader implements LineReader.Input {
                 }
             } catch (IOException e) {
                 failure = e;
-            } catch (RuntimeException | LinkageError e) {
+            } catch (RuntimeException e) {
                 failure = new IOException(e);
             }
             blocks.put(ByteBuffer.allocate(0));
