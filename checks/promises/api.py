@@ -15,11 +15,15 @@ def open_connection(url: str, timeout: float) -> http.client.HTTPConnection:
 
 
 def send_request(
-    connection: http.client.HTTPConnection, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+    connection: http.client.HTTPConnection,
+    path: str,
+    body: bytes | None = None,
+    headers: dict[str, str] | None = None,
+    method: str = "POST",
 ) -> tuple[int, bytes]:
-    """Sends a GET, or a POST if `body` is given. Status 0 is a network error or a timeout."""
+    """Sends a GET, or `method` if `body` is given. Status 0 is a network error or a timeout."""
     try:
-        connection.request("GET" if body is None else "POST", path, body, headers or {})
+        connection.request("GET" if body is None else method, path, body, headers or {})
         response = connection.getresponse()
         content = response.read()
     except NETWORK_ERRORS as error:
@@ -28,10 +32,12 @@ def send_request(
     return response.status, gzip.decompress(content) if response.getheader("Content-Encoding") == "gzip" else content
 
 
-def call_node(url: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None) -> tuple[int, bytes]:
+def call_node(
+    url: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None, method: str = "POST"
+) -> tuple[int, bytes]:
     connection = open_connection(url, 3.0)
     try:
-        return send_request(connection, path, body, headers)
+        return send_request(connection, path, body, headers, method)
     finally:
         connection.close()
 

@@ -4,15 +4,16 @@
 import argparse
 import subprocess
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from cluster import LAUNCHER
 from history import Finding, History, load_history, save_history
-from planted_errors import PLANTED_ERRORS, find_missed_errors
+from planted_errors import find_missed_errors
+from ranking_rules import check_history
 from rate_rules import measure_peak_rates
-from rules import check_history, count_skipped_versions, measure_failovers, measure_healthy_delays
+from rules import count_skipped_versions, measure_failovers, measure_healthy_delays
 from scenarios import SCENARIOS, Scenario, run_scenario
 from site_logs import build_logs
 
@@ -33,6 +34,9 @@ def format_report(name: str, history: History, findings: list[Finding]) -> str:
         f"{history.stable_message_count} messages for {history.stable_event_count} stable events",
         f"  most consecutive versions skipped: {count_skipped_versions(history)}",
     ]
+    if history.ranking_reads:
+        answered = Counter(read.resource for read in history.ranking_reads if read.answer)
+        lines.append(f"  {len(history.rankings)} definitions; answers by resource: {dict(answered)}")
     if history.wan_samples:
         lines.append(f"  peak bytes/s in a burst: {measure_peak_rates(history)}")
     groups: dict[tuple[str, str], list[str]] = defaultdict(list)
@@ -58,7 +62,7 @@ def check_scenario(scenario: Scenario, options: argparse.Namespace) -> set[str]:
     print(format_report(scenario.name, history, findings), flush=True)
     if missed := find_missed_errors(history):
         raise AssertionError(f"{scenario.name}: the checker missed the planted errors {missed}")
-    print(f"{scenario.name}: all {len(PLANTED_ERRORS)} planted errors were reported", flush=True)
+    print(f"{scenario.name}: every planted error was reported", flush=True)
     return {finding.severity for finding in findings}
 
 

@@ -7,20 +7,32 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from datetime import datetime, timezone
 from random import Random
+from urllib.parse import quote
 
 from api import open_connection, send_request
 from cluster import Cluster, Node
 from history import Batch, Finding, History, Json, Read, Resource
+from rankings import create_records
 from streams import StreamReader
-from workloads import Workload
+from workloads import KEYS, Workload
+
+RANKING_RESOURCES: list[tuple[Resource, str]] = [
+    ("topk", ""),
+    ("reachable", "/reachable"),
+    ("prefix", "/prefix"),
+    ("count", ""),
+    ("history", ""),
+]
 
 
 class Producer:
     """Sends one batch at a time, and retries it until it is acknowledged or refused."""
 
-    def __init__(self, history: History, site: Node, name: str, seed: str, workload: Workload) -> None:
+    def __init__(self, history: History, site: Node, name: str, seed: str, workload: Workload, has_records: bool) -> None:
         self.history = history
+        self.has_records = has_records
         self.site = site
         self.name = name
         self.random = Random(seed)
@@ -40,6 +52,10 @@ class Producer:
 
     def post_batch(self, batch: Batch) -> tuple[int, bytes]:
         headers = {"Producer-Id": batch.producer, "Producer-Sequence": str(batch.sequence), "Content-Type": "text/plain"}
+        if batch.records:
+            body = "\n".join(json.dumps(record, ensure_ascii=False) for record in batch.records).encode()
+            headers["Content-Type"] = "application/x-ndjson"
+            return send_request(self.connection, "/v1/events?time_field=time", body, headers)
         return send_request(self.connection, "/v1/events", b"\n".join(batch.keys), headers)
 
     def send_next_request(self, elapsed: float) -> None:
@@ -55,6 +71,8 @@ class Producer:
             site_index = self.history.sites.index(self.site.id)
             keys = self.queued_batches[0] if self.queued_batches else self.workload(self.random, site_index, elapsed)
             self.pending = self.create_next_batch(keys)
+            if self.has_records and self.random.random() < 0.9:
+                self.pending.records = create_records(keys, self.random)
             self.history.batches.append(self.pending)
         self.pending.attempt_count += 1
         status, body = self.post_batch(self.pending)
@@ -86,13 +104,13 @@ class Producer:
 
 
 class Clients:
-    def __init__(self, history: History, cluster: Cluster, seed: str, workload: Workload) -> None:
+    def __init__(self, history: History, cluster: Cluster, seed: str, workload: Workload, has_records: bool) -> None:
         self.history = history
         self.stop_event = threading.Event()
         self.answers_by_body: dict[bytes, Json] = {}
         self.threads: list[threading.Thread] = []
         self.producers = [
-            Producer(history, site, f"p{index}", f"{seed}/{site.id}/{index}", workload)
+            Producer(history, site, f"p{index}", f"{seed}/{site.id}/{index}", workload, has_records)
             for site in cluster.sites
             for index in range(2)
         ]
@@ -151,6 +169,37 @@ class Clients:
             if event_id != self.answers_by_body[data]["version"]:
                 evidence = f"{reader.name}: id {event_id} for version {self.answers_by_body[data]['version']}"
                 self.history.fault_findings.append(Finding("safety", "stream-id", evidence))
+
+    def start_ranking_readers(self, names: list[str], nodes: list[Node]) -> None:
+        for index, node in enumerate(nodes):
+            self.start_thread(self.poll_rankings, node, names)
+            self.start_thread(self.read_ranking_stream, nodes, names[index - 1])
+
+    def record_ranking_read(self, reader: str, name: str, resource: Resource, start_time: float, status: int, body: bytes) -> None:
+        end_time = time.monotonic()
+        answer = self.answers_by_body.setdefault(body, json.loads(body)) if status == 200 else None
+        self.history.ranking_reads.append(Read(f"{reader}/{name}/{resource}", resource, start_time, end_time, status, answer, name))
+
+    def poll_rankings(self, node: Node, names: list[str]) -> None:
+        connection, random = open_connection(node.url, 3.0), Random(node.id)
+        while not self.stop_event.wait(0.01):
+            name, (resource, suffix) = random.choice(names), random.choices(RANKING_RESOURCES, [10, 10, 10, 1, 1])[0]
+            if resource == "count":
+                name, suffix = "default", f"/count?key={quote(KEYS[int(2000 ** random.random()) + 7], safe='')}"
+            elif resource == "history":
+                name, suffix = names[0], datetime.now(timezone.utc).strftime("/history?at=%Y-%m-%dT%H:%M:%SZ")
+            start_time = time.monotonic()
+            status, body = send_request(connection, f"/v1/rankings/{name}{suffix}")
+            self.record_ranking_read(node.id, name, resource, start_time, status, body)
+
+    def read_ranking_stream(self, nodes: list[Node], name: str) -> None:
+        reader = StreamReader("stream", True, 0.0, path=f"/v1/rankings/{name}/stream")
+        for node in itertools.cycle(nodes):
+            start_time = time.monotonic()
+            for _, data in reader.read_events(node.url, self.stop_event):
+                self.record_ranking_read(reader.name, name, "stream", start_time, 200, data)
+            if self.stop_event.wait(0.1):
+                return
 
     def sample_load(self) -> None:
         while not self.stop_event.wait(1.0):

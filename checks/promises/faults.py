@@ -18,7 +18,6 @@ from streams import StreamReader
 
 FaultTable = dict[str, Callable[[], None]]
 MAX_BATCH_EVENTS = 1_000_000
-SECONDS_PER_GENERATION = 10
 STALL_SECONDS = 20.0
 
 
@@ -28,6 +27,9 @@ class Faults:
         self.clients = clients
         self.history = history
         self.random = random
+
+    def prepare_cluster(self) -> None:
+        """Runs before the first healthy interval."""
 
     def list_faults(self) -> list[tuple[str, Callable[[], None]]]:
         faults = self.create_faults()
@@ -157,9 +159,6 @@ class Faults:
         """Loses every coordinator disk, and the disk of the site with the highest generation, which must not be reused."""
         site = max(self.cluster.sites, key=lambda node: self.get_producers(node)[0].generation)
         producers = self.get_producers(site)
-        wait_until(
-            lambda: time.time() // SECONDS_PER_GENERATION > producers[0].generation, "the clock to pass the generation"
-        )
         drain_producers(producers)
         self.wait_for_report(site)
         self.rebuild_coordinators(lambda: self.swap_site_directory(site, producers, None))
@@ -168,14 +167,14 @@ class Faults:
         time.sleep(4.0)
         if answer := self.cluster.get_answer():
             self.report_violation("rebuild", f"an answer before {site.id} has reported: {answer['sites']}")
-        reset_time, minimum = time.monotonic(), time.time() // SECONDS_PER_GENERATION
+        reset_time = time.monotonic()
         self.cluster.run_admin_command(f"sites/{site.id}/reset")
         if not is_connected:
             self.cluster.start_nodes([site])
         self.wait_for_state(site, "active")
         generation = self.cluster.get_site_entry(site)["generation"]
-        if not minimum <= generation <= time.time() // SECONDS_PER_GENERATION:
-            self.report_violation("generation", f"{site.id} got generation {generation}, expected {minimum:.0f}")
+        if generation <= producers[0].generation:
+            self.report_violation("generation", f"{site.id} got generation {generation} after {producers[0].generation}")
         self.history.reset_times[site.id, generation] = reset_time
         for producer in producers:
             producer.start_generation(generation)

@@ -2,12 +2,13 @@
 
 import gzip
 import pickle
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
 Json = dict[str, Any]
-Resource = Literal["topk", "stream", "slow-stream", "reachable"]
+Resource = Literal["topk", "stream", "slow-stream", "reachable", "prefix", "count", "history"]
 Severity = Literal["safety", "liveness", "timing", "limit"]
 
 
@@ -26,6 +27,7 @@ class Batch:
     reply: Json | None = None
     refusal: str | None = None
     resend_replies: list[Json] = field(default_factory=list)
+    records: list[Json] = field(default_factory=list)  # If present, these are sent, and `keys` are their field `key`.
 
 
 @dataclass
@@ -38,6 +40,7 @@ class Read:
     end_time: float
     status: int
     answer: Json | None
+    ranking: str = "default"
 
 
 @dataclass
@@ -47,6 +50,17 @@ class Interval:
     name: str
     start_time: float
     end_time: float
+
+
+@dataclass
+class RankingLifetime:
+    """One definition of a name, and the intervals in which the commands that created and deleted it ran."""
+
+    name: str
+    definition: Json
+    creation: Interval
+    is_adoption_promised: bool  # Every site was reachable during the creation.
+    deletion: Interval = field(default_factory=lambda: Interval("DELETE", float("inf"), float("inf")))
 
 
 @dataclass
@@ -84,6 +98,10 @@ class History:
     stable_event_count: int = 0
     final_answer: Json | None = None
     fault_findings: list[Finding] = field(default_factory=list)
+    rankings: list[RankingLifetime] = field(default_factory=list)
+    ranking_reads: list[Read] = field(default_factory=list)
+    merged_sites: set[str] = field(default_factory=set)  # Both ends of each merge.
+    wall_clock_offset: float = field(default_factory=lambda: time.time() - time.monotonic())
 
 
 def save_history(history: History, path: Path) -> None:

@@ -3,13 +3,14 @@
 import copy
 import dataclasses
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
-from history import History, Json, Read, WanSample
-from rules import check_history, get_answered_reads
+from history import Finding, History, Json, Read, Resource, WanSample
+from ranking_rules import check_rankings
+from rules import Logs, check_default_ranking, get_answered_reads
 from site_logs import build_logs
 
-PREFIX_SECONDS = 14.0  # The start of a run, before its first fault.
+PREFIX_SECONDS = 6.0  # Of the second healthy interval, which is before the first fault.
 
 
 def get_last_poll(history: History) -> Read:
@@ -88,8 +89,7 @@ def save_resent_batch(history: History) -> None:
 
 
 def lose_last_event(history: History) -> None:
-    history.final_answer = copy.deepcopy(history.final_answer or get_first_answer(history))
-    history.final_answer["sites"][0]["watermark"] -= 1
+    history.final_answer = get_first_answer(history)
 
 
 def exceed_message_share(history: History) -> None:
@@ -139,25 +139,88 @@ PLANTED_ERRORS: list[tuple[Callable[[History], None], str]] = [
 ]
 
 
+def edit_ranking_answer(history: History, name: str, resource: Resource) -> Json:
+    """Like `edit_last_answer`, for a resource of a named ranking."""
+    read = [r for r in history.ranking_reads if r.answer and (r.ranking, r.resource) == (name, resource)][-1]
+    read.answer = copy.deepcopy(read.answer or {})
+    read.answer["version"] = read.answer.get("version", 0) + 10**6
+    return read.answer
+
+
+def shift_window_start(history: History) -> None:
+    edit_ranking_answer(history, "recent", "topk")["sites"][0]["window_start"] = "2020-01-01T00:00:00Z"
+
+
+def delay_adoption(history: History) -> None:
+    edit_ranking_answer(history, "bytes", "topk")["sites"][0]["first"] += 10**6
+
+
+def drop_first_of_prefix(history: History) -> None:
+    answer = edit_ranking_answer(history, "bytes", "prefix")
+    answer["ranking"] = [row | {"rank": row["rank"] - 1} for row in answer["ranking"][1:]]
+    answer["k"] -= 1
+
+
+def raise_key_count(history: History) -> None:
+    answer = edit_ranking_answer(history, "default", "count")
+    answer["count_min"] = answer["count_max"] = answer["count_max"] + 1
+
+
+def lose_definition(history: History) -> None:
+    read = [read for read in history.ranking_reads if (read.ranking, read.resource) == ("recent", "topk")][-1]
+    read.status, read.answer = 404, None
+
+
+PLANTED_RANKING_ERRORS: list[tuple[Callable[[History], None], str]] = [
+    (shift_window_start, "window-length"),
+    (shift_window_start, "watermark-order"),
+    (shift_window_start, "count-bounds"),
+    (delay_adoption, "first"),
+    (drop_first_of_prefix, "ranking"),
+    (raise_key_count, "key-count"),
+    (lose_definition, "definition"),
+]
+
+
 def copy_prefix(history: History) -> History:
-    """Keeps the reads of the first PREFIX_SECONDS. Answers and replies are shared, so a planter must replace them."""
-    end_time = history.batches[0].send_time + PREFIX_SECONDS
+    """Keeps the reads of the start of the run. Answers and replies are shared, so a planter must replace them."""
+    end_time = history.intervals[1].start_time + PREFIX_SECONDS
     reads = [copy.copy(read) for read in history.reads if read.end_time < end_time]
-    batches = [copy.copy(history.batches[0]), *history.batches[1:]]
+    ranking_reads = [copy.copy(read) for read in history.ranking_reads if read.end_time < end_time]
+    batches = [copy.copy(history.batches[0]), *(batch for batch in history.batches[1:] if batch.send_time < end_time)]
     intervals = history.intervals[:1]
     intervals += [dataclasses.replace(history.intervals[1], end_time=end_time)]
     return dataclasses.replace(
-        history, reads=reads, batches=batches, intervals=intervals, leader_failure_times=[], wan_samples={}
+        history,
+        reads=reads,
+        ranking_reads=ranking_reads,
+        batches=batches,
+        intervals=intervals,
+        leader_failure_times=[],
+        wan_samples={},
+        final_answer=None,
     )
 
 
 def find_missed_errors(history: History) -> list[str]:
     """Returns the planted errors that add no finding of their rule."""
-    baseline = Counter(finding.rule for finding in check_history(copy_prefix(history)))
+    missed = find_missed(history, PLANTED_ERRORS, check_default_ranking)
+    return missed + find_missed(history, PLANTED_RANKING_ERRORS, check_rankings) if history.rankings else missed
+
+
+def find_missed(
+    history: History,
+    errors: list[tuple[Callable[[History], None], str]],
+    check: Callable[[History, Logs], Iterable[Finding]],
+) -> list[str]:
+    def count_findings(checked: History) -> Counter[str]:
+        return Counter(finding.rule for finding in check(checked, build_logs(checked)))
+
+    baseline = count_findings(copy_prefix(history))
     missed: list[str] = []
-    for plant_error, rule in PLANTED_ERRORS:
+    for plant_error, rule in errors:
         altered = copy_prefix(history)
         plant_error(altered)
-        if sum(finding.rule == rule for finding in check_history(altered)) <= baseline[rule]:
+        if count_findings(altered)[rule] <= baseline[rule]:
             missed.append(f"{plant_error.__name__} ({rule})")
     return missed

@@ -33,6 +33,13 @@ def describe_time(history: History, time: float) -> str:
     return f"at {time - history.batches[0].send_time:.2f} s, after the start of {names[-2:]}, load average {load:.0f}"
 
 
+def is_in_healthy_interval(history: History, read: Read) -> bool:
+    return any(
+        interval.name == "healthy" and interval.start_time <= read.start_time and read.end_time <= interval.end_time
+        for interval in history.intervals
+    )
+
+
 def check_acknowledgements(history: History, logs: Logs) -> Findings:
     for batch in history.batches:
         label = f"{batch.site} {batch.producer} sequence {batch.sequence}"
@@ -43,7 +50,7 @@ def check_acknowledgements(history: History, logs: Logs) -> Findings:
         elif batch.reply["rejected"] or batch.reply["duplicate"] and batch.attempt_count == 1:
             yield Finding("safety", "reply", f"{label}: {batch.reply}")
         for reply in batch.resend_replies:
-            if reply != (batch.reply or {}) | {"duplicate": True}:
+            if any(reply.get(name) != value for name, value in ((batch.reply or {}) | {"duplicate": True}).items()):
                 yield Finding("safety", "resend", f"{label}: first {batch.reply}, then {reply}")
     for log_id, log in logs.items():
         position = 0
@@ -137,11 +144,8 @@ def check_stale_flags(history: History, logs: Logs, reads: list[tuple[Read, Json
 
 def measure_healthy_delays(history: History, logs: Logs) -> Iterator[tuple[Read, float]]:
     """Yields each /v1/topk read of a healthy interval with the age of the oldest event that its answer omits."""
-    intervals = [interval for interval in history.intervals if interval.name == "healthy"]
     for read in history.reads:
-        if read.resource == "topk" and any(
-            i.start_time <= read.start_time and read.end_time <= i.end_time for i in intervals
-        ):
+        if read.resource == "topk" and is_in_healthy_interval(history, read):
             sites = read.answer["sites"] if read.answer else []
             ages = (logs[s["id"], s["generation"]].get_omission_age(s["watermark"], read.start_time) for s in sites)
             yield read, max(ages, default=0.0)
@@ -212,7 +216,7 @@ def check_idle_reads(history: History) -> Findings:
     for read in history.reads:
         time = read.end_time if read.resource == "stream" else read.start_time
         if read.answer and read.resource != "slow-stream" and interval.start_time <= time <= interval.end_time:
-            if stale_sites := [site["id"] for site in read.answer["sites"] if site["stale"]]:
+            if stale_sites := [site["id"] for site in read.answer["sites"] if site["stale"] and site["state"] != "retired"]:
                 evidence = f"{read.reader} version {read.answer['version']}: {stale_sites}"
                 yield Finding("timing", "idle-stale", f"{evidence} {describe_time(history, time)}")
 
@@ -228,13 +232,12 @@ def check_totals(history: History, logs: Logs) -> Findings:
         expected = logs[site["id"], site["generation"]].acknowledged_watermarks[-1]
         if site["watermark"] != expected:
             yield Finding("safety", "final-watermark", f"{site}, expected watermark {expected}")
-        if site["stale"]:
+        if site["stale"] and site["state"] != "retired":
             yield Finding("timing", "idle-stale", str(site))
     yield from check_idle_reads(history)
 
 
-def check_history(history: History) -> list[Finding]:
-    logs = build_logs(history)
+def check_default_ranking(history: History, logs: Logs) -> list[Finding]:
     findings = [*history.fault_findings, *check_acknowledgements(history, logs)]
     for is_reachable in (False, True):
         reads = get_answered_reads(history, is_reachable)

@@ -13,8 +13,11 @@ from clients import Clients
 from cluster import Cluster, wait_until
 from faults import Faults, drain_producers
 from history import Finding, History, Interval
+from identity_faults import IdentityFaults
+from link_faults import LinkFaults
 from membership_faults import MembershipFaults
 from mirror_faults import MirrorFaults
+from ranking_faults import MergeFaults, RankingFaults
 
 RECOVERY_SECONDS = 3.0  # Two ticks, from the moment at which every node is ready.
 
@@ -42,6 +45,11 @@ SCENARIOS = [
     Scenario("membership", workloads.generate_churn, 2, 30, fault_type=MembershipFaults),
     Scenario("many-links", workloads.generate_few_keys, 10, 24, link_kbit=1_000_000, fault_type=LeaderRateFaults),
     Scenario("state-limit", workloads.generate_few_keys, 3, 24, link_kbit=1_000_000, fault_type=StateLimitFaults),
+    Scenario("rankings", workloads.generate_light_churn, 3, 30, fault_type=RankingFaults),
+    Scenario("mirrored-rankings", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=RankingFaults),
+    Scenario("merge", workloads.generate_light_churn, 4, 30, fault_type=MergeFaults),
+    Scenario("links", workloads.generate_light_churn, 3, 30, fault_type=LinkFaults),
+    Scenario("identity", workloads.generate_light_churn, 2, 30, fault_type=IdentityFaults),
 ]
 
 
@@ -60,13 +68,15 @@ def read_site_totals(cluster: Cluster) -> tuple[int, int]:
 
 
 def run_phases(scenario: Scenario, cluster: Cluster, clients: Clients, history: History, seed: str, deadline: float) -> None:
+    faults = scenario.fault_type(cluster, clients, history, Random(seed))
+    faults.prepare_cluster()
     record_healthy_interval(history, 2.0)
     message_count, event_count = read_site_totals(cluster)
     record_healthy_interval(history, 7.0)
     if scenario.is_stable:
         totals = read_site_totals(cluster)
         history.stable_message_count, history.stable_event_count = totals[0] - message_count, totals[1] - event_count
-    for name, inject_fault in scenario.fault_type(cluster, clients, history, Random(seed)).list_faults():
+    for name, inject_fault in faults.list_faults():
         if time.monotonic() > deadline:
             print(f"{scenario.name}: not run before --duration ended: {name}", flush=True)
             continue
@@ -93,14 +103,14 @@ def run_scenario(scenario: Scenario, directory: Path, base_port: int, seed: int,
         cluster.load_nodes()
         cluster.wait_until_ready()
         scenario_seed = f"{seed}/{scenario.name}"
-        clients = Clients(history, cluster, scenario_seed, scenario.workload)
+        clients = Clients(history, cluster, scenario_seed, scenario.workload, issubclass(scenario.fault_type, RankingFaults))
         try:
             run_phases(scenario, cluster, clients, history, scenario_seed, deadline)
         except Exception as error:  # The history up to the failure is still checked.
             traceback.print_exc()
             statuses = [get_json(node.url, "/v1/status") for node in cluster.get_nodes()]
             (directory / "statuses.txt").write_text("\n".join(map(str, [*statuses, cluster.get_answer()])))
-            history.fault_findings.append(Finding("liveness", "recovery", f"{error!r} in {history.intervals[-1].name}"))
+            history.fault_findings.append(Finding("liveness", "recovery", f"{error!r} in {[i.name for i in history.intervals[-1:]]}"))
         clients.stop_clients()
     finally:
         cluster.stop_cluster()

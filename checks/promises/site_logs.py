@@ -60,6 +60,10 @@ class PrefixCounter:
         self.batch_counts = batch_counts
 
     def compute_ranking(self, k: int) -> list[bytes]:
-        threshold = max(1, min(heapq.nlargest(k, self.counts.values()), default=1))
-        candidates = sorted((-count, key) for key, count in self.counts.items() if count >= threshold)
-        return [key for _, key in candidates[:k]]
+        return rank_counts(self.counts, k)
+
+
+def rank_counts(counts: Counter[bytes], k: int) -> list[bytes]:
+    threshold = max(1, min(heapq.nlargest(k, counts.values()), default=1))
+    candidates = sorted((-count, key) for key, count in counts.items() if count >= threshold)
+    return [key for _, key in candidates[:k]]

@@ -1,4 +1,4 @@
-"""Reads /v1/topk/stream, plain or with gzip, at full speed or with stalls."""
+"""Reads the stream of a ranking, plain or with gzip, at full speed or with stalls."""
 
 import socket
 import threading
@@ -19,6 +19,7 @@ class StreamReader:
     is_gzip: bool
     stall_seconds: float
     last_event_id: int = 0
+    path: str = "/v1/topk/stream"
 
     def read_events(self, url: str, stop_event: threading.Event) -> Iterator[tuple[int, bytes]]:
         """Yields the id and data of each complete event of one connection."""
@@ -40,7 +41,7 @@ class StreamReader:
         try:
             connection.sock = self.create_socket()
             connection.sock.connect((connection.host, connection.port))
-            connection.request("GET", "/v1/topk/stream", headers=headers)
+            connection.request("GET", self.path, headers=headers)
             response = connection.getresponse()
             stall_time = 0.0
             while response.status == 200 and not stop_event.is_set() and (chunk := response.read1(65536)):

@@ -44,3 +44,8 @@ def generate_churn(random: Random, site_index: int, elapsed: float) -> list[byte
     offset = int(elapsed / 6) % 10 * 37
     single_use_keys = [f"/一度/{random.getrandbits(48):x}".encode() for _ in range(3)]
     return [KEYS[(index + offset) % len(KEYS)] for index in draw_indexes(random, site_index)] + single_use_keys
+
+
+def generate_light_churn(random: Random, site_index: int, elapsed: float) -> list[bytes]:
+    """Each record is recounted for several rankings. The longest key is left out, because rankings join it to a host."""
+    return [key for key in generate_churn(random, 0, elapsed)[-60:] if key != KEYS[7]]
