@@ -140,13 +140,15 @@ final class TestSite implements LinkListener, SiteLog, AutoCloseable {
         }
 
         @Override
-        public List<KeyCount> findLargest(long threshold, int limit) {
-            return counts.entrySet().stream()
+        public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
+            List<KeyCount> keys = counts.entrySet().stream()
                     .filter(entry -> entry.getValue() > threshold)
                     .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                    .limit(limit)
                     .map(entry -> new KeyCount(entry.getKey(), entry.getValue()))
                     .toList();
+            return keys.size() <= limit
+                    ? new LargestKeys(keys, threshold, false)
+                    : new LargestKeys(keys.subList(0, limit), keys.get(limit).count(), false);
         }
     }
 }

@@ -55,8 +55,7 @@ public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous) 
         return counts.getOrDefault(key, 0L);
     }
 
-    @Override
-    public List<KeyCount> findLargest(long threshold, int limit) {
+    private List<KeyCount> findLargest(long threshold, int limit) {
         return streamAbove(threshold)
                 .sorted(KeyCount.RANKING_ORDER)
                 .limit(limit)

@@ -74,11 +74,6 @@ public final class ModelledLog implements SiteLog {
         }
 
         @Override
-        public List<KeyCount> findLargest(long threshold, int limit) {
-            return findLargest(threshold, limit, Long.MAX_VALUE).keys();
-        }
-
-        @Override
         public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
             checkLatest();
             IntArrayList matches = selectLargest(threshold, limit + 1);

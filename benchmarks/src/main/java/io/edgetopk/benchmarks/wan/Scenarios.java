@@ -124,7 +124,7 @@ final class Scenarios {
             define("windows", "window-1h-drifting", DRIFTING, slide(3_600, 120)),
             define("windows", "bytes-1h", BY_BYTES, slide(3_600, 120)),
             define("windows", "bytes-1h-drifting", BY_BYTES, DRIFTING, slide(3_600, 120)),
-            define("large", "video-24h", VIDEO_ONLY, s -> s.traffic.siteCount = 10, measure(120, 86_400)),
+            define("large", "video-24h", VIDEO_ONLY, s -> s.traffic.siteCount = 3, measure(120, 86_400)),
             define("large", "sites-4000", s -> s.traffic.siteCount = 4_000, measure(120, 180)),
             define("large", "sites-4000-young", YOUNG, MIXED_LINKS, measure(30, 60), s -> {
                 s.traffic.siteCount = 4_000;

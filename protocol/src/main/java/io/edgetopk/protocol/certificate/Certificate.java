@@ -56,6 +56,7 @@ public record Certificate(
     /** The most records in a log. At 200,000 records/s this lasts 178 years. */
     public static final long MAX_WATERMARK = 1L << 50;
 
+    /** That of a site that has not reported. Every format version can store it. */
     public static final Certificate EMPTY = createEmpty(1);
 
     /** Part of the format. Enough for a few keys of each of a dozen shapes. */

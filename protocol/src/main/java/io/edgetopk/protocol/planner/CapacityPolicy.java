@@ -19,11 +19,8 @@ final class CapacityPolicy {
     /** The leader verifies this many entries in about 20 ms, so up to here nothing needs to be saved. */
     private static final int CHEAP_TOTAL_UNITS = 400_000;
 
-    /** What a flood can make a site send before it is recognized: about 100 kB. */
-    private static final int MAX_INITIAL_UNITS = 4096;
-
-    /** A site checks this many entries in about 5 ms. */
-    private static final int MAX_DORMANCY_THRESHOLD = 16_384;
+    /** A site checks this many entries in about 1 ms, and sends them in about 100 kB. */
+    private static final int MAX_CHEAP_SITE_UNITS = 4096;
 
     /** The capacity is a power of two of 1.5 to 3 times the largest certificate, and falls once it is 8 times that. */
     private static final int HEADROOM = 3;
@@ -42,11 +39,9 @@ final class CapacityPolicy {
     }
 
     static int chooseCapacity(PlannerInput input, int current) {
-        int initial = getBaseUnits(input, MAX_INITIAL_UNITS);
+        int initial = getBaseUnits(input);
         int needed = Integer.highestOneBit(Math.max(initial, HEADROOM * getMaxUnits(input)));
-        boolean isFlooded = current > initial / 2
-                && input.getReachableCertificates().stream()
-                        .anyMatch(certificate -> certificate.backlog().growing());
+        boolean isFlooded = current > initial / 2 && input.isFlooded();
         boolean isTieDecided = input.isProved()
                 && input.getReachableBorderSum() >= input.reachableResult().getKthEstimate();
         boolean grows = needed > current && !isFlooded && !isTieDecided;
@@ -55,16 +50,15 @@ final class CapacityPolicy {
 
     /** A window has no dormant keys, because nothing would remove them when they expire. */
     static int chooseDormancyThreshold(PlannerInput input, int current) {
-        int threshold = Math.min(getBaseUnits(input, MAX_DORMANCY_THRESHOLD), input.maxSiteCapacity() / 2);
+        int threshold = Math.min(getBaseUnits(input), input.maxSiteCapacity() / 2);
         boolean isNeeded = current > 0 || getMaxUnits(input) > threshold;
-        boolean isFlooded = input.getReachableCertificates().stream()
-                .anyMatch(certificate -> certificate.backlog().growing());
-        return isNeeded && !isFlooded && input.hasDormantCapacity() && !input.hasWindow() ? threshold : 0;
+        return isNeeded && !input.isFlooded() && input.hasDormantCapacity() && !input.hasWindow() ? threshold : 0;
     }
 
-    private static int getBaseUnits(PlannerInput input, int limit) {
+    /** Returns the first capacity, which is also the dormancy threshold. */
+    private static int getBaseUnits(PlannerInput input) {
         int cheapUnits = Integer.highestOneBit(CHEAP_TOTAL_UNITS / input.sites().size());
-        return Math.max(MIN_UNITS_PER_RANK * input.result().k(), Math.min(limit, cheapUnits));
+        return Math.max(MIN_UNITS_PER_RANK * input.result().k(), Math.min(MAX_CHEAP_SITE_UNITS, cheapUnits));
     }
 
     private static int getMaxUnits(PlannerInput input) {

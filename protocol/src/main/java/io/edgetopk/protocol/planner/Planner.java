@@ -138,9 +138,9 @@ public final class Planner {
     /** While a site cannot lower its border, the ranks above the borders are resolved for the prefix. */
     private Map<Key, Target> addPrefixKeys(PlannerInput input, Limits limits) {
         VerificationResult result = input.reachableResult().aboveBorder();
-        boolean isBorderStuck = input.getReachableCertificates().stream()
-                .anyMatch(certificate ->
-                        certificate.backlog().growing() || certificate.isAtCapacity(input.maxSiteCapacity()));
+        boolean isBorderStuck = input.isFlooded()
+                || input.getReachableCertificates().stream()
+                        .anyMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()));
         if (result == null || !isBorderStuck) {
             return targets.watchList();
         }

@@ -41,6 +41,12 @@ public record PlannerInput(
         return progressPerTick == 0 ? 0 : getReachableTotal() / progressPerTick;
     }
 
+    /** Returns true if a site gets new keys faster than it could send them. */
+    boolean isFlooded() {
+        return getReachableCertificates().stream()
+                .anyMatch(certificate -> certificate.backlog().growing());
+    }
+
     boolean hasWindow() {
         return sites.stream().anyMatch(site -> site.certificate().coverage().hasWindow());
     }

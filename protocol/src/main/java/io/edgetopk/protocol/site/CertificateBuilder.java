@@ -10,6 +10,7 @@ import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.FixedPointRatio;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import java.util.ArrayList;
@@ -189,7 +190,8 @@ public final class CertificateBuilder {
                 - latest.offsets().getSum()
                 - Arrays.stream(selection.counts).sum();
         if (elapsedTicks > 0) {
-            untrackedGrowth = (total - untrackedTotal) / Math.max(1, elapsedTicks);
+            double unexpired = untrackedTotal * (1 - FixedPointRatio.toDouble(draft.expiredShare()));
+            untrackedGrowth = (total - unexpired) / Math.max(1, elapsedTicks);
         }
         untrackedTotal =
                 total - selection.addedKeys.stream().mapToLong(KeyCount::count).sum();

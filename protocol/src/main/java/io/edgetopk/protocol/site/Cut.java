@@ -38,9 +38,6 @@ public interface Cut {
     /** Returns the exact count of {@code key}, or 0 if it has no event. Called for every entry in every tick. */
     long getCount(Key key);
 
-    /** Returns the keys whose count is greater than {@code threshold}, by descending count, truncated to {@code limit}. */
-    List<KeyCount> findLargest(long threshold, int limit);
-
     /**
      * Returns the largest keys whose count is greater than {@code threshold}: at most {@code limit}, and none after the
      * one with which their lengths reach {@code maxKeyBytes}.
@@ -49,17 +46,7 @@ public interface Cut {
      * threshold can be 0, and can fall at any time. A store that would need a long scan may return fewer keys with a
      * higher {@link LargestKeys#maxOmittedCount}, provided that it lowers that bound if the query is repeated.
      */
-    default LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
-        List<KeyCount> keys = findLargest(threshold, limit + 1);
-        int keyCount = 0;
-        for (long byteCount = 0; keyCount < Math.min(limit, keys.size()) && byteCount < maxKeyBytes; keyCount++) {
-            byteCount += keys.get(keyCount).key().getLength();
-        }
-        return new LargestKeys(
-                keys.subList(0, keyCount),
-                keyCount < keys.size() ? keys.get(keyCount).count() : threshold,
-                false);
-    }
+    LargestKeys findLargest(long threshold, int limit, long maxKeyBytes);
 
     /**
      * Returns, in any order, every key whose count is greater than {@code threshold} and that has had an event since

@@ -24,7 +24,11 @@ class GoldenCertificateTest {
     private static final HexFormat HEX = HexFormat.of();
 
     @ParameterizedTest
-    @CsvSource({"certificate-stream-1.txt, 1"})
+    @CsvSource({
+        "certificate-stream-1.txt, 1",
+        "certificate-stream-2-dormant.txt, 2",
+        "certificate-stream-2-window.txt, 2"
+    })
     void recordedStreamGivesRecordedBounds(String fileName, int formatVersion) throws IOException {
         Certificate certificate = Certificate.createEmpty(formatVersion);
         int reportCount = 0;

@@ -31,7 +31,9 @@ final class EventStreams {
         /** Each site's most popular keys are its own, and keys that are small everywhere have the largest totals. */
         SMALL_EVERYWHERE,
         /** Half skewed, and half keys that have hardly been seen before. */
-        NEW_KEYS
+        NEW_KEYS,
+        /** Each key is popular for under a second, like a video segment, and then has a rare late event. */
+        SEGMENTS
     }
 
     /** Short keys of these characters are often prefixes of each other, and sort differently as bytes and as UTF-16. */
@@ -41,6 +43,7 @@ final class EventStreams {
     private static final int MAX_LATENESS_MS = 60_000;
     private static final int GROUP_SIZE = 5;
     private static final int RACE_KEY_COUNT = 8;
+    private static final long SEGMENT_INTERVAL_US = 150_000;
 
     private final RandomGenerator random;
     private final Shape shape;
@@ -91,6 +94,8 @@ final class EventStreams {
             case SMALL_EVERYWHERE ->
                 random.nextInt(GROUP_SIZE) + (drawChance(random, 0.3) ? 0L : GROUP_SIZE * (siteIndex + 1L));
             case NEW_KEYS -> random.nextBoolean() ? rank : eventCount++;
+            case SEGMENTS ->
+                nowUs / SEGMENT_INTERVAL_US + (drawChance(random, 0.01) ? rank : random.nextInt(GROUP_SIZE));
         };
         return (int) (id % keys.size());
     }

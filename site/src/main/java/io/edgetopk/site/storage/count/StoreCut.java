@@ -31,11 +31,6 @@ record StoreCut(CountReader reader, CutScope scope, Coverage coverage, EventCoun
     }
 
     @Override
-    public List<KeyCount> findLargest(long threshold, int limit) {
-        return findLargest(threshold, limit, Long.MAX_VALUE).keys();
-    }
-
-    @Override
     public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
         var query = new KeySelection.Query(threshold, limit, maxKeyBytes);
         return reader.readCut(scope, view -> reader.findLargest(view, query));
