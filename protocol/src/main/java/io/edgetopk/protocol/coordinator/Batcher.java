@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class Batcher {
     private final long term;
     private final CoordinatorSettings settings;
     private final Deque<Update> updates = new ArrayDeque<>();
+    private final Set<Integer> scheduledRankingIds = new TreeSet<>();
 
     private int formatVersion = FormatVersion.FIRST;
     private long batchNumber;
@@ -72,6 +75,12 @@ final class Batcher {
     /** Makes a batch due, even an empty one. */
     void proposeBy(long dueMs) {
         proposeAtMs = Math.min(proposeAtMs, dueMs);
+    }
+
+    /** Makes a batch due now that verifies a large ranking. */
+    void scheduleVerification(int rankingId, long nowMs) {
+        scheduledRankingIds.add(rankingId);
+        proposeBy(nowMs);
     }
 
     /** The next batch has this version, and so raises the cluster's feature level. */
@@ -146,7 +155,9 @@ final class Batcher {
         }
         boolean defersVerification = (hasBacklog || isEarly) && nowMs < deferUntilMs;
         deferUntilMs = defersVerification ? Math.min(deferUntilMs, nowMs + MAX_DEFERRAL_MS) : Long.MAX_VALUE;
-        return new Batch(term, ++batchNumber, settings, defersVerification, taken);
+        List<Integer> rankingIds = List.copyOf(scheduledRankingIds);
+        scheduledRankingIds.clear();
+        return new Batch(term, ++batchNumber, settings, defersVerification, rankingIds, taken);
     }
 
     private int getRankingCount() {

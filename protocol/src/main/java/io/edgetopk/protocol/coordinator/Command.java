@@ -27,8 +27,15 @@ sealed interface Command {
      * only once, so the leader may propose it again after a timeout.
      *
      * @param defersVerification true if another batch follows soon. Verifying takes longer than applying a batch.
+     * @param scheduledRankingIds the large rankings to verify, which no other entry does
      */
-    record Batch(long term, long number, CoordinatorSettings settings, boolean defersVerification, List<Update> updates)
+    record Batch(
+            long term,
+            long number,
+            CoordinatorSettings settings,
+            boolean defersVerification,
+            List<Integer> scheduledRankingIds,
+            List<Update> updates)
             implements Command {}
 
     /** One event of a site, in a batch. */

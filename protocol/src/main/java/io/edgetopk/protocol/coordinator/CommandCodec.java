@@ -21,6 +21,7 @@ import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.message.ReportCodec;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.List;
 
 /** The format of replicated log entries. Declaration order is part of it, in both enums. */
 final class CommandCodec {
@@ -57,6 +58,9 @@ final class CommandCodec {
             writer.writeUnsigned(batch.number());
             writeSettings(writer, batch.settings());
             writer.writeBoolean(batch.defersVerification());
+            if (version > 1) {
+                writer.writeList(batch.scheduledRankingIds(), writer::writeUnsigned);
+            }
             writer.writeList(batch.updates(), update -> writeUpdate(writer, update, version));
         } else if (command instanceof Initialize initialize) {
             writer.writeEnum(CommandType.INITIALIZE);
@@ -93,6 +97,7 @@ final class CommandCodec {
                         reader.readUnsigned(),
                         readSettings(reader),
                         reader.readBoolean(),
+                        version > 1 ? reader.readList(() -> reader.readInt("rankingId")) : List.of(),
                         reader.readList(() -> readUpdate(reader, version)));
             case INITIALIZE -> new Initialize(reader.readLong(), reader.readList(reader::readString));
             case RETIRE -> new Retire(reader.readString());

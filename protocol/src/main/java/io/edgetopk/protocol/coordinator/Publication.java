@@ -122,8 +122,8 @@ final class Publication {
         }
     }
 
-    /** Publishes a new version if the proof or a flag differs from the current one. */
-    void refresh(Collection<RankedSite> allSites, RankingScope scope, long nowMs, long minVersion) {
+    /** Publishes a new version if the proof or a flag differs from the current one. Without {@code scope}, the cause of a blockage stays. */
+    void refresh(Collection<RankedSite> allSites, @Nullable RankingScope scope, long nowMs, long minVersion) {
         if (proof == null) {
             return;
         }
@@ -161,7 +161,7 @@ final class Publication {
                     position.mergedInto()));
         }
         // A resolution that ends while the last proof is still fresh is normal operation.
-        Blockage blockage = scope.isProved() || anyFresh || kind == Kind.PREFIX ? null : scope.explainBlockage();
+        Blockage blockage = anyFresh || kind == Kind.PREFIX ? null : findBlockage(scope);
         Answer next = new Answer(
                 answer == null ? minVersion : Math.max(answer.version() + 1, minVersion),
                 proof.k(),
@@ -175,6 +175,15 @@ final class Publication {
         if (answer == null || !removeVolatileFields(next).equals(removeVolatileFields(answer))) {
             answer = next;
         }
+    }
+
+    private @Nullable Blockage findBlockage(@Nullable RankingScope scope) {
+        if (scope != null) {
+            return scope.isProved() ? null : scope.explainBlockage();
+        }
+        return answer == null || answer.blockedReason() == null
+                ? null
+                : new Blockage(answer.blockedReason(), answer.blockedBy());
     }
 
     /** The version and the lags change all the time, and are no reason for a new version. */

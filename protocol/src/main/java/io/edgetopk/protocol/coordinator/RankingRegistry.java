@@ -13,6 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated catalog, and the state of each of its rankings. The non-private fields are what a snapshot stores. */
 final class RankingRegistry {
+    /**
+     * A ranking is large with this part of the limit on entries in distinct keys: 200,000 by default, which take about
+     * 0.2 s to verify and as long to plan. A flood of single-use keys gets there (journal/rankings-in-one-session.md).
+     */
+    private static final int LARGE_RANKING_DIVISOR = 20;
+
+    /** A pause is then four times as long as the work before it. */
+    private static final int KEYS_PER_PAUSE_MS = 250;
+
     RankingCatalog catalog = RankingCatalog.INITIAL;
 
     /** The options of the leader that wrote the last batch. */
@@ -48,10 +57,32 @@ final class RankingRegistry {
                 : entry.definition();
     }
 
+    /** A large ranking may only double, because one verification cannot be interrupted. */
     CoordinatorSettings getSettings(RankingCatalog.Entry entry) {
         RankingDefinition definition = getDefinition(entry);
-        return new CoordinatorSettings(
-                definition.k(), definition.exactCounts(), Math.max(definition.k(), options.maxTrackedEntries()));
+        int maxEntries = options.maxTrackedEntries();
+        if (get(entry.id()).pauseMs > 0) {
+            maxEntries = Math.min(
+                    maxEntries,
+                    2
+                            * (Math.max(maxEntries, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES)
+                                    / LARGE_RANKING_DIVISOR));
+        }
+        return new CoordinatorSettings(definition.k(), definition.exactCounts(), Math.max(definition.k(), maxEntries));
+    }
+
+    /** Sets {@link RankingState#pauseMs} of a ranking that has just been verified. An only ranking needs no pause. */
+    void updatePause(RankingCatalog.Entry entry) {
+        RankingState ranking = get(entry.id());
+        CoordinatorSettings previous = getSettings(entry);
+        int keyCount = ranking.getAllScope().result().trackedKeyCount();
+        int maxEntries = Math.min(options.maxTrackedEntries(), CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES);
+        ranking.pauseMs = states.size() > 1 && keyCount > maxEntries / LARGE_RANKING_DIVISOR
+                ? 1 + keyCount / KEYS_PER_PAUSE_MS
+                : 0;
+        if (!getSettings(entry).equals(previous)) {
+            ranking.verifyScopes(getSettings(entry)); // A replica that restores a snapshot would have these scopes.
+        }
     }
 
     long getEntryCount() {

@@ -50,6 +50,9 @@ final class RankingState {
     /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
     boolean needsVerification;
 
+    /** How long the leader leaves the thread to other rankings after verifying or planning this one; 0 unless it is large. */
+    long pauseMs;
+
     DormantKeys dormantKeys = new DormantKeys();
 
     private final KeyPool keyPool = new KeyPool();
@@ -203,6 +206,13 @@ final class RankingState {
             publication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
             prefixPublication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
             reachablePublication.refresh(sites.values(), reachableScope, context.monotonicMs(), context.minVersion());
+        }
+    }
+
+    /** Publishes the flags that have changed, without verifying. The scopes are not used, since a snapshot has none. */
+    void publishFlags(Context context) {
+        for (Publication each : List.of(publication, prefixPublication, reachablePublication)) {
+            each.refresh(sites.values(), null, context.monotonicMs(), context.minVersion());
         }
     }
 

@@ -21,6 +21,7 @@ import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +62,12 @@ final class ReplicatedState {
         Map<String, String> rejectedSites = new LinkedHashMap<>();
         String error = null;
         boolean mayDefer = true;
+        List<Integer> scheduledIds = List.of();
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
                 int siteCount = sites.size();
                 applyBatch(batch, rejectedSites);
+                scheduledIds = batch.scheduledRankingIds();
                 // A new site acknowledges events from now on, so the answers must list it.
                 mayDefer = batch.defersVerification() && sites.size() == siteCount;
             }
@@ -75,12 +78,15 @@ final class ReplicatedState {
                 rankings.invalidateAll();
             }
         }
-        publishRankings(mayDefer, stamp.epochMs());
+        publishRankings(mayDefer, scheduledIds, stamp.epochMs());
         return new Result(error, rejectedSites);
     }
 
-    /** Verification may wait for a later batch, but not beyond the time at which a stale flag is due. */
-    private void publishRankings(boolean mayDefer, long epochMs) {
+    /**
+     * Verification may wait for a later batch, but not beyond the time at which a stale flag is due. That of a large
+     * ranking waits until the leader schedules it.
+     */
+    private void publishRankings(boolean mayDefer, List<Integer> scheduledIds, long epochMs) {
         boolean isRosterComplete = sites.getAll().stream().noneMatch(site -> site.awaited);
         // A rebuilt cluster learns its era from the first site, and any cluster its options from the first batch.
         boolean isEraKnown = isRosterComplete
@@ -90,18 +96,23 @@ final class ReplicatedState {
         long minVersion = Math.max(VersionEra.getMinVersion(versionEra, epochMs), rankings.maxDeletedVersion + 1);
         for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
             RankingState ranking = rankings.get(entry.id());
-            if (!mayDefer || monotonicMs >= ranking.getNextExpiryMs()) {
+            RankingState.Context context = new RankingState.Context(
+                    featureLevel,
+                    rankings.getSettings(entry),
+                    monotonicMs,
+                    epochMs,
+                    minVersion,
+                    mayPublish,
+                    isRosterComplete);
+            boolean isScheduled = scheduledIds.contains(entry.id());
+            if (ranking.pauseMs > 0 && ranking.needsVerification && !isScheduled) {
+                ranking.publishFlags(context);
+            } else if (isScheduled || !mayDefer || monotonicMs >= ranking.getNextExpiryMs()) {
                 if (ranking.needsVerification && !entry.definition().window().isAllTime()) {
                     ranking.expireLostSites();
                 }
-                ranking.publish(new RankingState.Context(
-                        featureLevel,
-                        rankings.getSettings(entry),
-                        monotonicMs,
-                        epochMs,
-                        minVersion,
-                        mayPublish,
-                        isRosterComplete));
+                ranking.publish(context);
+                rankings.updatePause(entry);
             }
         }
     }

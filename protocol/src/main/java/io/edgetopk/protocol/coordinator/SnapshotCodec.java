@@ -45,6 +45,7 @@ final class SnapshotCodec {
         for (RankingState ranking : state.rankings.getAll()) {
             BitWriter writer = new BitWriter();
             writer.writeBoolean(ranking.needsVerification);
+            writer.writeUnsigned(ranking.pauseMs);
             ranking.sites.values().forEach(site -> writeStreamPosition(writer, site));
             sections.add(RankingSnapshotCodec.startEncoding(writer, ranking, version));
         }
@@ -85,6 +86,7 @@ final class SnapshotCodec {
         if (version > 1) {
             reader.skipToByteBoundary();
             ranking.needsVerification = reader.readBoolean();
+            ranking.pauseMs = reader.readUnsigned();
             ranking.sites.values().forEach(site -> readStreamPosition(reader, site));
         }
         RankingSnapshotCodec.readRanking(reader, ranking, version);

@@ -87,7 +87,7 @@ class GoldenFormatTest {
                 new SetStatus("s1", STATUS));
         StringBuilder text = new StringBuilder();
         for (Command command : List.of(
-                new Batch(4, 9, new CoordinatorSettings(100, true, 4000), true, updates),
+                new Batch(4, 9, new CoordinatorSettings(100, true, 4000), true, List.of(5), updates),
                 new Initialize(77, List.of("s1")),
                 new PutRanking("errors", DEFINITION),
                 new DeleteRanking("errors"))) {
