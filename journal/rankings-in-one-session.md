@@ -45,6 +45,24 @@ The header of a one-ranking tick is still one byte.
 The first version of that last change stopped at 1/16 of the rate. With the number of sites rounded down, that was 819 kB/s
 at 100 sites, and the overload test, whose log takes 540 kB/s, failed. It now goes to 1/32.
 
+## A flooded ranking on the leader's thread
+
+I had expected the link to be what rankings compete for, and the simulator, in which computation takes no time, agreed. On
+real processes it was the leader's thread. Three sites at 5,000 records/s each fed a 5-minute ranking in which every key was
+new, beside an ordinary one. At 500,000 to 700,000 distinct keys, each commit verified for about 1 µs a key and planned for
+1.3 µs. The machine was shared, with a load of 40 to 70 on 32 cores, and each line is one run.
+
+| delay of the ordinary ranking | first 40 s: p99, maximum | next 30 s: p99, maximum |
+|---|---|---|
+| Every ranking at every commit | 2.9 s, 3.1 s, until reads got 503 | 9.5 s, 9.6 s |
+| A large ranking is verified and planned in turns, with pauses | 1.9 s, 2.9 s | 7.8 s, 7.9 s: one pass took over 2 s |
+| And stops growing at 400,000 entries | 3.1 s, 3.5 s | 1.8 s, 2.0 s |
+
+So a flood can still delay the others for a moment while it grows. I rejected a limit on distinct keys for every ranking: a
+ranking of clients, each of which is at one site, needs many, and should be late before it is blocked. Verifying on other
+threads would isolate fully, but a replica must then publish the result at a log position that all agree on, and a snapshot
+must hold the input of a verification in progress.
+
 ## What the simulator found
 
 With windows and weights beside `default`, and every version of each recounted:
