@@ -103,13 +103,15 @@ class LeaderRateFaults(BurstFaults):
 
 
 class StateLimitFaults(BurstFaults):
-    """More tied keys than a site may track: 17,000 keys of 4,000 bytes take 544,000 entries."""
+    """More tied keys than the cluster may track: each site's 4,000 keys of 4,000 bytes take 128,000 entries."""
+
+    coordinator_arguments = ("--max-tracked-entries=100000",)
 
     def create_faults(self) -> FaultTable:
         return {"state limit": self.exceed_state_limit}
 
     def exceed_state_limit(self) -> None:
-        site_keys = [(site, self.generate_keys(17_000, 4000)) for site in self.cluster.sites]
+        site_keys = [(site, self.generate_keys(4000, 4000)) for site in self.cluster.sites]
         for site, keys in site_keys:
             self.queue_keys(site, keys)
         first_version = self.observe_state_limit("the burst")
@@ -119,9 +121,9 @@ class StateLimitFaults(BurstFaults):
             self.observe_state_limit(f"a restart of the {target}")
         # With counts of 1 to 4 the borders sum to less than the k-th count, and the leader asks for the tied keys.
         for site, keys in site_keys:
-            for start in (4250, 8500, 12_750):
+            for start in (1000, 2000, 3000):
                 self.queue_keys(site, keys[start:])
-        self.observe_state_limit("ties above the borders", 45.0)  # The sites first exchange keys for about 15 s.
+        self.observe_state_limit("ties above the borders", 30.0)  # The sites first exchange keys.
         for answer in self.list_answers(first_version):
             if answer.get("blocked_reason") != "state_limit":
                 self.report_answer(answer, f"is {answer['status']} with blocked_reason {answer.get('blocked_reason')}")

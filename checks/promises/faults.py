@@ -22,6 +22,8 @@ STALL_SECONDS = 20.0
 
 
 class Faults:
+    coordinator_arguments: tuple[str, ...] = ()
+
     def __init__(self, cluster: Cluster, clients: Clients, history: History, random: Random) -> None:
         self.cluster = cluster
         self.clients = clients

@@ -98,6 +98,7 @@ def run_scenario(scenario: Scenario, directory: Path, base_port: int, seed: int,
     arguments = [f"--sites={scenario.site_count}", "--coordinators=3", f"--k={scenario.k}", f"--base-port={base_port}"]
     arguments += [f"--mirrors={scenario.mirror_count}", f"--site-arg=--link-kbit={scenario.link_kbit}"]
     arguments += ["--exact-counts"] * scenario.exact_counts
+    arguments += [f"--coordinator-arg={argument}" for argument in scenario.fault_type.coordinator_arguments]
     cluster = Cluster(directory, arguments)
     try:
         cluster.load_nodes()
