@@ -173,6 +173,10 @@ final class JsonRecordParser implements LineParser {
     private void readObject(JsonParser json, PathNode parent) throws IOException {
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             JsonToken token = json.nextToken();
+            if (token == JsonToken.VALUE_STRING) {
+                // Jackson's loop for skipping a string mispredicts a branch at each change between digits and letters.
+                json.finishToken();
+            }
             PathNode node = parent.children.get(name);
             if (node != null && token == JsonToken.START_OBJECT) {
                 readObject(json, node);
@@ -181,12 +185,22 @@ final class JsonRecordParser implements LineParser {
             } else {
                 int start = (int) (json.currentTokenLocation().getCharOffset() + offsetToIndex);
                 if (token == JsonToken.VALUE_STRING) {
-                    int end = ByteArrays.findUnescapedQuote(text, start + 1, textEnd);
-                    JsonStrings.setStringField(record, node.fieldIndex, text, start + 1, end);
+                    setStringField(node.fieldIndex, start + 1, json.getTextLength());
                 } else if (token.isNumeric() || (token.isBoolean() && !node.isKeyField)) {
                     record.setField(node.fieldIndex, text, start, start + json.getTextLength());
                 }
             }
+        }
+    }
+
+    /** An escape is longer than its character, so a string that ends after {@code decodedLength} bytes has none. */
+    private void setStringField(int fieldIndex, int start, int decodedLength) {
+        int end = start + decodedLength;
+        if (text[end] == '"' && text[end - 1] != '\\') {
+            record.setField(fieldIndex, text, start, end);
+        } else {
+            JsonStrings.setStringField(
+                    record, fieldIndex, text, start, ByteArrays.findUnescapedQuote(text, start, textEnd));
         }
     }
 

@@ -15,10 +15,6 @@ final class JsonStrings {
     /** Sets a field to the string whose content is {@code json[start..end)}. An unknown escape leaves it absent. */
     static void setStringField(ParsedRecord record, int fieldIndex, byte[] json, int start, int end) {
         int escape = ByteArrays.find(json, start, end, '\\');
-        if (escape == end) {
-            record.setField(fieldIndex, json, start, end);
-            return;
-        }
         record.markNonAscii();
         int valueStart = record.allocateScratch(end - start);
         byte[] value = record.getScratch();

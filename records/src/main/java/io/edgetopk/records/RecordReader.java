@@ -96,6 +96,9 @@ public final class RecordReader {
         }
         LineScanner.Mode keysMode = isFile ? LineScanner.Mode.FILE_KEYS : LineScanner.Mode.EXACT_KEYS;
         var lines = new LineScanner(bytes, start, end, format.isPlainKeys() ? keysMode : LineScanner.Mode.RECORDS);
+        if (format.isPlainKeys()) {
+            readKeys(bytes, lines, handler);
+        }
         while (lines.findNextLine()) {
             envelope.clear(lines.isAscii);
             if (lines.rejection != null) {
@@ -122,6 +125,21 @@ public final class RecordReader {
                             bytes, textStart, end, (number, rejection) -> finishRecord(number, rejection, 1, handler));
         }
         releaseBuffers();
+    }
+
+    /** Plain keys pass none of the stages, so they have a loop of their own. */
+    private void readKeys(byte[] bytes, LineScanner lines, RecordHandler handler) {
+        while (lines.findNextLine()) {
+            record.clear(lines.isAscii);
+            record.setField(KEY_INDEX, bytes, lines.start, lines.end);
+            Rejection rejection =
+                    lines.rejection != null ? lines.rejection : record.validateKey(bytes, lines.start, lines.end);
+            if (rejection == null) {
+                handler.handleRecord(lines.number, record);
+            } else {
+                handler.handleRejection(lines.number, rejection);
+            }
+        }
     }
 
     private void readEnvelope(int number, @Nullable Rejection syntaxRejection, RecordHandler handler) {
