@@ -43,7 +43,8 @@ final class BatchBuilder implements RecordHandler {
     private int untimedCount;
     private int lastLine;
 
-    private BatchBuilder(IngestOptions options, ActiveProjections active, byte[] body, LongConsumer memoryReserver) {
+    private BatchBuilder(
+            IngestOptions options, ActiveProjections active, byte[] body, int bodyLength, LongConsumer memoryReserver) {
         this.memoryReserver = memoryReserver;
         LogFormat format = options.format();
         SourceFields sourceFields = options.sourceFields();
@@ -56,7 +57,7 @@ final class BatchBuilder implements RecordHandler {
         missingKeyCause = "field '" + String.join("' or '", format.getKeyFields())
                 + "' is missing, or is not a string or a number";
         batch.reset(body);
-        keyBuffer = new KeyBuffer(memoryReserver);
+        keyBuffer = new KeyBuffer(bodyLength, memoryReserver);
         projector = new RecordProjector(active, reader.getRecord(), batch, keyBuffer, !format.isPlainKeys());
         timesMs = format.hasEventTimes() && active.needsEventTimes() ? new LongArrayList() : null;
         if (format.hasEventTimes() && timesMs == null) {
@@ -73,7 +74,7 @@ final class BatchBuilder implements RecordHandler {
             IngestOptions options, ActiveProjections active, ByteBuffer body, LongConsumer memoryReserver) {
         int start = body.arrayOffset() + body.position();
         try {
-            var builder = new BatchBuilder(options, active, body.array(), memoryReserver);
+            var builder = new BatchBuilder(options, active, body.array(), body.remaining(), memoryReserver);
             if (options.isDocument()) {
                 builder.reader.readDocument(body.array(), start, start + body.remaining(), builder);
             } else {

@@ -96,6 +96,12 @@ final class RecordProjector {
     }
 
     void finishBatch() {
+        if (copiesKey) {
+            batch.getKeys().setBytes(keyBuffer.getBytes());
+        }
+        for (JoinedKey key : joinedKeys) {
+            key.column.setBytes(keyBuffer.getBytes());
+        }
         for (Target target : targets) {
             batch.addProjection(
                     target.projection,
@@ -118,7 +124,6 @@ final class RecordProjector {
         }
     }
 
-    /** A column that gets no further key may keep an earlier array of the buffer, which has all of its keys. */
     private void addBufferedKey(KeyColumn column, int offset, int length) {
         if (column.getBytes() != keyBuffer.getBytes()) {
             column.setBytes(keyBuffer.getBytes());

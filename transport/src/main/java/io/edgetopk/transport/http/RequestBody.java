@@ -1,8 +1,10 @@
 package io.edgetopk.transport.http;
 
+import io.edgetopk.transport.ByteArrayPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -23,6 +25,7 @@ final class RequestBody {
     /** A body up to this size takes an I/O thread a few milliseconds to decode and parse. */
     private static final int MAX_SMALL_BYTES = 2 << 20;
 
+    private static final int MAX_NETTY_POOLED_BYTES = 1 << 20;
     private static final long MAX_REQUEST_BYTES = Runtime.getRuntime().maxMemory() / 2;
     private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
@@ -132,9 +135,15 @@ final class RequestBody {
 
     private void resize(long preferredCapacity) {
         int capacity = (int) Math.min(preferredCapacity, limits.maxBodyBytes());
+        boolean usesArrayPool = capacity > MAX_NETTY_POOLED_BYTES
+                && ByteArrayPool.roundLength(capacity) <= Math.min(ByteArrayPool.MAX_LENGTH, limits.maxBodyBytes());
+        capacity = usesArrayPool ? ByteArrayPool.roundLength(capacity) : capacity;
         reserveMemory(capacity - bytes.capacity());
         ByteBuf previous = bytes;
-        bytes = ByteBufAllocator.DEFAULT.heapBuffer(capacity, capacity).writeBytes(previous);
+        bytes = usesArrayPool
+                ? new PooledArrayBuffer(capacity)
+                : ByteBufAllocator.DEFAULT.heapBuffer(capacity, capacity);
+        bytes.writeBytes(previous);
         previous.release();
     }
 
@@ -142,6 +151,22 @@ final class RequestBody {
         if (byteCount > limits.maxBodyBytes()) {
             throw new HttpException(
                     413, "body_too_large", "the body exceeds " + limits.maxBodyBytes() + " bytes after decoding");
+        }
+    }
+
+    private static final class PooledArrayBuffer extends UnpooledHeapByteBuf {
+        PooledArrayBuffer(int capacity) {
+            super(ByteBufAllocator.DEFAULT, capacity, capacity);
+        }
+
+        @Override
+        protected byte[] allocateArray(int length) {
+            return ByteArrayPool.acquireArray(length);
+        }
+
+        @Override
+        protected void freeArray(byte[] array) {
+            ByteArrayPool.releaseArray(array);
         }
     }
 }
