@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
 
 /** Text that a test expects, kept in {@code src/test/resources}. {@code -Dgolden.update} rewrites it, for review in the diff. */
 public final class GoldenFile {
@@ -19,5 +21,11 @@ public final class GoldenFile {
             Files.writeString(file, actual);
         }
         assertThat(actual).as(file.toString()).isEqualTo(Files.readString(file));
+    }
+
+    public static String formatChecksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return HexFormat.of().toHexDigits((int) checksum.getValue());
     }
 }

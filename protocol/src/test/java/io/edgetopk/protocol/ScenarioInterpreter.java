@@ -26,6 +26,10 @@ final class ScenarioInterpreter {
     private final Map<String, TestSite> processes = new LinkedHashMap<>();
     private TestCluster cluster;
 
+    List<String> getLogLines() {
+        return cluster.logLines;
+    }
+
     /** Returns the command's output. */
     List<String> runCommand(String command) {
         List<String> words = List.of(command.split(" ", -1));

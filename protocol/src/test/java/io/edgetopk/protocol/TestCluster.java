@@ -16,6 +16,7 @@ import io.edgetopk.protocol.site.TaskRunner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -51,6 +52,9 @@ final class TestCluster {
 
     /** Delays a message to the site, without delaying those after it. */
     ToLongBiFunction<TestSite, Message> extraDelayMs = (site, message) -> 0;
+
+    /** The committed entries, in the format of {@code golden/log-*.txt}. */
+    final List<String> logLines = new ArrayList<>();
 
     /** Why either end has closed a link. */
     final List<String> closeReasons = new ArrayList<>();
@@ -98,6 +102,7 @@ final class TestCluster {
     }
 
     void startEmptyCoordinator() {
+        logLines.clear();
         new ArrayList<>(links.values()).forEach(this::disconnect);
         term++;
         coordinator = new CoordinatorProtocol(settings);
@@ -167,6 +172,9 @@ final class TestCluster {
         handleCoordinatorOutput(coordinator.handleCommitted(stamp, command, nowMs));
         if (snapshot != null) {
             checkRestoredReplica(snapshot, stamp, command);
+            logLines.add(stamp.term() + " " + stamp.monotonicMs() + " " + stamp.epochMs() + " "
+                    + Base64.getEncoder().encodeToString(command) + " "
+                    + GoldenFile.formatChecksum(coordinator.createSnapshot()));
         }
         coordinator.getRankings().forEach((name, ranking) -> {
             checkAnswer(name, ranking.answer());

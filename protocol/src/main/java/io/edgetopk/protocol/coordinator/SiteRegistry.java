@@ -5,7 +5,9 @@ import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ final class SiteRegistry {
 
     private final SortedMap<String, SiteRecord> sites = new TreeMap<>();
     private final RankingRegistry rankings;
+
+    /** More than one only where release 0.1 has registered a copied log. */
+    private final Map<Long, Integer> siteCountsByLogId = new HashMap<>();
 
     SiteRegistry(RankingRegistry rankings) {
         this.rankings = rankings;
@@ -48,7 +53,16 @@ final class SiteRegistry {
     }
 
     boolean isLogOfOtherSite(String siteId, long logId) {
-        return getAll().stream().anyMatch(site -> site.logId == logId && !site.id.equals(siteId));
+        SiteRecord site = sites.get(siteId);
+        return siteCountsByLogId.getOrDefault(logId, 0) > (site != null && site.logId == logId ? 1 : 0);
+    }
+
+    void setLogId(SiteRecord site, long logId) {
+        siteCountsByLogId.computeIfPresent(site.logId, (id, count) -> count == 1 ? null : count - 1);
+        site.logId = logId;
+        if (logId != 0) {
+            siteCountsByLogId.merge(logId, 1, Integer::sum);
+        }
     }
 
     SiteRecord register(String siteId) {
@@ -68,17 +82,18 @@ final class SiteRegistry {
         }
         SiteRecord site = register(open.siteId());
         if (isNew && open.clusterId() == 0) {
-            // A log acknowledges nothing before it is registered.
-            rankings.getAll().stream()
-                    .filter(ranking -> open.wireVersion() > 1 || site.canServe(ranking.id))
-                    .forEach(ranking -> ranking.getSite(site.id).sealedAtMs = monotonicMs);
+            // A log acknowledges nothing before it is registered. To be fresh in a window, it must state a start too.
+            rankings.catalog.entries().stream()
+                    .filter(entry -> entry.definition().window().isAllTime()
+                            && (open.wireVersion() > 1 || site.canServe(entry.id())))
+                    .forEach(entry -> rankings.get(entry.id()).getSite(site.id).sealedAtMs = monotonicMs);
         }
         // A rebuilt cluster expects the intact log that the site had, and continues its generation.
         if (site.logId == 0 && !(site.awaited && open.generation() == 0)) {
             if (site.awaited || isNew) {
                 site.generation = Math.max(site.generation, open.generation());
             }
-            site.logId = open.logId();
+            setLogId(site, open.logId());
         } else if (site.logId != open.logId()) {
             markLogLost(site);
             return null;
@@ -131,7 +146,7 @@ final class SiteRegistry {
         int unknownGeneration =
                 versionEra > 0 ? VersionEra.getMinGeneration(versionEra) : (int) (epochMs / MS_PER_GENERATION);
         site.generation = Math.max(site.generation + 1, isUnknown ? unknownGeneration : 0);
-        site.logId = 0;
+        setLogId(site, 0);
         site.certifiedIncarnationId = 0;
         site.certifiedWatermark = 0;
         site.awaited = false;

@@ -120,7 +120,7 @@ final class SnapshotCodec {
     private static void readSite(BitReader reader, ReplicatedState state) {
         SiteRecord site = state.sites.register(reader.readString());
         site.generation = reader.readInt("generation");
-        site.logId = reader.readLong();
+        state.sites.setLogId(site, reader.readLong());
         if (state.featureLevel == 1) {
             readStreamPosition(
                     reader, state.rankings.get(RankingCatalog.BUILT_IN_ID).getSite(site.id));

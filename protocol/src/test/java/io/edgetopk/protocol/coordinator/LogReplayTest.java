@@ -2,14 +2,13 @@ package io.edgetopk.protocol.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.GoldenFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -18,7 +17,7 @@ class LogReplayTest {
     private static final CoordinatorSettings SETTINGS = new CoordinatorSettings(1, false, 1);
 
     static Stream<Path> listLogs() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of(System.getProperty("logs", "src/test/resources/golden")))) {
+        try (Stream<Path> files = Files.list(GoldenFile.getPath("golden"))) {
             return files.filter(file -> file.getFileName().toString().startsWith("log-")).sorted().toList().stream();
         }
     }
@@ -42,9 +41,8 @@ class LogReplayTest {
             restored.restoreSnapshot(replica.createSnapshot());
             for (CoordinatorProtocol tested : List.of(replica, restored)) {
                 tested.handleCommitted(stamp, command, 0);
-                CRC32C checksum = new CRC32C();
-                checksum.update(tested.createSnapshot());
-                assertThat(HexFormat.of().toHexDigits((int) checksum.getValue()))
+
+                assertThat(GoldenFile.formatChecksum(tested.createSnapshot()))
                         .as("the snapshot after %s", stamp)
                         .isEqualTo(fields[4]);
             }

@@ -1,7 +1,6 @@
 package io.edgetopk.simulator.check;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.RankingStatus;
@@ -99,9 +98,7 @@ public final class RankingInvariants {
                 getWindow().getStartMs(epochMs - AnswerChecker.FRESHNESS_BOUND_US / 1000 - MAX_CLOCK_ERROR_MS);
         long latestMs = getWindow().getStartMs(epochMs + MAX_CLOCK_ERROR_MS);
         for (Answer.Site site : answer.sites()) {
-            // A site that has just registered has no events, and no window yet.
-            boolean hasWindow = site.watermark() > 0 || site.windowStartMs() != Coverage.NO_WINDOW;
-            if (!site.stale() && hasWindow && (site.windowStartMs() < earliestMs || site.windowStartMs() > latestMs)) {
+            if (!site.stale() && (site.windowStartMs() < earliestMs || site.windowStartMs() > latestMs)) {
                 throw new PromiseViolation("P4: version=" + answer.version() + " has " + site + ", expected a start in "
                         + earliestMs + ".." + latestMs);
             }
