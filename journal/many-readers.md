@@ -43,3 +43,16 @@ The last two rows miss the target of 30 ms. A third of the HTTP threads' time is
 At a load average of 69, the same load reached only 7,000 to 8,000 reads/s, and the modelled sites, which share a process
 with the readers, went stale for 20 s. In one run at 4,000 sites and a load average of 65 the checker stopped: a stale site's
 watermark was not among the six cuts that the model keeps.
+
+## Reads beside streams
+
+A broadcast queued 1,000 writes of 62 kB on the four I/O threads at once, and every read waited behind them. It now goes to 32
+streams at a time. `benchmarks/coordinator --seconds 8 reads_and_streams,reads_and_streams`: 10,000 plain reads a second and 1,000
+streams on the leader, 400 sites, the builds alternately at a load average of 39 to 79.
+
+| Broadcast | Read p99 in the second phase, ms | Stream p99 in it, ms | Read p99 in the first phase, ms |
+|---|---|---|---|
+| All at once | 30, 40, 52 | 122, 125, 143 | 227, 268, 372 |
+| 32 at a time | 17, 18, 22 | 169, 201, 248 | 486, 262, 447 |
+
+Streams pay 50 to 100 ms for it. The first phase opens the streams and raises the rate fivefold on a young JVM, and is no better.

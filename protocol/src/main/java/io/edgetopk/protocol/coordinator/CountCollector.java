@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's count queries in progress. Each costs one exchange with every site, and none is replicated. */
 final class CountCollector {
@@ -69,24 +70,23 @@ final class CountCollector {
             Query query = iterator.next();
             if (query.awaitedIds().isEmpty() || nowMs >= query.deadlineMs()) {
                 iterator.remove();
-                Set<String> mergedIds = MergedSites.find(query.ranking().sites.values())
-                        .merges()
-                        .keySet();
+                Map<String, MergedSites.Merge> merges =
+                        MergedSites.find(query.ranking().sites.values()).merges();
                 query.listener()
                         .accept(query.ranking().sites.values().stream()
-                                .map(site -> countSite(query, site, mergedIds.contains(site.getId())))
+                                .map(site -> countSite(query, site, merges.get(site.getId())))
                                 .toList());
             }
         }
     }
 
     /** A merged site's events are in its receiver's count. A reply from across a merge would count them twice or never. */
-    private static SiteCount countSite(Query query, RankedSite site, boolean isMerged) {
+    private static SiteCount countSite(Query query, RankedSite site, MergedSites.@Nullable Merge merge) {
         Certificate certificate = site.certificate;
         Map<String, String> labels = Objects.requireNonNullElse(site.site.status.labels(), Map.of());
         CountReply reply = query.replies().get(site.getId());
-        if (isMerged) {
-            return new SiteCount(site.getId(), 0, 0, certificate.watermark(), labels);
+        if (merge != null) {
+            return new SiteCount(site.getId(), 0, 0, merge.log().watermark(), labels);
         } else if (reply != null
                 && reply.mergedLogCount() == certificate.coverage().mergedLogs().size()) {
             return new SiteCount(site.getId(), reply.count(), reply.count(), reply.watermark(), labels);
