@@ -15,8 +15,4 @@ public record Event(int keyId, long timeMs, long weight) {
     public static final RecordProjection WEIGHTED = RankingDefinition.fromFields(
                     Map.of("where", List.of("status=200"), "weight", "bytes"))
             .projection();
-
-    long getWeight(RecordProjection projection) {
-        return projection.equals(WEIGHTED) ? Math.max(0, weight) : 1;
-    }
 }

@@ -2,6 +2,7 @@ package io.edgetopk.simulator.check;
 
 import io.edgetopk.protocol.ranking.RecordProjection;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ import java.util.Optional;
  */
 public final class ExpectedLog {
     private static final long NEVER = Long.MAX_VALUE;
+    private static final int MAX_RECENT_RANGES = 32;
+
+    private record Range(boolean isWeighted, long first, long watermark, long windowStartMs) {}
 
     /** A sequence of batches from position 0. It shares the batches before its fork with an older branch. */
     private record Branch(List<Batch> batches, List<Event> events) {}
@@ -50,6 +54,9 @@ public final class ExpectedLog {
     private final String siteId;
     private final List<Branch> branches = new ArrayList<>();
     private final Map<Long, Batch> batchesByWatermark = new HashMap<>();
+
+    /** A certificate and several answers cover the same events. */
+    private final Map<Range, long[]> recentCounts = new HashMap<>();
 
     /** The highest watermark of the current branch that the site has acknowledged or sealed. */
     private long savedWatermark;
@@ -148,12 +155,24 @@ public final class ExpectedLog {
 
     /** Adds the weights of the events at the positions {@code first..watermark} that are in the window, by key id. */
     void addCounts(long[] counts, RecordProjection projection, long first, long watermark, long windowStartMs) {
-        List<Event> events = branches.get(findBatch(watermark).branchId).events();
-        for (Event event : events.subList(Math.toIntExact(first - 1), Math.toIntExact(watermark))) {
-            if (event.timeMs() >= windowStartMs) {
-                counts[event.keyId()] += event.getWeight(projection);
+        if (recentCounts.size() > MAX_RECENT_RANGES) {
+            recentCounts.clear();
+        }
+        var range = new Range(projection.equals(Event.WEIGHTED), first, watermark, windowStartMs);
+        long[] added = recentCounts.computeIfAbsent(range, unused -> countEvents(range, counts.length));
+        Arrays.setAll(counts, keyId -> counts[keyId] + added[keyId]);
+    }
+
+    private long[] countEvents(Range range, int keyCount) {
+        var counts = new long[keyCount];
+        List<Event> events = branches.get(findBatch(range.watermark()).branchId).events();
+        for (int index = Math.toIntExact(range.first() - 1); index < range.watermark(); index++) {
+            Event event = events.get(index);
+            if (event.timeMs() >= range.windowStartMs()) {
+                counts[event.keyId()] += range.isWeighted() ? Math.max(0, event.weight()) : 1;
             }
         }
+        return counts;
     }
 
     private void checkContainsSavedEvents(String action, long watermark) {

@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,13 +14,23 @@ import picocli.CommandLine;
 
 final class SimulationTest {
     @Test
-    void everyPromiseHoldsForOneThousandSeeds() {
+    void everyPromiseHoldsForTheFirstSeeds() {
+        checkSeeds(1, 400);
+    }
+
+    @Test
+    @Tag("system")
+    void everyPromiseHoldsUpToSeedOneThousand() {
+        checkSeeds(401, 600);
+    }
+
+    private static void checkSeeds(int firstSeed, int seedCount) {
         var output = new StringWriter();
         int exitCode = new CommandLine(new Simulator())
                 .setOut(new PrintWriter(output))
-                .execute("--seed", "1", "--count", "1000");
+                .execute("--seed=" + firstSeed, "--count=" + seedCount);
         assertThat(exitCode).as(output.toString()).isZero();
-        assertThat(output.toString()).startsWith("1000 seeds passed");
+        assertThat(output.toString()).startsWith(seedCount + " seeds passed");
     }
 
     @ParameterizedTest
