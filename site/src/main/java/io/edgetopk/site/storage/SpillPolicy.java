@@ -89,9 +89,9 @@ final class SpillPolicy {
         }
     }
 
-    /** The last quarter of the memory takes the new table until the frozen one is on disk. */
+    /** The rest of the memory takes the new tables until the frozen ones are on disk, which takes longer for several. */
     private long getSpillBytes() {
-        return settings.tableBytes() / 4 * 3;
+        return counts.getRankings().size() > 1 ? settings.tableBytes() / 3 * 2 : settings.tableBytes() / 4 * 3;
     }
 
     private boolean isFull() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.BlockFileReader;
 import io.edgetopk.site.storage.disk.BlockFileWriter;
 import io.edgetopk.site.storage.disk.ByteReader;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -127,12 +130,26 @@ public final class CountSnapshot {
     /** Writes the runs of a spill. It must precede the methods below, and can be called again after a failure. */
     public void writeRuns(StoreDirectory directory) throws IOException {
         spilledKeyCount.set(0);
-        if (spill != null) {
-            for (RankingSpill ranking : spill.rankings()) {
-                long runBytes = estimateRunBytes(spill, ranking);
-                ranking.writeRun(directory, spill.keys(), spill.retainedIds(), runBytes, spilledKeyCount);
-            }
+        Counts.Spill running = spill;
+        if (running == null) {
+            return;
         }
+        var nextIndex = new AtomicInteger();
+        Callable<Integer> worker = () -> {
+            int index;
+            while ((index = nextIndex.getAndIncrement()) < rankings.size()) {
+                RankingSpill ranking = running.rankings().get(index);
+                long runBytes = estimateRunBytes(running, ranking);
+                ranking.writeRun(directory, running.keys(), running.retainedIds(), runBytes, spilledKeyCount);
+            }
+            return index;
+        };
+        // Ingest waits for this memory, and one thread needs longer for six rankings than the next table takes to fill.
+        var first = new BackgroundTask<>(worker);
+        BackgroundTask<Integer> second = rankings.size() > 1 ? directory.startTask(worker) : first;
+        first.run();
+        second.getResult();
+        first.getResult();
     }
 
     /** Returns the number after that of the last spill of the ranking at {@code index}. */

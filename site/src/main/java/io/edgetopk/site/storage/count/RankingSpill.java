@@ -128,8 +128,7 @@ final class RankingSpill {
                             retained.get(partIndex).addEntry(nextId, amount);
                             retainedTotals[nextId] += amount;
                         } else {
-                            block[id % DeltaMerger.BLOCK_SIZE].writeVarint(partIndex);
-                            block[id % DeltaMerger.BLOCK_SIZE].writeVarint(amount);
+                            block[id % DeltaMerger.BLOCK_SIZE].writeVarintPair(partIndex, amount);
                             newestPane =
                                     Math.max(newestPane, parts.get(partIndex).pane());
                         }

@@ -60,6 +60,18 @@ public final class ByteWriter {
         bytes[size++] = (byte) rest;
     }
 
+    /** Like two calls of {@link #writeVarint}, and faster if both values take one byte. */
+    public void writeVarintPair(long first, long second) {
+        if ((first | second) >>> 7 == 0 && bytes.length - size >= 2) {
+            bytes[size] = (byte) first;
+            bytes[size + 1] = (byte) second;
+            size += 2;
+        } else {
+            writeVarint(first);
+            writeVarint(second);
+        }
+    }
+
     /** Writes a zigzag varint, which is short for small values of either sign. */
     public void writeSignedVarint(long value) {
         writeVarint(value << 1 ^ value >> (Long.SIZE - 1));

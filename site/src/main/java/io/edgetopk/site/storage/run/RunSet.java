@@ -29,8 +29,17 @@ public final class RunSet implements Closeable {
     /** A run is merged with all newer ones when they together have this many times its entries. */
     private static final double MERGE_SIZE_RATIO = 2.5;
 
-    /** Merges compress runs of this size or more. A spill does not, because ingest waits for its memory. */
+    /**
+     * A merge of this many spills is compressed, which doubles its CPU time. Smaller ones still repeat the recurring keys
+     * and are soon merged again, and ingest waits for the memory of a spill.
+     */
+    private static final int MIN_COMPRESSED_SPILL_COUNT = 8;
+
+    /** A block of a smaller run would gain nothing. */
     private static final long MIN_COMPRESSED_BYTES = 64 << 10;
+
+    /** Runs that expire are not merged unless they are more than this, which an hour's window does not reach. */
+    private static final int MAX_EXPIRING_RUN_COUNT = 64;
 
     /**
      * Which data is still needed.
@@ -151,6 +160,9 @@ public final class RunSet implements Closeable {
     }
 
     public void startMergeIfDue(Retention retention) throws IOException {
+        if (retention.maxPaneSpan() > 0 && runs.size() <= MAX_EXPIRING_RUN_COUNT) {
+            return;
+        }
         List<Run> inputs = List.of();
         long inputBytes = 0;
         long newerBytes = 0;
@@ -211,8 +223,9 @@ public final class RunSet implements Closeable {
     private void startMerge(List<Run> inputs, long inputBytes, Retention retention) {
         String name = formatName(inputs.get(0).getFirstSpill(), spillCount);
         long newestPane = inputs.stream().mapToLong(Run::getNewestPane).max().orElseThrow();
-        boolean compresses =
-                inputBytes >= MIN_COMPRESSED_BYTES && directory.getFormatVersion() != Blocks.FIRST_FORMAT_VERSION;
+        boolean compresses = spillCount - inputs.get(0).getFirstSpill() >= MIN_COMPRESSED_SPILL_COUNT
+                && inputBytes >= MIN_COMPRESSED_BYTES
+                && directory.getFormatVersion() != Blocks.FIRST_FORMAT_VERSION;
         merge = new Merge(inputs, directory.startTask(() -> {
             var merged = new MergingCursor(
                     inputs.stream()

@@ -74,6 +74,10 @@ public final class Delta {
         public void advance() {
             if (offset == bytes.length) {
                 id = END;
+            } else if ((bytes[offset] | bytes[offset + 1]) >= 0) {
+                id += bytes[offset];
+                amount = bytes[offset + 1];
+                offset += 2;
             } else {
                 id += (int) readVarint();
                 amount = readVarint();
@@ -106,8 +110,7 @@ public final class Delta {
         }
 
         public void addEntry(int id, long amount) {
-            output.writeVarint(id - previousId);
-            output.writeVarint(amount);
+            output.writeVarintPair(id - previousId, amount);
             previousId = id;
             entryCount++;
         }

@@ -1,0 +1,104 @@
+# Storing windows and many rankings
+
+## Problem
+
+The store had one count for each key, which only grew. A window must take counts away again, exactly, for any key, also
+after the key has moved to disk. Six rankings must share one log write, and a cut must stay readable while it is held.
+Queries ran on the writer thread: raising k with 9.7 million cold keys delayed acknowledgements by 3.7 s, and a flood of
+single-use keys by 10 s.
+
+## Two ways to sum a window
+
+Both keep a sparse list of (id, amount) for each pane. They differ in what is summed.
+
+- **Counters:** one for every key. A pane is added as it fills, and subtracted when it expires.
+- **Large keys:** only each pane's 4,096 largest are summed. The rest have a bound, and are looked up on demand.
+
+`PaneBenchmark`, in the commit "Compare two ways to sum a window's panes": Zipf 0.9 over 5 million keys, 30 panes, thread CPU
+time, three runs on a VM at a load of about 50 on 32 cores. The border is the count at rank 400.
+
+| Window, events/s | Panes, both ways | Counters | Large keys | Bound / border | Lookups for a query |
+|---|---|---|---|---|---|
+| 5 min, 200,000 | 34-36 ns, 46 MB | 34-37 ns, 10 MB | 35-38 ns, 13 MB | 0.13 | 0 |
+| 1 min, 200,000 | 36-45 ns, 12 MB | 43-51 ns, 10 MB | 65-79 ns, 13 MB | 0.14 | 0 |
+| 1 min, 10,000 | 36-41 ns, 1 MB | 60-72 ns, 10 MB | 782-929 ns, 13 MB | 0.42 | 334 |
+
+I expected the large keys to save most of the memory. They save none: the open pane needs a counter for every key anyway,
+and with 16-bit counters that is the same array. A hash table for the open pane would help the last row, and was not tried.
+The bound also gets worse as traffic falls, where counters stay exact.
+
+Counters alone do not bound memory, because an hour has 72 million single-use keys. **So memory uses counters, and the disk
+uses the bound:** a spill writes one run for each ranking, whose entries list (pane, count), and a run is dropped whole when
+its newest pane expires. That is the existing spill with one more dimension, and a ranking over all time is one pane.
+
+Options that were only estimated:
+
+| Option | Why not |
+|---|---|
+| A table and a run for each pane | A 10 s pane has 770,000 keys, so each 5-minute ranking would log and write 11 MB/s |
+| A dictionary for each ranking | Four of the six rankings have the same keys: four lookups and four copies of each key |
+| One run for all rankings | A 7-day window would keep the client addresses of a 5-minute one, and a deletion would rewrite it |
+
+## The deltas are the state
+
+The lists are immutable, and the counters are only a cache that the reader owns. So sealing a cut and capturing a snapshot
+copy references, and a mirror has no counters at all. The price is CPU at saturation, where the old store sealed rarely:
+sorting, merging and summing the lists take about 85 ns an event (19% of a profile), against about 57 for an increment.
+
+`benchmarks/ingest` on an idle 32-core VM, d948698 against 0c776cd, alternating, three runs each, two benchmarks at a time.
+The newer version also parses records, which accounts for 13 to 53 ns an event on the HTTP thread.
+
+| Scenario | d948698 | 0c776cd |
+|---|---|---|
+| Saturated: million events per CPU-second | 2.85, 2.75, 2.89 | 1.86, 2.21, 2.11 |
+| Saturated: million events/s | 3.92, 3.81, 3.95 | 3.02, 3.81, 3.46 |
+| 200,000 events/s: cores | 0.22, 0.19, 0.17 | 0.30, 0.24, 0.20 |
+| 200,000 events/s: ack p99.9, ms | 22, 20, 49 | 11, 9, 12 |
+| Saturated, 10% single-use: million events per CPU-second | 1.60, 1.95, 2.02 | 1.15, 1.52, 1.56 |
+| The same: disk bytes written an event | 34, 31, 34 | 35, 33, 32 |
+
+So one ranking costs a fifth more CPU than before, and acknowledgements have a shorter tail. A later fast path for
+one-byte entries was not measured alone.
+
+## Queries that would need a scan
+
+A query that the bound cannot answer returns the keys above the bound at once, and starts a scan in the background. The
+scan takes a new view of the tables for each range of hashes. Holding one view would keep a frozen table's memory from
+being reused for as long as the scan lasts, and so stall ingest after all.
+
+The scan's result serves later cuts while fewer than 8,192 keys have grown. Without that, a site whose flood has ended but
+whose popular keys go on would never be exact again: each cut would be replaced before its scan finished.
+
+What went wrong:
+
+- A query with a large limit looked up 100,000 keys one at a time, for over 10 s once runs were compressed. A query now reads
+  at most 32,768 blocks and then raises its bound, and blocks have 4 KiB instead of 16.
+- The number of retained keys used to follow the size of query results. A fixed 16,384 would move finished video segments
+  to disk, where one of them lifts the bound above the border. Keys within a factor of 8 of the top are now retained too.
+
+## Compressing runs
+
+Bytes for each entry, and thread CPU for each key, in blocks of 16 KiB, on a loaded VM.
+
+| Codec | Random hex keys: bytes, compress, expand | URL-like keys |
+|---|---|---|
+| None | 71 | 65 |
+| DEFLATE, Huffman only | 45, 540-740 ns, 250-285 ns | 41, 500 ns, 220 ns |
+| **DEFLATE, level 1** | 41, 970 ns, 285 ns | 13, 350 ns, 114 ns |
+| zstd, level 1 | 36, 250 ns, 97 ns | 11, 150 ns, 84 ns |
+
+zstd is better in every column, but its native library does not load from a `noexec` temporary directory, and a site must
+always be able to read its own files. Compressing every merge was a mistake: six rankings took 2 cores while the runs of
+both hour windows were merged, only to expire. Now a window's runs are merged only beyond 64 of them, and only a merge of
+eight spills or more is compressed.
+
+## Offsets and merges
+
+A source kept 4,096 ranges and skipped any record below them. Refusing such a record would lose it too, because shippers
+drop a refused batch. Refusing the batch that adds one more gap would stop a source with permanent gaps for good. The lowest
+ranges now become a sender of their own, which the existing eviction moves to disk, at about 10 bytes a gap.
+
+A merge of a retired site stages its counts in a pane that no cut includes. It therefore needs no staging file, no second
+path to the mirrors and no new recovery step. Adding the counts directly would count them twice until the certificate named
+the merged log, and holding the cut meanwhile would leave the site stale for good if the command were never run again.
+
