@@ -81,3 +81,5 @@ protocol does not have, and such traffic has no provable ranking anyway.
 Forgetting a producer lets a late retry of its first batch count again. A filter of forgotten ids would refuse some new
 producers, and more as it fills. Idle producers and sources therefore move to runs of their own, at about 30 bytes plus
 the name.
+
+Later, scans moved off the writer thread, and the pause between them went: see [window storage](window-storage.md).

@@ -76,6 +76,36 @@ What went wrong:
 - The number of retained keys used to follow the size of query results. A fixed 16,384 would move finished video segments
   to disk, where one of them lifts the bound above the border. Keys within a factor of 8 of the top are now retained too.
 
+### Acknowledgements during scans
+
+`QueryStallBenchmark`, a real site at 200,000 events/s on an idle VM, 0c776cd, one run each, beside the store benchmark.
+
+| Case | d948698 | p50, p99, p99.9, slowest ack, ms | Cores |
+|---|---|---|---|
+| k raised to 10,000, about 10 million cold keys | A stall of 3.7 s | 2.1, 120, 174, 188 | 1.29 |
+| 90% single-use keys, 50 popular ones | A stall of 10 s | 1.9, 17, 90, 158 | 0.81 |
+
+**The goal of 50 ms at p99.9 is missed.** No query runs on the writer any more, but the serial collector stops it. With
+k = 10,000 the heap holds about 75 MB, and on a loaded VM full collections took 235 and 248 ms, and young ones up to 48 ms.
+The cause in the flood was not isolated. In the flood `/prefix` had the popular keys and a current site in 357 of 437
+samples, and in 418 of 429 in another run.
+
+G1 with a pause goal of 10 ms was tried once, on an overloaded VM: it committed 30 GB of heap, so it was dropped before its
+pauses could be judged. What is left to try is fewer objects for each tracked key, or G1 with a bounded heap.
+
+## Six rankings
+
+`benchmarks/store`: objects over all time, 5 minutes and 1 hour, bytes over 1 hour, clients and errors over 5 minutes;
+200,000 events/s with 10% single-use keys, a limit of 2 GiB, without HTTP and parsing. One run each, up to just past the first spill.
+
+| Version | VM | Cores before the spill; on average | Commit p99 before; around the spill | Peak resident | Recovery |
+|---|---|---|---|---|---|
+| 0c776cd: one thread spills, at 3/4 of the memory | Idle | 0.27-0.32; 0.42 | 8-10 ms once warm; 3.5 s | 2.04 GB | 2.7 s |
+| d583ea7: two threads, at 2/3 | Load of 100 to 370 | 0.29-0.45; 0.52 | 103-143 ms once warm; 94 ms | 1.89 GB | 6.0 s |
+
+The first spill took about 40 s of CPU, and the next table filled sooner than that. The two changes were not measured apart.
+Each ranking by object wrote about 0.7 GB for 4.5 minutes, which is about 10 GB for an hour's window.
+
 ## Compressing runs
 
 Bytes for each entry, and thread CPU for each key, in blocks of 16 KiB, on a loaded VM.
