@@ -118,9 +118,10 @@ Bytes for each entry, and thread CPU for each key, in blocks of 16 KiB, on a loa
 | zstd, level 1 | 36, 250 ns, 97 ns | 11, 150 ns, 84 ns |
 
 zstd is better in every column, but its native library does not load from a `noexec` temporary directory, and a site must
-always be able to read its own files. Compressing every merge was a mistake: six rankings took 2 cores while the runs of
-both hour windows were merged, only to expire. Now a window's runs are merged only beyond 64 of them, and only a merge of
-eight spills or more is compressed.
+always be able to read its own files. Compressing every merge was probably a mistake. A real site with six rankings and a limit of 1 GiB
+rose from 0.7 to 2 cores after five minutes while its files shrank from 6.1 to 2.8 GB, which fits the first merges; it was not
+profiled. Now a window's runs are merged only beyond 64 of them, and only a merge of eight spills or more is compressed.
+The gain of that change was not measured.
 
 ## Offsets and merges
 
