@@ -16,6 +16,7 @@ final class PatternLineParser implements LineParser {
 
     private final AccessColumns columns;
     private final byte[][] literals;
+    private final boolean[] isListColumn;
     private final int timeLocalColumn;
     private final boolean hasPadding;
 
@@ -26,6 +27,11 @@ final class PatternLineParser implements LineParser {
         literals = pattern.literals().stream()
                 .map(literal -> literal.getBytes(StandardCharsets.UTF_8))
                 .toArray(byte[][]::new);
+        isListColumn = new boolean[pattern.variables().size()];
+        for (int column = 0; column < isListColumn.length; column++) {
+            String name = pattern.variables().get(column);
+            isListColumn[column] = name.startsWith("upstream_") || name.endsWith("forwarded_for");
+        }
         timeLocalColumn = pattern.variables().indexOf("time_local");
     }
 
@@ -45,7 +51,12 @@ final class PatternLineParser implements LineParser {
                 valueEnd = column == columns.getColumnCount() - 1 ? end : find(line, valueStart, end, '/');
             } else {
                 boolean skipsSpace = column == timeLocalColumn && literal[0] == ' ';
-                valueEnd = findLiteral(line, valueStart + (skipsSpace ? TIME_LOCAL_OFFSET_START : 0), end, literal);
+                valueEnd = findLiteral(
+                        line,
+                        valueStart + (skipsSpace ? TIME_LOCAL_OFFSET_START : 0),
+                        end,
+                        literal,
+                        isListColumn[column]);
                 if (valueEnd == end) {
                     return Rejection.LOG_FORMAT_MISMATCH;
                 }
@@ -56,13 +67,13 @@ final class PatternLineParser implements LineParser {
         return columns.fillRecord(line);
     }
 
-    private static int findLiteral(byte[] line, int start, int end, byte[] literal) {
+    private static int findLiteral(byte[] line, int start, int end, byte[] literal, boolean isList) {
         for (int index = start; index < end; index++) {
             index = literal[0] == '"'
                     ? ByteArrays.findUnescapedQuote(line, index, end)
                     : find(line, index, end, (char) (literal[0] & 0xFF));
             boolean isMatch = index < end && (literal.length == 1 || startsWith(line, index, end, literal));
-            if (isMatch && !(literal[0] == ' ' && continuesList(line, start, index, end))) {
+            if (isMatch && !(isList && literal[0] == ' ' && continuesList(line, start, index, end))) {
                 return index;
             }
         }
@@ -71,7 +82,7 @@ final class PatternLineParser implements LineParser {
 
     /** Forwarded-for addresses, and the values of several upstream attempts, are joined by ", " and " : ". */
     private static boolean continuesList(byte[] line, int start, int space, int end) {
-        if (space == start || line[start] == '/') { // A path can end with a comma.
+        if (space == start) {
             return false;
         }
         return line[space - 1] == ','
