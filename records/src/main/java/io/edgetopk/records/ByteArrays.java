@@ -20,7 +20,7 @@ public final class ByteArrays {
         return findMatch(bytes, start, end, value, 1, 0);
     }
 
-    public static int findLineFeedOrNonAscii(byte[] bytes, int start, int end) {
+    static int findLineFeedOrNonAscii(byte[] bytes, int start, int end) {
         return findMatch(bytes, start, end, '\n', 1, HIGH_BITS);
     }
 

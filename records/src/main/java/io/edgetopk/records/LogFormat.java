@@ -91,10 +91,6 @@ public record LogFormat(Map<String, String> parameters) {
         return header == null ? this : withHeader(header);
     }
 
-    public LogFormat withoutHeader() {
-        return withHeader(null);
-    }
-
     public boolean acceptsHeader() {
         return getType().hasHeader();
     }

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * the time. Whether a line is valid does not depend on the requested fields.
  */
 public final class RecordReader {
-    public static final int MAX_LINE_LENGTH = LineScanner.MAX_LINE_LENGTH;
-
     private static final int LINE_INDEX = 0;
 
     private final LogFormat format;
@@ -152,7 +150,7 @@ public final class RecordReader {
             int start = envelope.getStart(LINE_INDEX);
             int end = LineScanner.trimTerminator(line, start, envelope.getEnd(LINE_INDEX));
             record.clear(envelope.isAscii());
-            if (end - start > MAX_LINE_LENGTH) {
+            if (end - start > LineScanner.MAX_LINE_LENGTH) {
                 handler.handleRejection(number, Rejection.LINE_TOO_LONG);
             } else if (end == start) {
                 handler.handleRejection(number, Rejection.MISSING_LINE_FIELD);
