@@ -18,7 +18,7 @@ record Packet(Kind kind, long acknowledgement, long sequence, byte[] payload) {
         REQUEST,
         /** One for each unacknowledged frame, or one without a frame. */
         RESPONSE,
-        /** Coordinator to site: the TLS connection has ended. */
+        /** Coordinator to site: the TLS connection has ended while the site did not respond. */
         CLOSE,
         /** Coordinator to site: the payload is a connection id and new keys. */
         OFFER,

@@ -4,7 +4,6 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
 import io.edgetopk.protocol.datagram.Packet.Kind;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** The site's end of a link. It tests each offer with a request, and ends the link if the coordinator is silent. */
@@ -15,18 +14,12 @@ public final class SiteEnd extends LinkEnd {
      */
     static final long SILENCE_TIMEOUT_MS = 2500;
 
-    /** Why the driver must close the link. */
-    public enum Failure {
-        TIMED_OUT,
-        CLOSED_BY_PEER
-    }
-
     private final boolean acceptsOffers;
     private final BooleanSupplier isStreamRetransmitting;
     private long nextPathTestMs = NEVER;
     private long lastHeardMs;
     private long silenceDeadlineMs = NEVER;
-    private Optional<Failure> failure = Optional.empty();
+    private boolean hasTimedOut;
 
     /**
      * Creates an end that uses only TLS so far.
@@ -39,8 +32,9 @@ public final class SiteEnd extends LinkEnd {
         this.acceptsOffers = acceptsOffers;
     }
 
-    public Optional<Failure> getFailure() {
-        return failure;
+    /** Returns true if either end has given up on the other. The driver then closes the link. */
+    public boolean hasTimedOut() {
+        return hasTimedOut;
     }
 
     @Override
@@ -63,7 +57,7 @@ public final class SiteEnd extends LinkEnd {
         if (nowMs >= silenceDeadlineMs) {
             // A peer whose kernel acknowledges is only slow, and the handshakes of all sites would slow it further.
             if (isStreamRetransmitting.getAsBoolean()) {
-                failure = Optional.of(Failure.TIMED_OUT);
+                hasTimedOut = true;
             } else if (usesDatagrams()) {
                 fallBack(nowMs);
             }
@@ -106,7 +100,7 @@ public final class SiteEnd extends LinkEnd {
         if (packet.kind() == Kind.START) {
             throw new MalformedDataException("a coordinator must not send kind=" + packet.kind());
         } else if (packet.kind() == Kind.CLOSE) {
-            failure = Optional.of(Failure.CLOSED_BY_PEER);
+            hasTimedOut = true;
         } else if (packet.kind() == Kind.OFFER && acceptsOffers) {
             MalformedDataException.checkRange(
                     "offer length", packet.payload().length, DatagramCodec.OFFER_BYTES, DatagramCodec.OFFER_BYTES);

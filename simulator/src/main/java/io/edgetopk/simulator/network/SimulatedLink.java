@@ -114,8 +114,8 @@ public final class SimulatedLink {
         output.streamWrites().forEach(socket::write);
         receivedFrames.addAll(output.receivedFrames());
         timer.arm(end.getNextDeadlineMs());
-        if (!isClosing && end instanceof SiteEnd site && site.getFailure().isPresent()) {
-            hasTimedOut = site.getFailure().get() == SiteEnd.Failure.TIMED_OUT;
+        if (!isClosing && end instanceof SiteEnd site && site.hasTimedOut()) {
+            hasTimedOut = true;
             close();
         }
     }

@@ -146,8 +146,8 @@ final class DatagramPath {
         }
         output.streamWrites().forEach(link::writeFrame);
         output.receivedFrames().forEach(frameHandler);
-        if (end instanceof SiteEnd site) {
-            site.getFailure().ifPresent(link::handleDatagramFailure);
+        if (end instanceof SiteEnd site && site.hasTimedOut()) {
+            link.handleTimeout();
         }
         updateStatus();
         armTimer(end.getNextDeadlineMs());

@@ -1,7 +1,6 @@
 package io.edgetopk.transport.link;
 
 import io.edgetopk.protocol.datagram.Delivery;
-import io.edgetopk.protocol.datagram.SiteEnd;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -140,9 +139,9 @@ public final class Link {
         close(LinkHandler.describeFailure(cause));
     }
 
-    void handleDatagramFailure(SiteEnd.Failure failure) {
-        hasTimedOut |= failure == SiteEnd.Failure.TIMED_OUT;
-        close(hasTimedOut ? "the peer does not respond" : "closed by the peer");
+    void handleTimeout() {
+        hasTimedOut = true;
+        close("the connection timed out");
     }
 
     void setDatagramPath(DatagramPath path) {
