@@ -2,6 +2,7 @@
 """Checks edgetopk's promises on local clusters that fail under load. Exit code 1: a violation; 3: timing misses only."""
 
 import argparse
+import os
 import subprocess
 import sys
 from collections import Counter, defaultdict
@@ -18,6 +19,7 @@ from scenarios import SCENARIOS, Scenario, run_scenario
 from site_logs import build_logs
 
 PORTS_PER_SCENARIO = 200
+CORES_PER_SCENARIO = 4  # A cluster whose JVMs keep restarting uses about 3.
 
 
 def format_report(name: str, history: History, findings: list[Finding]) -> str:
@@ -73,12 +75,14 @@ def main() -> int:
     parser.add_argument("--duration", type=float, default=600.0, help="seconds after which no further fault starts")
     parser.add_argument("--base-port", type=int, default=28000, help=f"each scenario uses {PORTS_PER_SCENARIO} ports")
     parser.add_argument("--scenario", action="append", choices=[scenario.name for scenario in SCENARIOS])
+    default_job_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCENARIO)
+    parser.add_argument("--jobs", type=int, default=default_job_count, help="clusters at once (default: one for 4 cores)")
     parser.add_argument("--recheck", action="store_true", help="check the histories in output_directory again")
     options = parser.parse_args()
     if not options.recheck:
         subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # Builds the jar once.
     scenarios = [scenario for scenario in SCENARIOS if not options.scenario or scenario.name in options.scenario]
-    with ProcessPoolExecutor(len(scenarios)) as executor:
+    with ProcessPoolExecutor(options.jobs) as executor:
         severities = set().union(*executor.map(check_scenario, scenarios, [options] * len(scenarios)))
     return 1 if severities & {"safety", "liveness"} else 3 if "timing" in severities else 0
 
