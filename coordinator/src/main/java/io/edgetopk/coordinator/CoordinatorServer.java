@@ -67,7 +67,10 @@ public final class CoordinatorServer implements Closeable {
                 NodeCredentials.load(settings.tlsDirectory(), new NodeIdentity(NodeRole.COORDINATOR, settings.id()));
         advertisedSiteAddress = chooseSiteAddress(settings);
         driver = new CoordinatorProtocolDriver(
-                new CoordinatorProtocol(settings.ranking()), recentStates, new DriverEnvironment());
+                new CoordinatorProtocol(
+                        settings.ranking(), tasks -> tasks.parallelStream().forEach(Runnable::run)),
+                recentStates,
+                new DriverEnvironment());
         replica = new RaftReplica(createReplicaSettings(settings, credentials), driver, this::createDetails);
         reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, recentStates);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());

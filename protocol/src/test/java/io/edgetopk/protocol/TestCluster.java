@@ -105,7 +105,8 @@ final class TestCluster {
         logLines.clear();
         new ArrayList<>(links.values()).forEach(this::disconnect);
         term++;
-        coordinator = new CoordinatorProtocol(settings);
+        coordinator = new CoordinatorProtocol(
+                settings, tasks -> tasks.parallelStream().forEach(Runnable::run));
         handleCoordinatorOutput(coordinator.handleLeaderChanged(term, "c1", true, nowMs));
         runFor(2 * COMMIT_MS);
     }
@@ -116,7 +117,8 @@ final class TestCluster {
         List<TestSite> connected = new ArrayList<>(links.values());
         connected.forEach(this::disconnect);
         term++;
-        coordinator = new CoordinatorProtocol(settings);
+        coordinator = new CoordinatorProtocol(
+                settings, tasks -> tasks.parallelStream().forEach(Runnable::run));
         coordinator.restoreSnapshot(snapshot);
         assertThat(coordinator.getAnswer()).isEqualTo(answer);
         assertThat(coordinator.createSnapshot()).isEqualTo(snapshot);

@@ -50,6 +50,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             Set.of(Report.class, Resumed.class, Probe.class, ForkCheck.class, ForkFound.class, CountReply.class);
 
     private final CoordinatorSettings settings;
+    private final ParallelRunner runner;
 
     /** The authenticated site of each open link. */
     private final Map<Long, String> siteIds = new HashMap<>();
@@ -68,7 +69,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
     private String knownLeaderId = "";
 
     public CoordinatorProtocol(CoordinatorSettings settings) {
+        this(settings, ParallelRunner.SERIAL);
+    }
+
+    /** {@code runner} verifies and plans the rankings. */
+    public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner) {
         this.settings = settings;
+        this.runner = runner;
     }
 
     public Output handleConnected(long linkId, String authenticatedSiteId, long nowMs) {
@@ -119,7 +126,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             if (isSelf) {
                 batcher = new Batcher(state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, nowMs);
-                leader = new Leader(state, links, batcher, nowMs, output);
+                leader = new Leader(state, links, batcher, runner, nowMs, output);
             } else {
                 links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));
             }
@@ -163,7 +170,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     /** Applies the next committed entry. */
     public Output handleCommitted(Stamp stamp, byte[] commandBytes, long nowMs) {
         CommandCodec.Decoded decoded = CommandCodec.decode(commandBytes);
-        ReplicatedState.Result result = state.apply(stamp, decoded.command(), decoded.formatVersion());
+        ReplicatedState.Result result = state.apply(stamp, decoded.command(), decoded.formatVersion(), runner);
         lastCommandError = result.error();
         Output output =
                 stamp.term() > knownTerm ? handleLeaderChanged(stamp.term(), null, false, nowMs) : Output.create();

@@ -64,14 +64,20 @@ final class Leader {
     private OptionalLong publishingSinceMs = OptionalLong.empty();
 
     /** {@code links} is a live view of the replica's links. */
-    Leader(ReplicatedState state, Map<Long, SiteLink> links, Batcher batcher, long nowMs, Output output) {
+    Leader(
+            ReplicatedState state,
+            Map<Long, SiteLink> links,
+            Batcher batcher,
+            ParallelRunner runner,
+            long nowMs,
+            Output output) {
         this.state = state;
         this.links = links;
         this.batcher = batcher;
         admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
         schedule = new TickSchedule(nowMs);
         reachability = new ReachabilityMonitor(batcher);
-        plans = new PlanDispatcher(state.rankings, schedule, reachability);
+        plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
         announcement = Announcement.of(state);
         nextScanMs = nowMs;
         links.values().forEach(link -> handleHello(link, nowMs, output));

@@ -16,9 +16,38 @@ import java.util.function.Predicate;
 
 /** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
 final class PlanDispatcher {
+    /** One run of a ranking's planner, on any thread, with the plans that it has for the sites. */
+    private static final class PlannerRun implements Runnable {
+        final RankingLeader ranking;
+        final Map<Session, byte[]> plans = new LinkedHashMap<>();
+        boolean isUrgent;
+        private final CoordinatorSettings settings;
+        private final Collection<Session> sessions;
+        private final long nowMs;
+
+        PlannerRun(RankingLeader ranking, CoordinatorSettings settings, Collection<Session> sessions, long nowMs) {
+            this.ranking = ranking;
+            this.settings = settings;
+            this.sessions = sessions;
+            this.nowMs = nowMs;
+        }
+
+        @Override
+        public void run() {
+            RankingPlanner.Decision decision = ranking.planner.update(settings, nowMs);
+            isUrgent = decision.isUrgent();
+            for (Session session : sessions) {
+                if (session.hasRanking(ranking.state.id)) {
+                    session.createPlan(ranking.state.id, decision).ifPresent(plan -> plans.put(session, plan));
+                }
+            }
+        }
+    }
+
     private final RankingRegistry registry;
     private final TickSchedule schedule;
     private final ReachabilityMonitor reachability;
+    private final ParallelRunner runner;
 
     /** By ranking id. Empty until the term's first batch is applied, which shows that the state is current. */
     private final Map<Integer, RankingLeader> rankings = new LinkedHashMap<>();
@@ -27,7 +56,9 @@ final class PlanDispatcher {
     private long roundCount;
     private long planCount;
 
-    PlanDispatcher(RankingRegistry registry, TickSchedule schedule, ReachabilityMonitor reachability) {
+    PlanDispatcher(
+            RankingRegistry registry, TickSchedule schedule, ReachabilityMonitor reachability, ParallelRunner runner) {
+        this.runner = runner;
         this.registry = registry;
         this.schedule = schedule;
         this.reachability = reachability;
@@ -102,31 +133,23 @@ final class PlanDispatcher {
         if (dueRankingIds.isEmpty()) {
             return;
         }
-        for (RankingCatalog.Entry entry : registry.catalog.entries()) {
-            if (dueRankingIds.contains(entry.id())) {
-                runPlanner(getRanking(entry.id()), registry.getSettings(entry), sessions, nowMs);
-            }
-        }
+        List<PlannerRun> runs = registry.catalog.entries().stream()
+                .filter(entry -> dueRankingIds.contains(entry.id()))
+                .map(entry -> new PlannerRun(getRanking(entry.id()), registry.getSettings(entry), sessions, nowMs))
+                .toList();
         dueRankingIds.clear();
+        runner.runAll(List.copyOf(runs));
+        runs.forEach(run -> addPlans(run, nowMs));
         sessions.forEach(session -> session.sendPlans(output));
     }
 
-    private void runPlanner(
-            RankingLeader ranking, CoordinatorSettings settings, Collection<Session> sessions, long nowMs) {
-        RankingPlanner.Decision decision = ranking.planner.update(settings, nowMs);
-        boolean isSent = false;
-        for (Session session : sessions) {
-            if (session.hasRanking(ranking.state.id) && session.addPlan(ranking.state.id, decision)) {
-                isSent = true;
-                if (decision.isUrgent()) {
-                    awaitReport(ranking, session, nowMs);
-                }
-            }
-        }
-        if (isSent && decision.isUrgent()) {
+    private void addPlans(PlannerRun run, long nowMs) {
+        run.plans.forEach((session, plan) -> session.addPlan(run.ranking.state.id, plan, run.isUrgent));
+        if (!run.plans.isEmpty() && run.isUrgent) {
+            run.plans.keySet().forEach(session -> awaitReport(run.ranking, session, nowMs));
             roundCount++;
-            ranking.startRound();
-        } else if (isSent) {
+            run.ranking.startRound();
+        } else if (!run.plans.isEmpty()) {
             planCount++;
         }
     }

@@ -20,6 +20,7 @@ import io.edgetopk.protocol.coordinator.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ final class ReplicatedState {
     final RankingRegistry rankings = new RankingRegistry();
     final SiteRegistry sites = new SiteRegistry(rankings);
 
-    Result apply(Stamp stamp, Command command, int formatVersion) {
+    Result apply(Stamp stamp, Command command, int formatVersion, ParallelRunner runner) {
         featureLevel = Math.max(featureLevel, formatVersion);
         advanceClock(stamp);
         Map<String, String> rejectedSites = new LinkedHashMap<>();
@@ -78,7 +79,7 @@ final class ReplicatedState {
                 rankings.invalidateAll();
             }
         }
-        publishRankings(mayDefer, scheduledIds, stamp.epochMs());
+        publishRankings(mayDefer, scheduledIds, stamp.epochMs(), runner);
         return new Result(error, rejectedSites);
     }
 
@@ -86,7 +87,7 @@ final class ReplicatedState {
      * Verification may wait for a later batch, but not beyond the time at which a stale flag is due. That of a large
      * ranking waits until the leader schedules it.
      */
-    private void publishRankings(boolean mayDefer, List<Integer> scheduledIds, long epochMs) {
+    private void publishRankings(boolean mayDefer, List<Integer> scheduledIds, long epochMs, ParallelRunner runner) {
         boolean isRosterComplete = sites.getAll().stream().noneMatch(site -> site.awaited);
         // A rebuilt cluster learns its era from the first site, and any cluster its options from the first batch.
         boolean isEraKnown = isRosterComplete
@@ -94,6 +95,7 @@ final class ReplicatedState {
                 || sites.getAll().stream().anyMatch(site -> site.certifiedIncarnationId != 0);
         boolean mayPublish = clusterId != 0 && batchNumber > 0 && isEraKnown;
         long minVersion = Math.max(VersionEra.getMinVersion(versionEra, epochMs), rankings.maxDeletedVersion + 1);
+        List<Runnable> verifications = new ArrayList<>();
         for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
             RankingState ranking = rankings.get(entry.id());
             RankingState.Context context = new RankingState.Context(
@@ -108,13 +110,23 @@ final class ReplicatedState {
             if (ranking.pauseMs > 0 && ranking.needsVerification && !isScheduled) {
                 ranking.publishFlags(context);
             } else if (isScheduled || !mayDefer || monotonicMs >= ranking.getNextExpiryMs()) {
-                if (ranking.needsVerification && !entry.definition().window().isAllTime()) {
-                    ranking.expireLostSites();
+                if (ranking.needsVerification) {
+                    verifications.add(() -> publishRanking(entry, context));
+                } else {
+                    publishRanking(entry, context);
                 }
-                ranking.publish(context);
-                rankings.updatePause(entry);
             }
         }
+        runner.runAll(verifications);
+    }
+
+    private void publishRanking(RankingCatalog.Entry entry, RankingState.Context context) {
+        RankingState ranking = rankings.get(entry.id());
+        if (ranking.needsVerification && !entry.definition().window().isAllTime()) {
+            ranking.expireLostSites();
+        }
+        ranking.publish(context);
+        rankings.updatePause(entry);
     }
 
     private void advanceClock(Stamp stamp) {

@@ -209,18 +209,17 @@ final class Session {
 
     /** Adds the plan that asks for the ranking's first report to the next frame. */
     void addFirstPlan(int rankingId, RankingPlanner.Decision decision) {
-        RankingChannel channel = getChannel(rankingId);
-        unsentPlans.add(new RankingPlan(channel.index, channel.plans.createFirstPlan(decision)));
-        hasUrgentPlan = true;
+        addPlan(rankingId, getChannel(rankingId).plans.createFirstPlan(decision), true);
     }
 
-    /** Adds what the site lacks of the decision's targets to the next frame, and returns true if that is anything. */
-    boolean addPlan(int rankingId, RankingPlanner.Decision decision) {
-        RankingChannel channel = getChannel(rankingId);
-        Optional<byte[]> plan = channel.plans.createPlan(decision);
-        plan.ifPresent(bytes -> unsentPlans.add(new RankingPlan(channel.index, bytes)));
-        hasUrgentPlan |= plan.isPresent() && decision.isUrgent();
-        return plan.isPresent();
+    /** Returns what the site lacks of the decision's targets, for {@link #addPlan}. Changes only that ranking's stream. */
+    Optional<byte[]> createPlan(int rankingId, RankingPlanner.Decision decision) {
+        return getChannel(rankingId).plans.createPlan(decision);
+    }
+
+    void addPlan(int rankingId, byte[] plan, boolean isUrgent) {
+        unsentPlans.add(new RankingPlan(getChannel(rankingId).index, plan));
+        hasUrgentPlan |= isUrgent;
     }
 
     void sendPlans(Output output) {

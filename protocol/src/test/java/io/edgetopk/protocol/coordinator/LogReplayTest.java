@@ -25,7 +25,8 @@ class LogReplayTest {
     @ParameterizedTest
     @MethodSource("listLogs")
     void recordedLogGivesRecordedSnapshots(Path log) throws IOException {
-        CoordinatorProtocol replica = new CoordinatorProtocol(SETTINGS);
+        CoordinatorProtocol replica = new CoordinatorProtocol(
+                SETTINGS, tasks -> tasks.parallelStream().forEach(Runnable::run));
         CoordinatorProtocol restored = new CoordinatorProtocol(SETTINGS);
         List<String> entries = Files.readAllLines(log).stream()
                 .filter(line -> !line.startsWith("#"))

@@ -1,0 +1,12 @@
+package io.edgetopk.protocol.coordinator;
+
+import java.util.List;
+
+/** Runs work on several rankings, which share no mutable state, so the result does not depend on the order. */
+public interface ParallelRunner {
+    /** Runs the tasks in order on the calling thread. */
+    ParallelRunner SERIAL = tasks -> tasks.forEach(Runnable::run);
+
+    /** Returns when all tasks have ended and their writes are visible, or throws the failure of one. */
+    void runAll(List<Runnable> tasks);
+}
