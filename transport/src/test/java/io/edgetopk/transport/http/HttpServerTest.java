@@ -21,6 +21,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -326,7 +327,10 @@ class HttpServerTest {
         assertThatThrownBy(() -> startHttpsServer(certificate, directory.resolve("node/node.key")))
                 .hasMessageContaining("node/node.key is not the key of " + certificate);
         NodeCredentials.load(directory.resolve("node"), identity).registerMetrics(metrics);
-        startHttpsServer(certificate, directory.resolve("web/node.key"));
+        Path combined = Files.writeString(
+                directory.resolve("combined.pem"),
+                "\uFEFF" + Files.readString(certificate) + Files.readString(directory.resolve("web/node.key")));
+        startHttpsServer(combined, combined);
         long expirySeconds = NodeCredentials.load(directory.resolve("web"), identity)
                 .getExpiryTime()
                 .getEpochSecond();
