@@ -77,6 +77,20 @@ class NewContentScenarioTest {
     }
 
     @Test
+    void lostSiteWithManyOffsetsDelaysNoOtherAndCausesNoTraffic() {
+        playSegments(300);
+        cluster.disconnect(last);
+        cluster.runFor(15_000);
+        cluster.sent.clear();
+        first.add("small", 1);
+        cluster.runFor(10_000);
+        assertThat(cluster.getAnswer().sites().get(0).watermark()).isEqualTo(first.getWatermark());
+        assertThat(cluster.coordinator.getReachableAnswer().orElseThrow().blockedBy())
+                .containsExactly("s2");
+        assertThat(cluster.sent).allMatch(sent -> sent.byteCount() < 100);
+    }
+
+    @Test
     void oneSiteDecidesTiesWithoutSendingThem() {
         addSingleUseKeys(first, 20_000);
         cluster.runFor(2500);

@@ -1,7 +1,7 @@
 package io.edgetopk.benchmarks.coordinator;
 
 import io.edgetopk.benchmarks.wan.AnswerMonitor;
-import io.edgetopk.benchmarks.wan.traffic.EventModel;
+import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.Key;
@@ -20,7 +20,7 @@ final class AnswerPoller implements AutoCloseable {
     private static final int POLL_INTERVAL_MS = 50;
 
     /** Guards the fields below, and the model's cuts. */
-    private final EventModel traffic;
+    private final CountChangeModel traffic;
 
     private final SiteFleet fleet;
     private final AnswerMonitor monitor;
@@ -32,7 +32,7 @@ final class AnswerPoller implements AutoCloseable {
     private double lastFreshSeconds = Double.NaN;
     private double maxGapSeconds;
 
-    AnswerPoller(EventModel traffic, SiteFleet fleet, List<ReplicaProcess> replicas) throws IOException {
+    AnswerPoller(CountChangeModel traffic, SiteFleet fleet, List<ReplicaProcess> replicas) throws IOException {
         this.traffic = traffic;
         this.fleet = fleet;
         monitor = fleet.createMonitor();

@@ -4,7 +4,7 @@ import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.benchmarks.readload.ReadLoad;
 import io.edgetopk.benchmarks.readload.ReadLoadReport;
 import io.edgetopk.benchmarks.readload.ReadLoadSettings;
-import io.edgetopk.benchmarks.wan.traffic.EventModel;
+import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
 import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.CoordinatorStatus;
@@ -113,7 +113,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             authority.issueCertificate(new NodeIdentity(NodeRole.COORDINATOR, id), tlsDirectory.resolve(id));
             replicas.add(new ReplicaProcess(launcher, directory, index, basePort, token));
         }
-        EventModel traffic = createTraffic();
+        CountChangeModel traffic = createTraffic();
         replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
         try (var fleet = new SiteFleet(traffic);
@@ -132,7 +132,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private EventModel createTraffic() {
+    private CountChangeModel createTraffic() {
         var spec = new TrafficSpec();
         spec.siteCount = siteCount;
         spec.driftSigma = DRIFT_SIGMA;
@@ -140,7 +140,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             spec.extraKeys = TrafficSpec.ExtraKeys.FLASH_CROWD;
             spec.extraKeysStartSeconds = 0;
         }
-        return new EventModel(spec, seed);
+        return new CountChangeModel(spec, seed);
     }
 
     private void measurePhase(Phase phase, AnswerPoller poller)

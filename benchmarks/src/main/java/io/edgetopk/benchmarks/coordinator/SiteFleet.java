@@ -2,7 +2,7 @@ package io.edgetopk.benchmarks.coordinator;
 
 import io.edgetopk.benchmarks.wan.AnswerMonitor;
 import io.edgetopk.benchmarks.wan.ModelledLog;
-import io.edgetopk.benchmarks.wan.traffic.EventModel;
+import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
 import io.edgetopk.protocol.site.SiteSettings;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.link.LinkClient;
@@ -29,7 +29,7 @@ final class SiteFleet implements AutoCloseable {
     private static final int LINK_BYTES_PER_SECOND = 32_000;
     private static final int TIMER_INTERVAL_MS = 2;
 
-    private final EventModel traffic;
+    private final CountChangeModel traffic;
     private final long startMs = ModelledSite.getNowMs();
     private final List<EventLoops> threads = Stream.generate(() -> new EventLoops("sites", 1))
             .limit(THREAD_COUNT)
@@ -38,7 +38,7 @@ final class SiteFleet implements AutoCloseable {
     private final Map<String, Integer> siteIndexes = new HashMap<>();
     private final LinkCounters counters = new LinkCounters();
 
-    SiteFleet(EventModel traffic) {
+    SiteFleet(CountChangeModel traffic) {
         this.traffic = traffic;
         for (int index = 0; index < traffic.getSpec().siteCount; index++) {
             logs.add(new ModelledLog(traffic, index, this::getNowSeconds));

@@ -1,7 +1,7 @@
 package io.edgetopk.benchmarks.wan;
 
 import io.edgetopk.benchmarks.wan.ModelledLog.ModelledCut;
-import io.edgetopk.benchmarks.wan.traffic.EventModel;
+import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.simulator.check.AnswerSeries;
 import io.edgetopk.workload.check.Oracle;
@@ -15,7 +15,7 @@ import java.util.Map;
 public final class AnswerMonitor {
     private static final double MAX_FRESH_AGE_SECONDS = 2;
 
-    private final EventModel model;
+    private final CountChangeModel model;
     private final List<ModelledLog> logs;
     private final Map<String, Integer> siteIndexes;
     private final AnswerSeries series;
@@ -31,7 +31,7 @@ public final class AnswerMonitor {
     private double measurementStartSeconds = Double.POSITIVE_INFINITY;
 
     /** The logs must not have sealed a cut yet. */
-    public AnswerMonitor(EventModel model, List<ModelledLog> logs, Map<String, Integer> siteIndexes) {
+    public AnswerMonitor(CountChangeModel model, List<ModelledLog> logs, Map<String, Integer> siteIndexes) {
         this.model = model;
         this.logs = logs;
         this.siteIndexes = siteIndexes;

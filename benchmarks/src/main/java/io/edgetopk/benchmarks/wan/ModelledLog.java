@@ -1,8 +1,8 @@
 package io.edgetopk.benchmarks.wan;
 
 import io.edgetopk.benchmarks.wan.traffic.Catalogue;
+import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
 import io.edgetopk.benchmarks.wan.traffic.CountChanges;
-import io.edgetopk.benchmarks.wan.traffic.EventModel;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Coverage;
@@ -26,7 +26,7 @@ public final class ModelledLog implements SiteLog {
     /** The events of one step of the window. */
     private record Pane(long startMs, List<CountChanges> changes) {}
 
-    private final EventModel model;
+    private final CountChangeModel model;
     private final Catalogue catalogue;
     private final int site;
     private final DoubleSupplier clockSeconds;
@@ -107,7 +107,7 @@ public final class ModelledLog implements SiteLog {
         }
     }
 
-    public ModelledLog(EventModel model, int site, DoubleSupplier clockSeconds) {
+    public ModelledLog(CountChangeModel model, int site, DoubleSupplier clockSeconds) {
         this.model = model;
         this.catalogue = model.getCatalogue();
         this.site = site;

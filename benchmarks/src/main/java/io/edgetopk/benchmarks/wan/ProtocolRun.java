@@ -4,7 +4,7 @@ import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
 import io.edgetopk.benchmarks.wan.baseline.CostTotals;
-import io.edgetopk.benchmarks.wan.traffic.EventModel;
+import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
@@ -66,7 +66,7 @@ final class ProtocolRun implements ClusterObserver {
         var random = new SplittableRandom(~seed);
         cluster = new Cluster(
                 scheduler, random, () -> random.nextLong(MIN_COMMIT_LATENCY_US, MAX_COMMIT_LATENCY_US), this);
-        var traffic = new EventModel(scenario.traffic, seed);
+        var traffic = new CountChangeModel(scenario.traffic, seed);
         Map<String, Integer> siteIndexes = new HashMap<>();
         for (int site = 0; site < scenario.traffic.siteCount; site++) {
             Host host =

@@ -103,6 +103,10 @@ final class Scenarios {
             }),
             define("content", "video-equal", VIDEO_ONLY, measure(120, 1_800)),
             define("content", "video-spread", VIDEO_ONLY, measure(120, 1_800), s -> s.traffic.audienceSpread = 3),
+            define("content", "video-lost-1", VIDEO_ONLY, measure(1_500, 300), s -> {
+                s.traffic.siteCount = 20;
+                s.lostSiteCount = 1;
+            }),
             define("content", "live-channels", YOUNG, DRIFTING, measure(30, 180), scale(50, 20_000), s -> {
                 s.traffic.videoShare = 0.5;
                 s.traffic.segmentsPerSecond = 30;

@@ -35,6 +35,10 @@ public record VerificationResult(
         return borderProved && unprovedKeys.isEmpty();
     }
 
+    public boolean hasUnprovedDormantKey() {
+        return candidates.stream().anyMatch(bounds -> bounds.dormantTotal() > 0 && unprovedKeys.contains(bounds.key()));
+    }
+
     /** Returns the estimated count at rank k, or 0 if there are fewer keys. */
     public long getKthEstimate() {
         return candidates.size() < k ? 0 : candidates.get(k - 1).estimate();

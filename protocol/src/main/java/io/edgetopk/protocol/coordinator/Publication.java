@@ -161,7 +161,7 @@ final class Publication {
                     position.mergedInto()));
         }
         // A resolution that ends while the last proof is still fresh is normal operation.
-        Blockage blockage = anyFresh || kind == Kind.PREFIX ? null : findBlockage(scope);
+        Blockage blockage = anyFresh || kind == Kind.PREFIX ? null : findBlockage(allSites, scope);
         Answer next = new Answer(
                 answer == null ? minVersion : Math.max(answer.version() + 1, minVersion),
                 proof.k(),
@@ -177,13 +177,21 @@ final class Publication {
         }
     }
 
-    private @Nullable Blockage findBlockage(@Nullable RankingScope scope) {
-        if (scope != null) {
-            return scope.isProved() ? null : scope.explainBlockage();
-        }
-        return answer == null || answer.blockedReason() == null
+    private @Nullable Blockage findBlockage(Collection<RankedSite> allSites, @Nullable RankingScope scope) {
+        Blockage previous = answer == null || answer.blockedReason() == null
                 ? null
                 : new Blockage(answer.blockedReason(), answer.blockedBy());
+        if (scope == null || scope.isProved()) {
+            return scope == null ? previous : null;
+        }
+        Blockage current = scope.explainBlockage(allSites);
+        // Keys that become dormant make room for a moment, which does not mean that the limit is gone.
+        boolean staysAtLimit = previous != null
+                && previous.reason() == Answer.BlockedReason.STATE_LIMIT
+                && (current.reason() == Answer.BlockedReason.RESOLVING
+                        || current.reason() == Answer.BlockedReason.LINK_LIMIT)
+                && scope.isNearStateLimit();
+        return staysAtLimit ? previous : current;
     }
 
     /** The version and the lags change all the time, and are no reason for a new version. */

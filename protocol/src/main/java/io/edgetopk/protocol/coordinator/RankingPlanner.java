@@ -1,10 +1,13 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.VerificationResult;
+import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.PlannerInput;
+import io.edgetopk.protocol.planner.Targets;
 import java.util.Set;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
@@ -21,9 +24,15 @@ final class RankingPlanner {
     /** The dormant keys may take the limit on entries divided by this, in addition to the entries. */
     private static final int DORMANT_LIMIT_DIVISOR = 2;
 
+    /** Beyond k, at most this many keys stay awake for the ranking over the reachable sites: about 15 kB a site. */
+    private static final int MAX_AWAKE_KEYS = 1000;
+
     private final RankingState ranking;
     private final Planner planner = new Planner();
-    private PlanBuilder builder;
+    private PlanBuilder builder = new PlanBuilder(Targets.NONE);
+
+    /** True while the planner has given up the ranking over the reachable sites because of lost sites' offsets. */
+    private boolean ignoresOffsets;
 
     RankingPlanner(RankingState ranking, CoordinatorSettings settings, long nowMs) {
         this.ranking = ranking;
@@ -39,7 +48,7 @@ final class RankingPlanner {
     /** Returns true if the ranking over the reachable sites waits for a round's replies, not for new keys. */
     boolean isWaitingForCounts() {
         VerificationResult result = ranking.getReachableScope().result();
-        return !result.isProved() && result.borderProved();
+        return !result.isProved() && result.borderProved() && !ignoresOffsets;
     }
 
     Decision update(CoordinatorSettings settings, long nowMs) {
@@ -49,6 +58,26 @@ final class RankingPlanner {
         return new Decision(builder, isChanged, decision.urgent(), decision.unprovedKeys());
     }
 
+    /**
+     * The totals of dormant keys include the offsets of lost sites, so over the reachable sites they are too high until
+     * the keys wake. If too many are in the way, the planner gets a result without them, so that it neither wakes them
+     * all nor holds the cuts, which would stop the ranking over all sites too. That result is never published.
+     */
+    private VerificationResult getReachableResult(CoordinatorSettings settings) {
+        RankingScope scope = ranking.getReachableScope();
+        VerificationResult result = scope.result();
+        ignoresOffsets = scope.sites().size() < ranking.getAllScope().sites().size()
+                && builder.getTargets().watchList().size()
+                        >= Math.min(settings.k() + MAX_AWAKE_KEYS, scope.siteCapacity() / 2)
+                && result.hasUnprovedDormantKey();
+        if (!ignoresOffsets) {
+            return result;
+        }
+        Verifier verifier = new Verifier(new DormantKeys());
+        scope.sites().forEach(site -> verifier.add(site.getId(), site.certificate));
+        return verifier.verify(settings.k(), settings.exactCounts());
+    }
+
     private PlannerInput createPlannerInput(CoordinatorSettings settings, long nowMs) {
         RankingScope all = ranking.getAllScope();
         return new PlannerInput(
@@ -56,7 +85,7 @@ final class RankingPlanner {
                         .map(site -> new PlannerInput.Site(site.certificate, site.isReachable()))
                         .toList(),
                 all.result(),
-                ranking.getReachableScope().result(),
+                getReachableResult(settings),
                 settings.exactCounts(),
                 all.siteCapacity(),
                 ranking.dormantKeys.getCapacityUnits() < settings.maxTrackedEntries() / DORMANT_LIMIT_DIVISOR,

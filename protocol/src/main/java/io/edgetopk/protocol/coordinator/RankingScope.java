@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -50,7 +51,15 @@ record RankingScope(
         return mergedSites.conflictingSiteIds().isEmpty() ? result.getProvedPrefix() : List.of();
     }
 
-    Blockage explainBlockage() {
+    /** Returns true if a version 2 site has half of its capacity, or has been allowed to make keys dormant. */
+    boolean isNearStateLimit() {
+        return sites.stream()
+                .map(site -> site.certificate)
+                .anyMatch(certificate -> certificate.limits().dormancyThreshold() > 0
+                        || (certificate.formatVersion() > 1 && certificate.getCapacityUnits() > siteCapacity / 2));
+    }
+
+    Blockage explainBlockage(Collection<RankedSite> allSites) {
         if (!mergedSites.conflictingSiteIds().isEmpty()) {
             return new Blockage(BlockedReason.MERGE_CONFLICT, mergedSites.conflictingSiteIds());
         } else if (limitReached) {
@@ -65,6 +74,15 @@ record RankingScope(
                 .toList();
         if (!flooded.isEmpty()) {
             return new Blockage(BlockedReason.LINK_LIMIT, getIds(flooded));
+        }
+        List<RankedSite> excludedHolders = allSites.stream()
+                .filter(site -> !site.isReachable()
+                        && site.certificate.limits().dormancyThreshold() > 0
+                        && !sites.contains(site))
+                .filter(site -> !mergedSites.merges().containsKey(site.getId()))
+                .toList();
+        if (!excludedHolders.isEmpty() && result.hasUnprovedDormantKey()) {
+            return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(excludedHolders));
         }
         List<RankedSite> imprecise =
                 sites.stream().filter(site -> isImprecise(site.certificate)).toList();

@@ -47,6 +47,9 @@ final class BorderPolicy {
     /** The borders fall for the lost sites' sake by at most this factor, which multiplies the entries about as much. */
     private static final int MAX_REDUCTION_FOR_LOST_SITES = 16;
 
+    /** One plan counts as at most this many keys: a burst, as at a cold start, is over before lower borders can help. */
+    private static final double MAX_COUNTED_KEYS = 10;
+
     private double ratio = MAX_RATIO;
     private long ratioChangedAtMs;
     private double recentlyNamedKeys;
@@ -63,7 +66,9 @@ final class BorderPolicy {
 
     /** Records that a plan has named {@code keyCount} keys to the average site. */
     void recordPlan(double keyCount, long nowMs) {
-        recentlyNamedKeys = getRecentlyNamedKeys(nowMs) + keyCount + Math.min(1, keyCount) * KEYS_PER_PLAN;
+        recentlyNamedKeys = getRecentlyNamedKeys(nowMs)
+                + Math.min(MAX_COUNTED_KEYS, keyCount)
+                + Math.min(1, keyCount) * KEYS_PER_PLAN;
         namedAtMs = nowMs;
     }
 

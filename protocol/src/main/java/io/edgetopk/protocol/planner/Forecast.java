@@ -41,6 +41,10 @@ final class Forecast {
         this.includeLost = includeLost;
     }
 
+    List<Trend> getRanking() {
+        return order.subList(0, k);
+    }
+
     /** Returns each key's gap from now until {@code horizonTicks}, by descending estimate. */
     List<RankGap> computeGaps(int horizonTicks) {
         int size = order.size();

@@ -73,7 +73,9 @@ public final class PlanBuilder {
             } else if (entry.isWatched()) {
                 assignments.add(new Assignment(
                         entry.handle(),
-                        limits.dormancyThreshold() > 0 && entry.slope() == 0 ? Rule.DORMANT : Rule.LOCAL));
+                        limits.dormancyThreshold() > 0 && targets.quietKeys().contains(entry.key())
+                                ? Rule.DORMANT
+                                : Rule.LOCAL));
             }
         }
 

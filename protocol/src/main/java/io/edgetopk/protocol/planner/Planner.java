@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +46,7 @@ public final class Planner {
 
     private final TrendTracker trendTracker = new TrendTracker();
     private final BorderPolicy borderPolicy = new BorderPolicy();
-    private Targets targets = new Targets(Limits.NONE, Map.of());
+    private Targets targets = Targets.NONE;
     private boolean resolving;
 
     /** True while the capacity limits the watch list. More rounds would not help, so it changes only at reviews. */
@@ -62,7 +63,7 @@ public final class Planner {
         if (!input.reachableResult().borderProved()
                 || input.getReachableCertificates().isEmpty()) {
             // Which keys matter at rank k shows only when the borders are down.
-            targets = new Targets(limits, addPrefixKeys(input, limits));
+            targets = new Targets(limits, addPrefixKeys(input, limits), targets.quietKeys());
             return new Decision(targets, resolving, Set.of());
         }
         List<VerificationResult> results = selectResults(input);
@@ -99,9 +100,9 @@ public final class Planner {
             return new Decision(targets, !input.isProved(), exactKeys);
         }
         if (borderPolicy.prefersLowerBorder(input, limits, allocation.newKeysPerSite())) {
-            targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList());
+            targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList(), targets.quietKeys());
         } else {
-            targets = new Targets(limits, allocation.watchList());
+            targets = new Targets(limits, allocation.watchList(), findQuietKeys(allocation.watchList(), trends));
             // A list that wakes dormant keys is one step of several, after each of which its keys become dormant again.
             watchListFull = allocation.truncated()
                     && allocation.watchList().keySet().stream().noneMatch(key -> isDormant(key, trends));
@@ -157,6 +158,15 @@ public final class Planner {
             }
         }
         return watchList;
+    }
+
+    /** Returns the keys that leave the watch list on the assumption that their bounds stay tight. */
+    private Set<Key> findQuietKeys(Map<Key, Target> nextWatchList, Map<Key, Trend> trends) {
+        return targets.watchList().keySet().stream()
+                .filter(key -> !nextWatchList.containsKey(key)
+                        && trends.containsKey(key)
+                        && Objects.requireNonNull(trends.get(key)).growth == 0)
+                .collect(Collectors.toSet());
     }
 
     private static boolean isDormant(Key key, Map<Key, Trend> trends) {

@@ -112,6 +112,8 @@ final class SlackAllocator {
     private Allocation allocateForHorizon(Constraints constraints, int horizonTicks) {
         Map<Trend, Integer> widestGuards = new LinkedHashMap<>();
         Set<Key> requiredKeys = new HashSet<>(constraints.exactKeys());
+        // If the list is truncated, it keeps the ranked keys of every ranking.
+        forecasts.forEach(forecast -> forecast.getRanking().forEach(trend -> widestGuards.put(trend, SlackLevel.MAX)));
         List<RankGap> gaps = List.of();
         for (Forecast forecast : forecasts) {
             gaps = forecast.computeGaps(horizonTicks);

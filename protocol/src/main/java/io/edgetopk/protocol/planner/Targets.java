@@ -4,14 +4,18 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Rule;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rules that every site should have. A site's plan is the difference between these and its certificate.
  *
  * @param watchList the most important keys first
+ * @param quietKeys keys without events that have left the watch list, and should become dormant
  */
-public record Targets(Limits limits, Map<Key, Target> watchList) {
+public record Targets(Limits limits, Map<Key, Target> watchList, Set<Key> quietKeys) {
+    public static final Targets NONE = new Targets(Limits.NONE, Map.of(), Set.of());
+
     /** A {@link Rule} that names its predecessor by key. */
     public record Target(int guard, @Nullable Key predecessor, int slack) {}
 }

@@ -19,6 +19,9 @@ final class Trend {
     int trackingSiteCount;
     boolean isDormant;
 
+    /** True if the key is awake, except at lost sites. Its total would be too high again if it became dormant. */
+    boolean hasLostOffsets;
+
     /** The weight that a tick adds, and its variance. */
     double growth;
 
@@ -52,7 +55,7 @@ final class Trend {
 
     /** Returns true if the sites keep the key's total exact without a rule. */
     boolean isExactUnwatched() {
-        return unwatchedSlack == 0 && untracked == 0;
+        return unwatchedSlack == 0 && untracked == 0 && !hasLostOffsets;
     }
 
     /** Returns about the weight of one event. */

@@ -46,7 +46,7 @@ final class TrendTracker {
         for (PlannerInput.Site site : input.sites()) {
             Certificate certificate = site.certificate();
             if (site.reachable()) {
-                addReachableSite(certificate, trends, allowsDormancy);
+                addReachableSite(certificate, trends);
                 progressPerTick += (double) certificate.progressPerTick();
                 borderVelocity += getBorderVelocity(certificate);
                 siteCount++;
@@ -66,6 +66,7 @@ final class TrendTracker {
             trend.untracked = Math.max(0, trend.untracked + borderSum);
             trend.untrackedVelocity = Math.max(0, trend.untrackedVelocity + borderVelocity);
             trend.lostUpper += lostBorderSum;
+            trend.unwatchedSlack = allowsDormancy && trend.growth == 0 ? 0 : trend.unwatchedSlack;
             trend.decay = trend.growth > 0 ? decay : 0;
             History history = histories.get(trend.key);
             double volatility = history == null ? medianVolatility : (history.volatility() + medianVolatility) / 2;
@@ -74,11 +75,16 @@ final class TrendTracker {
         input.reachableResult()
                 .candidates()
                 .forEach(bounds -> addOffsets(bounds, Objects.requireNonNull(trends.get(bounds.key()))));
+        for (Bounds bounds : input.result().candidates()) {
+            Trend trend = Objects.requireNonNull(trends.get(bounds.key()));
+            trend.hasLostOffsets =
+                    bounds.dormantTotal() > 0 && trend.trackingSiteCount == siteCount && !trend.isDormant;
+        }
         return trends;
     }
 
     /** The caller adds all borders to each key, so an entry subtracts that of its site. */
-    private static void addReachableSite(Certificate certificate, Map<Key, Trend> trends, boolean allowsDormancy) {
+    private static void addReachableSite(Certificate certificate, Map<Key, Trend> trends) {
         double border = (double) certificate.getBorder();
         double borderVelocity = getBorderVelocity(certificate);
         for (Entry entry : certificate.entries()) {
@@ -96,9 +102,7 @@ final class TrendTracker {
             trend.deviationSum += deviation;
             trend.untracked -= border;
             trend.untrackedVelocity -= borderVelocity;
-            if (!(allowsDormancy && entry.slope() == 0)) {
-                trend.unwatchedSlack += Math.max(border - estimate, (double) certificate.getUnwatchedGuardWidth(entry));
-            }
+            trend.unwatchedSlack += Math.max(border - estimate, (double) certificate.getUnwatchedGuardWidth(entry));
         }
     }
 

@@ -33,7 +33,7 @@ class PlannerTest {
     private final DormantKeys dormantKeys = new DormantKeys();
     private final List<Site> sites = List.of(new Site("s0"), new Site("s1"), new Site("s2"));
     private final Random random = new Random(1);
-    private Targets targets = new Targets(Limits.NONE, Map.of());
+    private Targets targets = Targets.NONE;
     private long nowMs;
     private int roundCount;
     private int planCount;

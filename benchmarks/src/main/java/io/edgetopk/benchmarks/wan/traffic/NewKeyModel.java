@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** The keys that appear during a run: segments of live channels, and keys with one event each. */
-final class NewContent {
+final class NewKeyModel {
     /** Each channel starts a segment at this interval, and its viewers fetch it within the next 6 s. */
     private static final double SEGMENT_SECONDS = 4;
 
@@ -27,7 +27,7 @@ final class NewContent {
     private final IntArrayList segmentKeys = new IntArrayList();
     private final double[] regionRates;
 
-    NewContent(TrafficSpec spec, Catalogue catalogue, SplittableRandom random) {
+    NewKeyModel(TrafficSpec spec, Catalogue catalogue, SplittableRandom random) {
         this.spec = spec;
         this.catalogue = catalogue;
         this.random = random;

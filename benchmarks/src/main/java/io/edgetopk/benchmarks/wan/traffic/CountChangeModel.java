@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** The events of all sites as changes to their counts: those of the catalogue, weighted if so specified, and new content. */
-public final class EventModel {
+public final class CountChangeModel {
     private static final double MEAN_OBJECT_BYTES = 300_000;
 
     /** A response has the whole object or, in 30% of the cases, a uniform part of it. These are the moments of that part. */
@@ -14,16 +14,16 @@ public final class EventModel {
 
     private final TrafficSpec spec;
     private final Traffic traffic;
-    private final NewContent newContent;
+    private final NewKeyModel newKeys;
     private final SplittableRandom random;
     private final double[] objectBytes;
     private final double[] siteSeconds;
 
-    public EventModel(TrafficSpec spec, long seed) {
+    public CountChangeModel(TrafficSpec spec, long seed) {
         this.spec = spec;
         traffic = new Traffic(spec, seed);
         random = new SplittableRandom(seed + 1);
-        newContent = new NewContent(spec, getCatalogue(), random.split());
+        newKeys = new NewKeyModel(spec, getCatalogue(), random.split());
         objectBytes = new double[getCatalogue().getKeyCount()];
         Arrays.setAll(objectBytes, key -> MEAN_OBJECT_BYTES * Catalogue.drawFactor(random, spec.objectSizeSigma));
         siteSeconds = new double[spec.siteCount];
@@ -51,7 +51,7 @@ public final class EventModel {
             tailCount -= count;
         }
         changes.add(-1, tailCount, drawWeight(tailCount, MEAN_OBJECT_BYTES));
-        newContent.addEvents(site, siteSeconds[site], seconds, changes);
+        newKeys.addEvents(site, siteSeconds[site], seconds, changes);
         siteSeconds[site] = seconds;
         return changes;
     }

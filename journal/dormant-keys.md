@@ -1,0 +1,51 @@
+# Dormant keys
+
+## Problem
+A finished video segment can stay near rank k for ever. With equal audiences every segment does, and no border can cover
+them: a site's largest count is 4.5 of its own deviations above the mean, and those add up to far more than the k-th
+total's 3.5 deviations of the sum. So every segment was an entry at every site, and 400 sites reached `state_limit` after
+10,300 segments, or 34 minutes.
+
+## Options
+| option | verdict |
+|---|---|
+| Keep the entries, and verify incrementally | Fixes time only. A day is 173 million entries, and 400 MB of every snapshot even at two bytes each |
+| State "unchanged since position W" | No offsets at the site, but the store would need a durable last-change position for each key |
+| The leader archives a key at all sites, and keeps one bound for all archived keys | Flat memory. But a lost site, a new site or a reset each need another bound, and after a reset the leader has no names with which to repair it |
+| **The site keeps the offset, and the coordinator each key's sum and set of holders** | Chosen. Any site may do it at any time and it is always sound. Memory grows with the keys, not with keys x sites |
+
+With that the number of entries is bounded, so the verifier stayed a pure function, recomputed in full. An incremental
+one was not needed.
+
+The sums are upper bounds only. That one decision covers a reset, a lost journal, a promoted mirror and the reachable
+ranking: the sum is then too high, and rounds wake the keys that are in the way. Collapsing the small totals into one
+bound was not built, so the memory is linear: about 200 bytes a key by estimate, with a limit of 2 million keys.
+
+## What went wrong
+- **My first design made the locally smallest keys dormant.** Under equal audiences these differ from site to site, so every
+  key would keep an entry somewhere. Sites take the oldest instead.
+- **A threshold of 16,384 entries for small clusters** kept `sites reset` and the reachable ranking cheap for longer, but
+  every tick checked them all. It is now at most 4,096.
+- **A site without its journal never recovered.** Its raised border left every key unproved, the watch list took its whole
+  capacity, and it could not send the keys that would have lowered the border. The list now leaves room.
+- **One lost site made a loop.** The sums include its offsets, so the reachable ranking woke keys, released them, and woke them
+  again, and after 3 s the sites held their cuts. `video-lost-1` at 6 sites: 2,603 bytes a tick, 43 rounds and 4.8 s of delay
+  in the main answer. Such keys now stay awake, and beyond 1,000 the planner gives up the reachable ranking: 394 bytes, 3 rounds, 1.6 s.
+
+## Restart
+| option | verdict |
+|---|---|
+| The leader sends the certificate back, with hashes for keys | A key's identity would be a hash, and the leader has no offsets |
+| Log only the offsets | Long hot keys would still be sent again |
+| **Journal the reports, after one whole certificate** | Chosen. The digest in `Resume` already decides whether it may be used, so the file needs no mirror and no ordering with the event log |
+
+The journal is synced only while there are offsets. On two real sites with 250,000 dormant keys each, a site that was killed
+sent 23 kB after its restart, TLS handshakes included.
+
+## Ties and floods
+A raised border can name the last key sent of a tie. One real site with 600,000 tied keys then proves the ranking within 1 s
+from 5 kB; before, it had none after 1,000 s. Several sites must still send every tied key, since one key at two sites would
+win: 3 sites with 60,000 each take 26 s, of which the bytes take 20 s of the link. Fingerprints would cut that and were not built.
+
+The site, not the leader, recognizes a flood, because only it knows its link: the untracked part of its total grows by
+more keys than a tick can carry. That flag replaced the rule that the capacity doubles at most every 2.5 s.
