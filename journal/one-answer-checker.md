@@ -37,3 +37,11 @@ compression, on TLS (400 sites, seed 1, 240 s, IP bytes per site per second):
 | Flash crowd | 313 | 375 | 1.20 | 1,051 | 3.4 |
 
 The earlier ratio on regional traffic was 1.7. On drifting traffic slack buys little.
+
+With datagrams on both sides (seed 77, 300 s), the shared headers shrink and the ratios grow:
+
+| Traffic | Product | Zero slack | Ratio | Textbook offsets | Ratio |
+|---|---|---|---|---|---|
+| Regional | 48.4 | 101 | 2.09 | 239 | 4.9 |
+| Drifting | 67.0 | 109 | 1.63 | 272 | 4.1 |
+| Flash crowd | 248 | 308 | 1.24 | 840 | 3.4 |

@@ -13,6 +13,7 @@ from rate_rules import MIN_WINDOW_SECONDS, compute_leader_budget
 BURST_LINK_SECONDS = 5
 MAX_BURST_BYTES = 12_000_000  # Four bursts stay below a site's 500,000 entries of 128 bytes (docs/internals/protocol.md).
 MAX_BATCH_KEYS = 4000
+MIN_SAMPLING_SECONDS = 20.0
 
 
 class BurstFaults(Faults):
@@ -68,13 +69,16 @@ class BurstFaults(Faults):
     def measure_burst(self) -> None:
         self.sample_wan_counters()
         burst_bytes = self.queue_burst()
-        for _ in range(80):
-            time.sleep(0.25)
+        end_time = time.monotonic() + MIN_SAMPLING_SECONDS
+
+        def sample_until_half_is_sent() -> bool:
+            """With fewer bytes the rates would not be tested. The keys compress to about 57%."""
+            time.sleep(0.15)
             self.sample_wan_counters()
-        if all(
-            samples[-1].bytes_sent - samples[0].bytes_sent < burst_bytes / 2 for samples in self.history.wan_samples.values()
-        ):
-            raise RuntimeError(f"no site sent half of the burst's {burst_bytes} bytes, so the rates were not tested")
+            sent_bytes = (samples[-1].bytes_sent - samples[0].bytes_sent for samples in self.history.wan_samples.values())
+            return time.monotonic() > end_time and max(sent_bytes) >= burst_bytes / 2
+
+        wait_until(sample_until_half_is_sent, f"a site to send half of the burst's {burst_bytes} bytes", 120.0)
         self.wait_for_resolution()
 
     def sample_wan_counters(self) -> None:
