@@ -31,7 +31,7 @@ The machine has 32 cores and was shared, so delays are upper bounds.
 | `rankings`, before `/prefix` and `/count` existed | 17 | 39-65 | Every ranking exact; finding 5 |
 | `mirrored-rankings` | 16 | 64-180 | No violation; delay 1.54 s |
 | `links`, without the faults "UDP blocked" and "blocked downwards" | 7 | 57-180 | No violation; delay 1.97 s |
-| `merge` | 5 | 36-54 | Findings 2 and 3 |
+| `merge`, before and after the fix | 5 | 36-105 | Findings 2 and 3, then only 3 |
 | `state-limit`, before and after the fix | 1 | 67-125 | Finding 4, then no violation |
 | `slow-links`, `fast-links`, `membership` | 11 | 90-125 | No violation; delay 1.58 s |
 | All fourteen at once | | 142-375 | Abandoned. Replicas starved of CPU held elections for over 45 s. The seven histories that were checked had no wrong answer but finding 2 |
@@ -43,13 +43,14 @@ A cluster whose JVMs keep restarting takes about three cores, which was guessed 
 1. Coordinators an hour ahead, corrected, and rebuilt: the version fell by 3.6 million. A restarted site had not kept the era. Fixed.
 2. `/count` listed a merged site at its last certified watermark, while the total held its whole log. Fixed.
 3. A merge leaves windows alone, so events that the retired site acknowledged and never reported are missing from them. The site is
-   listed as retired and stale at its earlier watermark. A limit.
+   listed as retired and stale at its earlier watermark, and it blocked some windows for 14 s, until they had passed it. A limit.
 4. Beyond the state limit, the reason changed to `resolving` or `link_limit` for up to 0.4 s at a time. Fixed.
 5. After a site's restart, all-time rankings once took 3.9 s to become live, and windows 0.3 s. Sites have since learnt to resume.
 
-Three checks were outdated by the product, and replaced. A generation after a rebuild must exceed the earlier ones, and no longer equal
+Four checks were outdated by the product, and replaced. A generation after a rebuild must exceed the earlier ones, and no longer equal
 the clock. The state limit is reached with `--max-tracked-entries`, since dormant keys now prove the old case. A burst's rates are
-sampled until half of its bytes are sent, and not for a fixed time.
+sampled until half of its bytes are sent, and not for a fixed time. The leader's rate is now 8 to 16 MB/s by design, and
+the old rule of 8 reported 12 at ten sites.
 
 ## Other runs on real processes
 
