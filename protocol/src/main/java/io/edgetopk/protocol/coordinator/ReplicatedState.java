@@ -1,10 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
-import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
-
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.VersionEra;
-import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Barrier;
 import io.edgetopk.protocol.coordinator.Command.Batch;
 import io.edgetopk.protocol.coordinator.Command.Certify;
@@ -67,7 +64,7 @@ final class ReplicatedState {
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
                 int siteCount = sites.size();
-                applyBatch(batch, rejectedSites);
+                applyBatch(batch, new ReportApplier(this, runner, rejectedSites));
                 scheduledIds = batch.scheduledRankingIds();
                 // A new site acknowledges events from now on, so the answers must list it.
                 mayDefer = batch.defersVerification() && sites.size() == siteCount;
@@ -140,7 +137,7 @@ final class ReplicatedState {
         rankings.getAll().forEach(RankingState::forgetSealTimes);
     }
 
-    private void applyBatch(Batch batch, Map<String, String> rejectedSites) {
+    private void applyBatch(Batch batch, ReportApplier reports) {
         batchNumber = batch.number();
         for (RankingState ranking : rankings.getAll()) {
             ranking.needsVerification |=
@@ -150,11 +147,7 @@ final class ReplicatedState {
         for (Update update : batch.updates()) {
             SiteRecord site = sites.find(update.siteId());
             if (site != null && update instanceof Certify certify) {
-                try {
-                    applyCertify(certify, site);
-                } catch (MalformedDataException exception) {
-                    rejectedSites.putIfAbsent(site.id, String.valueOf(exception.getMessage()));
-                }
+                reports.addReport(certify, site);
             } else if (site != null && update instanceof SetStatus change) {
                 if (change.status().clockOffsetMs() != site.status.clockOffsetMs()) {
                     rankings.invalidateAll();
@@ -163,10 +156,14 @@ final class ReplicatedState {
                         ? change.status().withLabels(site.status.labels())
                         : change.status();
             } else {
+                if (!(update instanceof SetReachable)) {
+                    reports.applyReports();
+                }
                 applySiteUpdate(update, site);
                 rankings.invalidateAll();
             }
         }
+        reports.applyReports();
     }
 
     private void applySiteUpdate(Update update, @Nullable SiteRecord site) {
@@ -201,24 +198,6 @@ final class ReplicatedState {
             rankings.setCatalog(open.catalog(), sites.getAll());
         }
         sites.updateAwaited(site);
-    }
-
-    private void applyCertify(Certify certify, SiteRecord site) {
-        RankingState ranking = rankings.find(certify.rankingId());
-        if (ranking == null) {
-            return; // The ranking was deleted while the report was queued.
-        }
-        ranking.needsVerification = true;
-        checkRange("generation", certify.generation(), site.generation, site.generation);
-        try {
-            long watermark = ranking.applyReport(certify, monotonicMs).watermark();
-            sites.handleCertified(site, certify.streamId().incarnationId(), watermark);
-        } catch (MalformedDataException exception) {
-            if (featureLevel > 1) {
-                ranking.getSite(site.id).endStream(); // The two ends may disagree on the certificate before it too.
-            }
-            throw exception;
-        }
     }
 
     /** Returns why the command was refused, or null. */

@@ -100,7 +100,10 @@ public final class Simulation {
         context.trace(() -> "PHASE no more events");
         context.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();
-        runSometimes("silence", true, () -> {
+        // After a clock step, events can leave a window at any later time, so its ranking need not be stable.
+        boolean isStable = context.checker.getLiveRankings().size()
+                == context.checker.getRankings().size();
+        runSometimes("silence", isStable, () -> {
             context.scheduler.runFor(
                     SETTLING_US + (context.checker.getRankings().size() > 1 ? RankingCommands.MAX_WINDOW_US : 0));
             liveness.checkSilence();

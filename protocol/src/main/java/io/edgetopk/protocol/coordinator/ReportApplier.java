@@ -1,0 +1,83 @@
+package io.edgetopk.protocol.coordinator;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.Command.Certify;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Applies consecutive reports of one batch: the rankings' certificates in parallel, then the sites' records in order. */
+final class ReportApplier {
+    /** One report, and its outcome once its ranking has taken it. */
+    private static final class PendingReport {
+        final Certify certify;
+        final SiteRecord site;
+        long watermark;
+
+        @Nullable
+        String error;
+
+        PendingReport(Certify certify, SiteRecord site) {
+            this.certify = certify;
+            this.site = site;
+        }
+    }
+
+    private final ReplicatedState state;
+    private final ParallelRunner runner;
+    private final Map<String, String> rejectedSites;
+    private final List<PendingReport> reports = new ArrayList<>();
+
+    /** {@code rejectedSites} receives the first cause for each site that has an invalid report. */
+    ReportApplier(ReplicatedState state, ParallelRunner runner, Map<String, String> rejectedSites) {
+        this.state = state;
+        this.runner = runner;
+        this.rejectedSites = rejectedSites;
+    }
+
+    /** Drops the report if its ranking was deleted while it was queued. */
+    void addReport(Certify certify, SiteRecord site) {
+        if (state.rankings.find(certify.rankingId()) != null) {
+            reports.add(new PendingReport(certify, site));
+        }
+    }
+
+    void applyReports() {
+        Map<Integer, List<PendingReport>> byRanking = new TreeMap<>();
+        reports.forEach(report -> byRanking
+                .computeIfAbsent(report.certify.rankingId(), id -> new ArrayList<>())
+                .add(report));
+        runner.runAll(byRanking.values().stream()
+                .<Runnable>map(group -> () -> group.forEach(this::applyToRanking))
+                .toList());
+        for (PendingReport report : reports) {
+            if (report.error == null) {
+                state.sites.handleCertified(
+                        report.site, report.certify.streamId().incarnationId(), report.watermark);
+            } else {
+                rejectedSites.putIfAbsent(report.site.id, report.error);
+            }
+        }
+        reports.clear();
+    }
+
+    private void applyToRanking(PendingReport report) {
+        RankingState ranking = state.rankings.get(report.certify.rankingId());
+        ranking.needsVerification = true;
+        try {
+            checkRange("generation", report.certify.generation(), report.site.generation, report.site.generation);
+            report.watermark =
+                    ranking.applyReport(report.certify, state.monotonicMs).watermark();
+        } catch (MalformedDataException exception) {
+            report.error = String.valueOf(exception.getMessage());
+            if (state.featureLevel > 1 && report.certify.generation() == report.site.generation) {
+                ranking.getSite(report.site.id)
+                        .endStream(); // The two ends may disagree on the certificate before it too.
+            }
+        }
+    }
+}
