@@ -121,7 +121,9 @@ zstd is better in every column, but its native library does not load from a `noe
 always be able to read its own files. Compressing every merge was probably a mistake. A real site with six rankings and a limit of 1 GiB
 rose from 0.7 to 2 cores after five minutes while its files shrank from 6.1 to 2.8 GB, which fits the first merges; it was not
 profiled. Now a window's runs are merged only beyond 64 of them, and only a merge of eight spills or more is compressed.
-The gain of that change was not measured.
+The same run then stayed between 0.48 and 1.18 cores in 30 s samples, 0.76 on average, with 1,007 MiB resident and 5.3 GB on
+disk after 390 s, on a VM at a load of 44 to 138. Ack p99 was 46 ms, the longest delay 1.84 s, and a restart took 6 s. All
+1,613 versions matched the oracle.
 
 ## Offsets and merges
 
