@@ -75,6 +75,11 @@ final class ShipCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Show the first keys and the rejected lines. Send and save nothing.")
     private boolean dryRun;
 
+    @Option(
+            names = "--allow-mismatches",
+            description = "Continue although most of the first lines do not fit the format.")
+    private boolean allowsMismatches;
+
     @Option(names = "--again", description = "Count the files again from their start. Not with --follow.")
     private boolean again;
 
@@ -111,7 +116,12 @@ final class ShipCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         var settings = new ShipSettings(
-                logFormat.createFormat(), getStateDirectory(), rotationWait, fromEnd, reporter::logNotice);
+                logFormat.createFormat(),
+                getStateDirectory(),
+                rotationWait,
+                fromEnd,
+                allowsMismatches,
+                reporter::logNotice);
         checkArguments();
         PrintWriter out = spec.commandLine().getOut();
         ShipStatistics.Snapshot statistics = dryRun ? parseFiles(settings, out) : shipFiles(settings, out);

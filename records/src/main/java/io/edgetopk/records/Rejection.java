@@ -6,7 +6,8 @@ public enum Rejection {
     LOG_FORMAT_MISMATCH("the line does not match the log format"),
     EMPTY_REQUEST("the request line is empty"),
     INVALID_REQUEST("the request line is not METHOD TARGET [PROTOCOL]"),
-    MISSING_HOST("the line has neither a virtual-host prefix nor an absolute request target"),
+    MISSING_HOST(
+            "the line has neither a virtual-host prefix nor an absolute request target; use --key path, or log $host"),
     MISSING_PATH("the request target has no path, as in OPTIONS * and CONNECT"),
     INVALID_JSON("not a single valid JSON object"),
     INVALID_COLUMNS("the line does not have the columns of the header, or has an unclosed quote"),

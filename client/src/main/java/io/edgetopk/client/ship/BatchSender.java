@@ -28,6 +28,7 @@ final class BatchSender {
     private final @Nullable StateFile stateFile;
     private final ShipSettings settings;
     private final ShipStatistics statistics;
+    private final FormatCheck formatCheck = new FormatCheck();
 
     /** The state after the last batch with a known outcome. */
     private State state;
@@ -126,6 +127,9 @@ final class BatchSender {
 
     /** Returns false if the lines have to be sent again. */
     private boolean sendBatch(String name, Batch batch, List<FileCursor> cursors) throws IOException {
+        if (!settings.allowsMismatches()) {
+            formatCheck.checkBatch(batch);
+        }
         var next = new State(source, settings.format().toQuery(), state.producerId(), state.sequence() + 1, cursors);
         if (stateFile != null) {
             stateFile.saveAndSync(isStateSaved ? state : null, next);

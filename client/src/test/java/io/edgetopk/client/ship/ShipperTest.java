@@ -311,6 +311,22 @@ class ShipperTest {
     }
 
     @Test
+    void stopsBeforeAnOddValidLineSavesAPositionBeyondLinesOfAnotherFormat() throws IOException {
+        String line = "192.0.2.1 - - [07/Jan/2027:00:00:00 +0000] \"GET %s HTTP/1.1\" 200 1\n";
+        Files.writeString(file, line.formatted("/a").repeat(2) + line.formatted("http://proxy.example/b"));
+        formatQuery = "format=combined&key_part=host-path";
+        assertThatThrownBy(() -> createShipper(site).followFiles(List.of(file))).hasStackTraceContaining("--key path");
+        formatQuery = "format=combined&key_part=path";
+        createShipper(site).shipFile(file, false);
+        assertThat(site.getKeys()).containsExactly("/a", "/a", "/b");
+
+        var format = LogFormat.fromQuery("format=combined&key_part=host-path");
+        var settings = new ShipSettings(format, directory.resolve("other"), Duration.ZERO, false, true, notices::add);
+        new Shipper(new SiteClient(site.getUrl(), NO_RETRIES), settings).shipFile(file, false);
+        assertThat(site.getKeys()).hasSize(4).endsWith("proxy.example/b");
+    }
+
+    @Test
     void reportsARerunWithAnotherKey() throws IOException {
         formatQuery = "format=json&key_field=a";
         createShipper(site).shipFile(Files.writeString(file, "{\"a\": 1, \"b\": 2}\n"), false);

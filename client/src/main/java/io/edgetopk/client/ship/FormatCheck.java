@@ -1,0 +1,64 @@
+package io.edgetopk.client.ship;
+
+import io.edgetopk.client.ship.LineReader.Batch;
+import io.edgetopk.records.ParsedRecord;
+import io.edgetopk.records.RecordHandler;
+import io.edgetopk.records.RecordReader;
+import io.edgetopk.records.Rejection;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the first lines of a run before they are sent. Under a wrong format a few lines can still be valid, and counting
+ * one of them would save a position beyond all the rejected ones.
+ */
+final class FormatCheck implements RecordHandler {
+    /** After this many valid lines the format is accepted, and only the site parses. */
+    private static final int SAMPLE_LINE_COUNT = 1000;
+
+    /** The other causes arise from bad requests under the right format too. */
+    private static final Set<Rejection> FORMAT_CAUSES = EnumSet.of(
+            Rejection.NOT_AN_ACCESS_LOG_LINE,
+            Rejection.LOG_FORMAT_MISMATCH,
+            Rejection.MISSING_HOST,
+            Rejection.INVALID_JSON,
+            Rejection.INVALID_COLUMNS,
+            Rejection.MISSING_HEADER,
+            Rejection.MISSING_WRAPPER,
+            Rejection.MISSING_LINE_FIELD,
+            Rejection.MISSING_FIELD,
+            Rejection.INVALID_TIME);
+
+    private long validCount;
+    private long mismatchCount;
+    private @Nullable Rejection lastCause;
+
+    /** A run without any valid line passes: it saves no position, and shows its rejections in the metrics. */
+    void checkBatch(Batch batch) throws IOException {
+        if (validCount >= SAMPLE_LINE_COUNT) {
+            return;
+        }
+        new RecordReader(batch.format(), List.of()).readLines(batch.bytes(), batch.start(), batch.end(), this);
+        if (lastCause != null && validCount > 0 && mismatchCount > validCount) {
+            throw new IOException(mismatchCount + " of the first " + (mismatchCount + validCount)
+                    + " lines do not fit the format: " + lastCause.getDescription()
+                    + ". Correct the options, or skip such lines with --allow-mismatches");
+        }
+    }
+
+    @Override
+    public void handleRecord(int line, ParsedRecord record) {
+        validCount++;
+    }
+
+    @Override
+    public void handleRejection(int line, Rejection cause) {
+        if (FORMAT_CAUSES.contains(cause)) {
+            mismatchCount++;
+            lastCause = cause;
+        }
+    }
+}
