@@ -65,3 +65,9 @@ Every answer in these was recounted and exact. Links are 256 kbit/s, except for 
 | Ten sites, 3,000 keys just under rank k at one site each | 81 | 2.4 s and 53 kB a site, which is 1.7 s of the link |
 | Two sites, 255,000 video segments at 1,000 a second | 170-375 | Delay p50 2.1 s and at most 25 s. On so busy a machine this neither confirms nor refutes 2 s |
 | One site, 200,000 records/s of `cdn` for 390 s, six rankings | 70-97 | Delay 1.74 s after the first 30 s. Site: 0.7 core, but 2.0 in the minute in which panes first expired; 1.07 GB; 6.1 GB of disk at the peak; ack p99 155 ms; ready 5 s after a kill |
+
+## Planted bugs
+
+The simulator caught 29 of 30, each within about 200 seeds. It no longer caught "apply a retried batch twice" in about 20 CPU-minutes of seeds, where
+it once did. The likely cause, which was not confirmed, is that the reports in a repeated batch are refused by their sequence numbers
+anyway. That bug left the list, and `ReplicatedStateTest` states the rule directly.
