@@ -63,6 +63,14 @@ ranking of clients, each of which is at one site, needs many, and should be late
 threads would isolate fully, but a replica must then publish the result at a log position that all agree on, and a snapshot
 must hold the input of a verification in progress.
 
+## Six rankings at 400 sites
+
+On separate machines, six rankings kept the leader's protocol thread 85% busy with 1.4 million entries, where `default` alone
+took 0.45 core, and answers were late. Of 25 stack samples, 16 were in the verifier and 5 in the planner. Rankings share no
+mutable state, so the driver now decodes, verifies and plans them in parallel within each log entry. The result does not depend
+on the order, and the simulator runs the same tasks one after the other. That shortens each commit, but saves no CPU time: a
+late frame carries all rankings, so each one is verified again.
+
 ## What the simulator found
 
 With windows and weights beside `default`, and every version of each recounted:
