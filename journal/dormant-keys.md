@@ -14,8 +14,9 @@ total's 3.5 deviations of the sum. So every segment was an entry at every site, 
 | The leader archives a key at all sites, and keeps one bound for all archived keys | Flat memory. But a lost site, a new site or a reset each need another bound, and after a reset the leader has no names with which to repair it |
 | **The site keeps the offset, and the coordinator each key's sum and set of holders** | Chosen. Any site may do it at any time and it is always sound. Memory grows with the keys, not with keys x sites |
 
-With that the number of entries is bounded, so the verifier stayed a pure function, recomputed in full. An incremental
-one was not needed.
+With that the number of entries is bounded, so I first left the verifier recomputing everything. At 400 real sites with six
+rankings and 1% loss that was wrong: each late report repeated it, and it took half of the leader's thread. It now subtracts and adds
+only the certificates that changed, and a property test compares it with a new one.
 
 The sums are upper bounds only. That one decision covers a reset, a lost journal, a promoted mirror and the reachable
 ranking: the sum is then too high, and rounds wake the keys that are in the way. Collapsing the small totals into one

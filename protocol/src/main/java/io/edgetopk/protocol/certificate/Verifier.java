@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Proves a ranking from one certificate per site. Nothing is published except what this class proves.
  *
  * <p>It sums what the sites have certified, not what a plan asked of them, so the certificates may come from any mix
- * of plans and ticks. Its time is linear in the entries. Of the dormant keys it visits only those near rank k.
+ * of plans and ticks. Its time is linear in the keys and in the entries of the sites that have changed. Of the dormant keys it visits only those near rank k.
  */
 public final class Verifier {
     /** Nothing is proved over sites whose totals sum to more. Up to here no sum of bounds overflows. */
@@ -45,6 +46,9 @@ public final class Verifier {
     private final DormantKeys dormantKeys;
     private final Map<Key, Total> totals = new HashMap<>();
 
+    /** The certificates whose entries are in the sums, by site id. */
+    private final Map<String, Certificate> certificates = new HashMap<>();
+
     /** For each ordered pair, how much more of a lead the order rules prove than the guards alone. */
     private final Map<Pair, Long> extraLeads = new HashMap<>();
 
@@ -52,7 +56,7 @@ public final class Verifier {
     private final BitSet addedSites = new BitSet();
 
     /** By that index: what a dormant key adds to an upper bound in place of the site's border, apart from its offset. */
-    private final long[] dormantAdjustments;
+    private long[] dormantAdjustments;
 
     /** The best position that a key can have if no site tracks it. */
     private Position untracked = new Position(0, null);
@@ -64,6 +68,31 @@ public final class Verifier {
     public Verifier(DormantKeys dormantKeys) {
         this.dormantKeys = dormantKeys;
         dormantAdjustments = new long[dormantKeys.getSiteCount()];
+    }
+
+    /**
+     * Makes {@code next}, by site id, the certificates to verify. The sums are exact integers, so subtracting a replaced
+     * certificate gives the same state as starting anew, at a cost that follows the sites that have changed.
+     */
+    @SuppressWarnings("ReferenceEquality") // A certificate that is equal but not the same is only replaced needlessly.
+    public void replaceAll(Map<String, Certificate> next) {
+        List<String> replacedIds = certificates.keySet().stream()
+                .filter(siteId -> certificates.get(siteId) != next.get(siteId))
+                .toList();
+        if (limitReached || 2 * replacedIds.size() > certificates.size()) {
+            certificates.clear();
+            totals.clear();
+            extraLeads.clear();
+        } else {
+            replacedIds.forEach(siteId -> addEntries(Objects.requireNonNull(certificates.remove(siteId)), -1));
+        }
+        addedSites.clear();
+        dormantAdjustments = new long[dormantKeys.getSiteCount()];
+        untracked = new Position(0, null);
+        dormantExcessSum = 0;
+        totalSum = 0;
+        limitReached = false;
+        next.forEach(this::add);
     }
 
     /** Adds the certificate of one more site. */
@@ -86,8 +115,8 @@ public final class Verifier {
             dormantAdjustments[siteIndex] = backlog.dormantExcess() - border;
             dormantExcessSum += backlog.dormantExcess();
         }
-        for (Entry entry : certificate.entries()) {
-            addEntry(certificate, entry, border);
+        if (certificates.putIfAbsent(siteId, certificate) == null) {
+            addEntries(certificate, 1);
         }
     }
 
@@ -119,7 +148,15 @@ public final class Verifier {
         return new VerificationResult(k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, totals.size());
     }
 
-    private void addEntry(Certificate certificate, Entry entry, long border) {
+    /** {@code sign} is -1 to subtract entries that were added before. */
+    private void addEntries(Certificate certificate, int sign) {
+        long border = certificate.getBorder();
+        for (Entry entry : certificate.entries()) {
+            addEntry(certificate, entry, border, sign);
+        }
+    }
+
+    private void addEntry(Certificate certificate, Entry entry, long border, int sign) {
         Total total = totals.get(entry.key()); // Unlike computeIfAbsent, this is small enough to be inlined.
         if (total == null) {
             total = new Total();
@@ -127,9 +164,13 @@ public final class Verifier {
         }
         long estimate = certificate.getEstimate(entry);
         long upper = certificate.getUpperBound(entry);
-        total.estimate += estimate;
-        total.lower += certificate.getLowerBound(entry);
-        total.upperLessBorders += upper - border;
+        total.estimate += sign * estimate;
+        total.lower += sign * certificate.getLowerBound(entry);
+        total.upperLessBorders += sign * (upper - border);
+        total.entryCount += sign;
+        if (total.entryCount == 0) {
+            totals.remove(entry.key());
+        }
 
         int predecessorIndex = certificate.findIndex(entry.predecessor());
         if (predecessorIndex >= 0) {
@@ -138,7 +179,10 @@ public final class Verifier {
                     certificate.getEstimate(predecessor) - estimate - certificate.getSlack(predecessor, entry);
             long leadByGuards = certificate.getLowerBound(predecessor) - upper;
             if (leadByRule > leadByGuards) {
-                extraLeads.merge(new Pair(predecessor.key(), entry.key()), leadByRule - leadByGuards, Math::addExact);
+                extraLeads.merge(
+                        new Pair(predecessor.key(), entry.key()),
+                        sign * (leadByRule - leadByGuards),
+                        (sum, change) -> sum + change == 0 ? null : sum + change);
             }
         }
     }
@@ -310,6 +354,7 @@ public final class Verifier {
 
     /** One key's sums over its entries. */
     private static final class Total {
+        int entryCount;
         long estimate;
         long lower;
 

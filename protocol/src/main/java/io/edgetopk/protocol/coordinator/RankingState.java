@@ -13,11 +13,14 @@ import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one ranking: each site's latest certificate, and the answers that they prove. */
 final class RankingState {
@@ -54,6 +57,9 @@ final class RankingState {
     long pauseMs;
 
     DormantKeys dormantKeys = new DormantKeys();
+
+    /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
+    private @Nullable Verifier verifier;
 
     private final KeyPool keyPool = new KeyPool();
     private RankingScope allScope = RankingScope.EMPTY;
@@ -223,16 +229,20 @@ final class RankingState {
                 .toList();
         List<RankedSite> reachable =
                 counted.stream().filter(RankedSite::isReachable).toList();
-        Verifier verifier = new Verifier(dormantKeys);
-        reachable.forEach(site -> verifier.add(site.getId(), site.certificate));
+        if (verifier == null) {
+            verifier = new Verifier(dormantKeys);
+        }
+        verifier.replaceAll(getCertificates(reachable));
         reachableScope = RankingScope.verify(reachable, merged, verifier, settings, sites.size());
         allScope = reachableScope;
         if (reachable.size() < counted.size()) {
-            counted.stream()
-                    .filter(site -> !site.isReachable())
-                    .forEach(site -> verifier.add(site.getId(), site.certificate));
+            verifier.replaceAll(getCertificates(counted));
             allScope = RankingScope.verify(counted, merged, verifier, settings, sites.size());
         }
         keyPool.retainTrackedKeys(allScope);
+    }
+
+    private static Map<String, Certificate> getCertificates(List<RankedSite> selected) {
+        return selected.stream().collect(Collectors.toMap(RankedSite::getId, site -> site.certificate));
     }
 }

@@ -31,6 +31,9 @@ public final class Planner {
     /** How often the planner looks for savings. An allocation takes about as long as a verification. */
     private static final long REVIEW_INTERVAL_MS = 5000;
 
+    /** Reports within this time of a forecast are late ones of its tick. They need no new one unless they end the proof. */
+    private static final long LATE_REPORT_INTERVAL_MS = 500;
+
     /** Savings are counted over at most this many ticks, and must exceed the plan's cost. */
     private static final double MAX_PAYBACK_TICKS = 100;
 
@@ -52,10 +55,16 @@ public final class Planner {
     /** True while the capacity limits the watch list. More rounds would not help, so it changes only at reviews. */
     private boolean watchListFull;
 
+    private long updatedAtMs = Long.MIN_VALUE;
     private long reviewedAtMs = Long.MIN_VALUE;
 
     public Decision update(PlannerInput input) {
         Limits limits = borderPolicy.chooseLimits(input, targets.limits());
+        boolean isSameTick = input.nowMs() - LATE_REPORT_INTERVAL_MS < updatedAtMs;
+        if (isSameTick && input.isProved() && !resolving && limits.equals(targets.limits())) {
+            return new Decision(targets, false, Set.of());
+        }
+        updatedAtMs = input.nowMs();
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasResolving = resolving;

@@ -10,8 +10,10 @@ import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -38,10 +40,18 @@ class VerifierPropertiesTest {
         double activeShare = random.nextBoolean() ? 1 : 0.3;
         DormantKeys dormantKeys = new DormantKeys();
         List<CertifiedSite> sites = createSites(siteCount, keyCount, kind, dormantKeys);
+        Verifier reused = new Verifier(dormantKeys);
         for (int step = 0; step < STEP_COUNT; step++) {
             for (CertifiedSite site : sites) {
                 if (random.nextInt(4) > 0) {
                     runRandomStep(site, random, maxIncrement, activeShare);
+                    checkReusedVerifier(
+                            reused,
+                            sites.stream()
+                                    .filter(unused -> random.nextInt(8) > 0)
+                                    .toList(),
+                            dormantKeys,
+                            k);
                 }
             }
             verifyAndCheck(sites.stream().filter(site -> random.nextBoolean()).toList(), dormantKeys, k);
@@ -130,6 +140,18 @@ class VerifierPropertiesTest {
         sites.forEach(site -> site.report(List.of(round), UNLIMITED_BYTES));
         assertThat(unproved).hasSizeBetween(k, k + 250);
         assertThat(verifyAndCheck(sites, dormantKeys, k).isProved()).isTrue();
+    }
+
+    /** Replicas have different histories, so a verifier's result must not depend on its earlier certificates. */
+    private static void checkReusedVerifier(
+            Verifier reused, List<CertifiedSite> sites, DormantKeys dormantKeys, int k) {
+        reused.replaceAll(sites.stream().collect(Collectors.toMap(site -> site.id, CertifiedSite::getCertificate)));
+        VerificationResult actual = reused.verify(k, false);
+        VerificationResult expected = verifyAndCheck(sites, dormantKeys, k);
+        assertThat(new HashSet<>(actual.candidates())).isEqualTo(new HashSet<>(expected.candidates()));
+        assertThat(actual.unprovedKeys()).isEqualTo(expected.unprovedKeys());
+        assertThat(actual.getProvedPrefix()).isEqualTo(expected.getProvedPrefix());
+        assertThat(actual.trackedKeyCount()).isEqualTo(expected.trackedKeyCount());
     }
 
     private static void runRandomStep(CertifiedSite site, Random random, long maxIncrement, double activeShare) {
