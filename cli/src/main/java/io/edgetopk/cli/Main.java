@@ -109,6 +109,7 @@ public final class Main {
                 .setExecutionExceptionHandler(errorReporter)
                 .setExecutionStrategy(parseResult -> {
                     defaults.checkConfigNames(parseResult.asCommandLineList());
+                    OptionDefaults.enableGivenSwitches(parseResult);
                     Logging.setThreshold(main.logLevel);
                     return new RunLast().execute(parseResult);
                 });
@@ -124,12 +125,16 @@ public final class Main {
                 .orElse(COMMANDS);
     }
 
+    /** Takes an RFC 3339 time, or a duration with a unit for that long ago. */
     private static Instant parseTime(String text) {
+        if (text.matches("[0-9]+[smhd]")) {
+            return Instant.now().minus(new DurationConverter().convert(text));
+        }
         try {
             return OffsetDateTime.parse(text).toInstant();
         } catch (DateTimeParseException e) {
-            throw new CommandLine.TypeConversionException(
-                    "'" + text + "' must be an RFC 3339 time with an offset, such as 2027-01-08T10:00:00Z");
+            throw new CommandLine.TypeConversionException("'" + text
+                    + "' must be an RFC 3339 time with an offset, such as 2027-01-08T10:00:00Z, or an age such as 10m");
         }
     }
 

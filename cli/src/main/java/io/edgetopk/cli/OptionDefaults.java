@@ -16,6 +16,7 @@ import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 
 /**
  * Supplies the options that are absent from the command line. For {@code --data-dir}, the environment variable
@@ -49,6 +50,17 @@ final class OptionDefaults implements IDefaultValueProvider {
                     .getProperty(option.longestName().replaceFirst("^-+", ""));
         }
         return value == null ? null : value.strip();
+    }
+
+    /** picocli sets a switch to the negation of its default, so a default of true would turn the switch off. */
+    static void enableGivenSwitches(ParseResult parseResult) {
+        for (CommandLine command : parseResult.asCommandLineList()) {
+            for (OptionSpec option : command.getParseResult().matchedOptions()) {
+                if (option.typeInfo().isBoolean() && parseResult.originalArgs().contains(option.longestName())) {
+                    option.setValue(true);
+                }
+            }
+        }
     }
 
     /** Refuses a config file with a name that is no option of {@code commands}, so that a typo is not ignored. */

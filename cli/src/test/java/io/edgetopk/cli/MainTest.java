@@ -69,6 +69,20 @@ class MainTest {
     }
 
     @Test
+    void switchStaysOnWhenTheEnvironmentOrTheConfigFileAlsoSetsIt() throws IOException {
+        String config = writeConfig("node-id=s1\nverbose=true");
+
+        assertThat(execute(Map.of(), "sample", "--config", config, "--verbose")).isZero();
+        assertThat(sample.verbose).isTrue();
+        assertThat(execute(Map.of(), "sample", "--config", config, "--verbose=false"))
+                .isZero();
+        assertThat(sample.verbose).isFalse();
+        assertThat(execute(Map.of("EDGETOPK_VERBOSE", "true"), "sample", "--node-id=s1", "--verbose"))
+                .isZero();
+        assertThat(sample.verbose).isTrue();
+    }
+
+    @Test
     void readsConfigFileWithByteOrderMarkCrlfAndSpaces() throws IOException {
         String config = writeConfig("\uFEFFnode-id = s1 \r\n\r\n# comment\r\nverbose=TRUE\r\npeers=a:1,b:2");
 
