@@ -99,6 +99,7 @@ function renderTotal(total) {
   }
   renderShares("key-groups", groups, total);
   renderShares("key-sites", sites, total);
+  if (total.count_max === 0n) return "No event in this ranking has exactly this key.";
   const lostSiteNote = total.count_min === total.count_max ? "" : " A site that did not reply gives a range.";
   return `${formatBounds(total)} at ${formatTime(Date.now())}.${lostSiteNote}`;
 }

@@ -2,26 +2,30 @@
 
 /** @import {Banner} from "./banner.js" */
 /** @import {TableContent} from "./ranking.js" */
+/** @import {RankingTrend} from "./trend.js" */
 /** @import {RankingSummary, Replica} from "./types.js" */
 
 import { describeAnswer, describeDisconnection, describeStoredAnswer, renderBanner } from "./banner.js";
 import { renderChanges } from "./changes.js";
-import { Connection, getFailureCause } from "./connection.js";
+import { Connection } from "./connection.js";
 import { getElement, setText, updateCell, updateChildren } from "./dom.js";
 import { RankingFeed } from "./feed.js";
 import { formatCompact, formatCount, formatRate, formatSiteList, formatTime } from "./format.js";
 import { KeyPanel } from "./key-panel.js";
 import { RankingTable } from "./ranking.js";
 import { describeSites, renderSites } from "./sites.js";
+import { StoredAnswer } from "./stored.js";
 import { isTokenRequested, requestToken } from "./token.js";
 import { addToolbarListeners, renderToolbar } from "./toolbar.js";
-import { RankingTrend } from "./trend.js";
 import { getView } from "./view.js";
 import { WanHistory, estimateForwardingRate, renderWanChart } from "./wan.js";
 
+const TIME_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const POLL_INTERVAL_MS = 1000;
+const BASELINE_REFRESH_MS = 10_000;
 
 const siteSearch = /** @type {HTMLInputElement} */ (getElement("site-search"));
+const movementSelect = /** @type {HTMLSelectElement} */ (getElement("movement-select"));
 const connection = new Connection(requestToken);
 const keyPanel = new KeyPanel(connection);
 const tables = {
@@ -36,7 +40,9 @@ let rankings = [];
 let replicas = [];
 let feed = new RankingFeed(connection, getRankingName(), requestRender);
 /** The answer at the view's time. */
-let stored = { url: "", trend: new RankingTrend(), failure: "" };
+const stored = new StoredAnswer(connection, requestRender);
+/** The answer that movement is measured from. */
+const baseline = new StoredAnswer(connection, requestRender);
 let isRenderRequested = false;
 
 function getRankingName() {
@@ -64,15 +70,9 @@ function updateSources() {
   }
   if (feed.complete.answer === null) return;
   keyPanel.show(feed.path, key, at);
-  const url = `${feed.path}/history?${new URLSearchParams({ at })}`;
-  if (at !== "" && stored.url !== url) {
-    const next = (stored = { url, trend: new RankingTrend(), failure: "" });
-    connection
-      .fetchJson(url)
-      .then((answer) => next.trend.addAnswer(answer))
-      .catch((error) => (next.failure = getFailureCause(error) || "No response"))
-      .finally(requestRender);
-  }
+  stored.select(feed.path, at);
+  const baselineMs = (Date.parse(at) || Date.now()) - 60_000 * Number(movementSelect.value);
+  baseline.select(feed.path, new Date(baselineMs - (baselineMs % BASELINE_REFRESH_MS)).toISOString());
 }
 
 function render() {
@@ -94,7 +94,7 @@ function render() {
   const sites = trend.answer === null ? [] : describeSites(trend.answer, isLive ? Date.now() : 0);
   setText(
     getElement("version"),
-    trend.answer ? `version ${trend.answer.version} as of ${formatTime(trend.answer.as_of)}` : "",
+    trend.answer ? `version ${trend.answer.version} as of ${formatTime(trend.answer.as_of)} (${TIME_ZONE})` : "",
   );
   renderSites(sites, siteSearch.value);
   renderTotals(
@@ -129,7 +129,7 @@ function createBanner(isLive) {
 function renderTables(trend, isCurrent, search) {
   const window = rankings.find(({ name }) => name === feed.name)?.definition.window ?? "all";
   // In a sliding window, counts also fall, so their differences are no rates.
-  const common = { hasRates: isCurrent && ["all", "hour", "day"].includes(window) };
+  const common = { baseline: baseline.trend, hasRates: isCurrent && ["all", "hour", "day"].includes(window) };
   const fileName = feed.name === "default" ? "topk" : feed.name;
   const isBlocked = trend.answer?.status === "blocked";
   const provedCount = isCurrent && isBlocked ? (feed.prefix.answer?.ranking.length ?? 0) : 0;
@@ -208,6 +208,7 @@ async function pollForever(task) {
 }
 
 addToolbarListeners();
+movementSelect.addEventListener("change", requestRender);
 siteSearch.addEventListener("input", requestRender);
 document.addEventListener("visibilitychange", requestRender);
 addEventListener("hashchange", requestRender);

@@ -16,6 +16,7 @@ const PAGE_ROW_COUNT = 200;
  * @property {string} [note]
  * @property {string} fileName of the export, without the version
  * @property {RankingTrend} trend
+ * @property {RankingTrend} baseline gives the movement. If it has no answer, the page's own first one does
  * @property {boolean} hasRates
  */
 
@@ -58,12 +59,15 @@ export class RankingTable {
     updateRows(
       getChild(this.#card, "tbody"),
       entries.slice(0, this.#rowLimit),
-      (entry) => createCells(entry, content.trend),
+      (entry) => createCells(entry, content),
       (entry) => Number(entry.count_min) / Number(largestCount),
     );
 
     const hiddenRowCount = entries.length - this.#rowLimit;
-    const emptyText = query === "" ? "No events in this ranking." : "No ranked key matches. Look up counts any key.";
+    const emptyText =
+      query === ""
+        ? "No events in this ranking. It counts from its creation on."
+        : "No ranked key matches. Look up counts any key.";
     const texts = {
       h2: content.title + (query === "" ? "" : `, ${formatCount(entries.length)} matching`),
       ".note": content.note ?? "",
@@ -97,15 +101,15 @@ export function createKeyCell(key) {
 
 /**
  * @param {Entry} entry
- * @param {RankingTrend} trend
+ * @param {TableContent} content
  * @returns {Cell[]}
  */
-function createCells(entry, trend) {
+function createCells(entry, { trend, baseline }) {
   const margin = Number(entry.count_max - entry.count_min);
   const bounds = margin === 0 ? "exact" : `${formatCount(entry.count_min)} to ${formatCount(entry.count_max)}`;
   return [
     { text: String(entry.rank), className: "rank" },
-    createMovementCell(trend.findRankGain(entry)),
+    createMovementCell((baseline.answer ? baseline : trend).findRankGain(entry)),
     createKeyCell(entry.key),
     { text: formatCount(entry.count_min), className: "count", title: bounds },
     { text: margin === 0 ? "" : `+0..${formatCompact(margin)}`, className: "margin", title: bounds },

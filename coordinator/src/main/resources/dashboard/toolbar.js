@@ -22,7 +22,12 @@ export function addToolbarListeners() {
   keySearch.addEventListener("input", () => replaceView({ search: keySearch.value }));
   getElement("key-form").addEventListener("submit", (event) => {
     event.preventDefault();
-    openView({ key: keySearch.value.trim() });
+    const matches = document.querySelectorAll("#ranking td.key a");
+    if (matches.length === 1 && !event.submitter?.matches(":hover")) {
+      /** @type {HTMLElement} */ (matches[0]).click(); // Enter opens the only match, and a click the exact text.
+    } else {
+      openView({ key: keySearch.value.trim() });
+    }
   });
   document.addEventListener("keydown", (event) => {
     if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {

@@ -117,8 +117,11 @@ final class ClusterCommand implements Callable<Integer> {
                 "Cluster ready (coordinators: %d, sites: %d). Ctrl-C stops it.%n",
                 manifest.coordinators().size(), manifest.sites().size());
         out.printf("  Send keys   printf '/a\\n/b\\n/a\\n' | curl --data-binary @- %s/v1/events%n", siteUrl);
+        out.printf(
+                "  Add window  edgetopk rankings create hot --window 5m --url %s   (counts from now on)%n",
+                coordinatorUrl);
         out.printf("  Send a log  edgetopk ship --url %s --format combined access.log%n", siteUrl);
-        out.printf("  Ranking     edgetopk top --url %s%n", coordinatorUrl);
+        out.printf("  Ranking     edgetopk top --url %s [--ranking hot]%n", coordinatorUrl);
         out.printf("  Dashboard   %s/%n", coordinatorUrl);
         out.printf("  Nodes       %s%n", directory.resolve(ClusterManifest.FILE_NAME));
         out.flush();

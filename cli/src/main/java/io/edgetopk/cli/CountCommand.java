@@ -2,11 +2,17 @@ package io.edgetopk.cli;
 
 import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.TopKReader;
+import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.KeyTotal;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +21,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "count", description = "Show any key's count, in all or by site.")
+@Command(name = "count", description = "Show any key's count, in all, by site or over time.")
 final class CountCommand implements Callable<Integer> {
     @Parameters(paramLabel = "KEY", description = "The key, which need not be ranked.")
     private String key;
@@ -32,14 +38,49 @@ final class CountCommand implements Callable<Integer> {
     @Option(names = "--group-by", paramLabel = "LABEL", description = "Also show the sums by this label of the sites.")
     private @Nullable String groupLabel;
 
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "Instead, show when its rank changed since this time, such as 2027-01-08T10:00:00Z or 6h.")
+    private @Nullable Instant historyStart;
+
     @Mixin
     private ListingOptions listing;
 
     @Override
     public Integer call() throws IOException {
-        KeyTotal total = new TopKReader(
-                        coordinators.getUrls(), coordinators.createBuilder().build(), rankingName)
-                .countKey(key, groupLabel);
+        var reader = new TopKReader(
+                coordinators.getUrls(), coordinators.createBuilder().build(), rankingName);
+        if (historyStart == null) {
+            printTotal(reader.countKey(key, groupLabel));
+        } else {
+            printHistory(reader.getKeyHistory(key, historyStart, Instant.now()));
+        }
+        return 0;
+    }
+
+    private void printHistory(KeyHistory history) {
+        listing.printListing(history, output -> {
+            var table = new TextTable("TIME", "RANK", "COUNT_MIN");
+            KeyHistory.Point previous = null;
+            for (KeyHistory.Point point : history.points()) {
+                if (previous == null || !Objects.equals(previous.rank(), point.rank())) {
+                    table.addRow(point.time().truncatedTo(ChronoUnit.SECONDS), point.rank(), point.countMin());
+                }
+                previous = point;
+            }
+            table.printTo(output);
+        });
+    }
+
+    private void printTotal(KeyTotal total) throws IOException {
+        Set<String> labels = total.sites().stream()
+                .flatMap(site -> site.labels().keySet().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (groupLabel != null && !labels.contains(groupLabel)) {
+            throw new IOException(
+                    "--group-by=" + groupLabel + " is no label of a site that replied; the labels are " + labels);
+        }
         listing.printListing(total, output -> {
             output.println(formatCount(total.countMin(), total.countMax()));
             if (total.groups() != null) {
@@ -66,7 +107,6 @@ final class CountCommand implements Callable<Integer> {
                 table.printTo(output);
             }
         });
-        return 0;
     }
 
     private static String formatCount(long countMin, long countMax) {

@@ -66,7 +66,8 @@ final class TopCommand implements Callable<Integer> {
     @Option(
             names = "--at",
             paramLabel = "TIME",
-            description = "Show the last stored answer at or before this time, such as 2027-01-08T10:00:00Z.")
+            description =
+                    "Show the last stored answer at or before this time, such as 2027-01-08T10:00:00Z, or 10m for that long ago.")
     private @Nullable Instant time;
 
     @Override
@@ -86,6 +87,9 @@ final class TopCommand implements Callable<Integer> {
         TopK answer = readAnswer(reader);
         if (output == Output.CSV) {
             out.println(RankingText.CSV_HEADER);
+        }
+        if (time != null && output == Output.TABLE) {
+            out.println("HISTORY  This is a stored answer, with the status that it had then.");
         }
         if (!watch) {
             printSections(

@@ -6,6 +6,7 @@ import static io.edgetopk.cli.terminal.TerminalText.formatCount;
 import io.edgetopk.client.api.TopK;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,7 +47,10 @@ public final class RankingText {
         lines.add(answer.status() + "  " + formatTotals(answer) + "  " + formatVersion(answer));
         lines.addAll(formatWarnings(answer));
         if (entries.isEmpty()) {
-            lines.add("No events yet.");
+            lines.add(
+                    answer.sites().stream().anyMatch(site -> site.first() > 1 || site.windowStart() != null)
+                            ? "No events in this ranking. It counts those saved after its creation, and dated within its window."
+                            : "No events yet.");
             return lines;
         }
         var counts = new CountColumn(entries);
@@ -118,7 +122,13 @@ public final class RankingText {
     }
 
     static String formatVersion(TopK answer) {
-        return "version " + answer.version() + " as of " + answer.asOf().truncatedTo(ChronoUnit.SECONDS);
+        return "version " + answer.version() + " as of " + answer.asOf().truncatedTo(ChronoUnit.SECONDS)
+                + answer.sites().stream()
+                        .map(TopK.Site::windowStart)
+                        .filter(Objects::nonNull)
+                        .max(Comparator.naturalOrder())
+                        .map(start -> ", ranked since " + start)
+                        .orElse("");
     }
 
     private static String formatSites(List<String> ids) {

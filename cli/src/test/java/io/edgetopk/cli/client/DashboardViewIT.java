@@ -90,6 +90,13 @@ class DashboardViewIT {
     }
 
     @Test
+    void showsMovementFromTheHistoryAsSoonAsItOpens() {
+        coordinator.setResponse(DEFAULT + "/history", createAnswer(2, "/a", "/b"));
+        openPage(createAnswer(7, "/c", "/a"));
+        waitForTexts("#ranking td.move", "new", "▼ 1");
+    }
+
+    @Test
     void listsEveryEntryAndExitOfACrowd() {
         openPage(
                 createAnswer(7, IntStream.range(0, 12).mapToObj(i -> "/old" + i).toArray(String[]::new)));
@@ -215,7 +222,7 @@ class DashboardViewIT {
                                 new KeyTotal.SiteCount("s3", 30, 30, 30, Map.of("region", "eu"))),
                         null));
         coordinator.setResponse(
-                DEFAULT + "/history",
+                DEFAULT + "/history?key",
                 new KeyHistory(
                         key,
                         List.of(

@@ -32,7 +32,7 @@ final class ScriptedCoordinator implements AutoCloseable {
         return URI.create("http://localhost:" + server.getAddress().getPort() + "/");
     }
 
-    /** Sets the body for {@code path}, with any query, and the event of its stream. */
+    /** Sets the body for {@code path}, and the event of its stream. It may end in a first parameter, as {@code ?key}. */
     void setResponse(String path, Object body) {
         responses.put(path, body);
     }
@@ -50,7 +50,9 @@ final class ScriptedCoordinator implements AutoCloseable {
     private void sendJson(HttpExchange exchange) throws IOException {
         requests.add(exchange.getRequestURI().toString());
         String path = exchange.getRequestURI().getPath();
-        Object body = responses.get(path.replaceFirst("/stream$", ""));
+        Object body = responses.getOrDefault(
+                exchange.getRequestURI().toString().replaceFirst("=.*", ""),
+                responses.get(path.replaceFirst("/stream$", "")));
         if (body == null) {
             byte[] error = Json.MAPPER.writeValueAsBytes(Map.of("code", "not_found", "message", "no path=" + path));
             sendResponse(exchange, 404, "application/json", error);

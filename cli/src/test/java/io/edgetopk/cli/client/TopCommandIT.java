@@ -3,18 +3,21 @@ package io.edgetopk.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.cli.process.ProgramRun;
+import io.edgetopk.client.api.KeyHistory;
+import io.edgetopk.client.api.KeyTotal;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code top} on scripted responses, in which site s2 blocks the ranking {@code hot}. */
+/** {@code top} and {@code count} on scripted responses, in which site s2 blocks the ranking {@code hot}. */
 class TopCommandIT {
     private static final String PATH = "/v1/rankings/hot";
 
@@ -63,6 +66,30 @@ class TopCommandIT {
         assertThat(ProgramRun.runEdgetopk(directory, createArguments("--at=2027-01-08T11:00:00+01:00")))
                 .contains("/stored");
         assertThat(coordinator.getRequests()).last().asString().contains("at=2027-01-08T10");
+    }
+
+    @Test
+    void countShowsWhenAKeyChangedRankAndNamesTheLabelsAfterATypo() throws Exception {
+        coordinator.setResponse(
+                PATH + "/history",
+                new KeyHistory(
+                        "/a",
+                        List.of(
+                                new KeyHistory.Point(Instant.EPOCH, null, null, null),
+                                new KeyHistory.Point(Instant.ofEpochSecond(60), 7, 40L, 40L),
+                                new KeyHistory.Point(Instant.ofEpochSecond(120), 7, 90L, 90L))));
+        coordinator.setResponse(
+                PATH + "/count",
+                new KeyTotal(
+                        "/a", 1, 1, List.of(new KeyTotal.SiteCount("s1", 1, 1, 1, Map.of("region", "eu"))), List.of()));
+        String url = "--url=" + coordinator.getUrl();
+        assertThat(ProgramRun.runEdgetopk(directory, "count", "/a", "--ranking=hot", url, "--since=6h"))
+                .containsPattern("1970-01-01T00:01:00Z +7 +40")
+                .hasLineCount(3);
+        try (var count =
+                ProgramRun.startEdgetopk(directory, "count", "/a", "--ranking=hot", url, "--group-by=regoin")) {
+            assertThat(count.waitForError()).contains("the labels are [region]");
+        }
     }
 
     private Object[] createArguments(String... arguments) {
