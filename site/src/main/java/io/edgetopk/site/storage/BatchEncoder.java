@@ -54,6 +54,12 @@ final class BatchEncoder {
                     batch.getColumn(ranking.getDefinition().projection()).keys();
             rankingsByKeys.computeIfAbsent(column, unused -> new ArrayList<>()).add(ranking);
         }
+        if (records.length == batch.getEventCount()
+                && records.length <= ids.length
+                && rankings.stream().allMatch(ranking -> countsEachRecordOnce(batch, ranking))) {
+            rankingsByKeys.forEach(this::writeWholeColumn);
+            return;
+        }
         for (int start = 0; start < records.length; start += ids.length) {
             int[] chunk = Arrays.copyOfRange(records, start, Math.min(records.length, start + ids.length));
             rankingsByKeys.forEach((column, users) -> {
@@ -61,6 +67,28 @@ final class BatchEncoder {
                 users.forEach(ranking -> writeEvents(batch, chunk, ranking));
             });
         }
+    }
+
+    private static boolean countsEachRecordOnce(EventBatch batch, RankingCounts ranking) {
+        EventBatch.Column column = batch.getColumn(ranking.getDefinition().projection());
+        return column.weights() == null
+                && !column.keys().hasAbsentKey()
+                && ranking.getDefinition().window().isAllTime();
+    }
+
+    /** The common case, which needs no pass over the records but the lookup. */
+    private void writeWholeColumn(KeyColumn column, List<RankingCounts> users) {
+        writeIds(column);
+        events.selectAll(column.getSize());
+        var eventCounts = new EventCounts(column.getSize(), 0, 0);
+        users.forEach(ranking ->
+                LogRecords.writeRankingEvents(output, ranking.getNumber(), eventCounts, events, column.getSize()));
+    }
+
+    private void writeIds(KeyColumn column) {
+        KeyDictionary dictionary = state.getCounts().getDictionary();
+        dictionary.resolveIds(column, ids);
+        LogRecords.writeKeyIds(output, ids, column.getSize(), dictionary.getKeyCount());
     }
 
     /** Leaves out the keys that no ranking counts, so that they take no memory. */
@@ -78,9 +106,7 @@ final class BatchEncoder {
                 keys.addKey(source.getOffset(records[index]), source.getLength(records[index]));
             }
         }
-        KeyDictionary dictionary = state.getCounts().getDictionary();
-        dictionary.resolveIds(keys, ids);
-        LogRecords.writeKeyIds(output, ids, keys.getSize(), dictionary.getKeyCount());
+        writeIds(keys);
         keys.reset(new byte[0]);
     }
 

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * The batches that the next sync saves: their log records, and the results that hold if it succeeds.
@@ -153,9 +152,14 @@ final class CommitGroup implements SenderStates {
                 return STALE_PROJECTIONS;
             }
         }
-        return batch.hasSourceRanges()
-                ? writeNewOffsets(batch)
-                : writeRecords(batch, IntStream.range(0, batch.getEventCount()).toArray());
+        if (batch.hasSourceRanges()) {
+            return writeNewOffsets(batch);
+        }
+        int[] allRecords = new int[batch.getEventCount()];
+        for (int index = 0; index < allRecords.length; index++) {
+            allRecords[index] = index;
+        }
+        return writeRecords(batch, allRecords);
     }
 
     private AppendResult writeNewOffsets(EventBatch batch) throws IOException {

@@ -25,6 +25,13 @@ final class RankingEvents {
         hasWeights = false;
     }
 
+    /** Makes each of {@code idCount} ids an event of weight 1 in pane 0. */
+    void selectAll(int idCount) {
+        eventCount = idCount;
+        hasWeights = false;
+        Arrays.fill(panes, 0, idCount, 0);
+    }
+
     void addEvent(int idIndex, long weight, long pane) {
         idIndexes[eventCount] = idIndex;
         weights[eventCount] = weight;

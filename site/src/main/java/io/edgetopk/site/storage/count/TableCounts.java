@@ -26,8 +26,8 @@ final class TableCounts {
     /** Beyond this, nobody seems to read the cuts, and the sum will be computed again instead. */
     private static final int MAX_PENDING_CHANGES = 4096;
 
-    /** The newest pane is merged after this many deltas, which are about a million events. */
-    private static final int DELTAS_PER_MERGE = 32;
+    /** The newest pane is merged after this many deltas, which are about four million events and 8 MB. */
+    private static final int DELTAS_PER_MERGE = 128;
 
     /** A delta that enters the sum, or with a {@code sign} of -1 leaves it. */
     record Change(Delta delta, int sign) {}

@@ -2,6 +2,7 @@ package io.edgetopk.site.storage.table;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 
 /**
  * The count of each key id, as the sum of some deltas. Not thread-safe.
@@ -16,9 +17,6 @@ public final class CountArray {
     private static final int SEGMENT_SIZE = PageMemory.PAGE_BYTES / Long.BYTES;
     private static final int NARROW_COUNTS_PER_PAGE = PageMemory.PAGE_BYTES / Character.BYTES;
     private static final long NO_PAGE = -1;
-
-    /** Counts are prefetched in groups of this size, so that their cache misses overlap. */
-    private static final int GROUP_SIZE = 256;
 
     private static final int MIN_LARGE_ID_COUNT = 1024;
 
@@ -39,22 +37,15 @@ public final class CountArray {
 
     /** Adds the amounts of {@code delta}, multiplied by {@code sign}. */
     public void addDelta(Delta delta, int sign) {
-        int[] ids = new int[Math.min(GROUP_SIZE, delta.getEntryCount())];
-        long[] amounts = new long[ids.length];
-        long[] addresses = new long[ids.length];
         for (Delta.Cursor cursor = delta.openCursor(); cursor.getId() != Delta.Cursor.END; ) {
-            int count = 0;
-            for (; count < ids.length && cursor.getId() != Delta.Cursor.END; cursor.advance()) {
-                ids[count] = cursor.getId();
-                amounts[count++] = sign * cursor.getAmount();
+            int startId = cursor.getId() / SEGMENT_SIZE * SEGMENT_SIZE;
+            growToInclude(startId);
+            if (!isWide(startId)) {
+                addSmallAmounts(cursor, startId, sign);
             }
-            growToInclude(ids[count - 1]);
-            for (int i = 0; i < count; i++) {
-                addresses[i] = isWide(ids[i]) ? getWideAddress(ids[i]) : getNarrowAddress(ids[i]);
-            }
-            memory.prefetch(addresses, count);
-            for (int i = 0; i < count; i++) {
-                addAmount(ids[i], amounts[i]);
+            if (cursor.getId() - startId < SEGMENT_SIZE) {
+                addAmount(cursor.getId(), sign * cursor.getAmount());
+                cursor.advance();
             }
         }
     }
@@ -99,6 +90,26 @@ public final class CountArray {
         narrowPages.clear();
         widePages.clear();
         clearLargeIds();
+    }
+
+    /**
+     * Adds entries to a narrow segment until one needs {@link #addAmount}. No load depends on another, and the loop is
+     * short, so its cache misses overlap.
+     */
+    private void addSmallAmounts(Delta.Cursor cursor, int startId, int sign) {
+        long address = getNarrowAddress(startId);
+        ByteBuffer slab = memory.getSlab(address);
+        int startOffset = PageMemory.getOffset(address);
+        long limit = Math.min(floor, Character.MAX_VALUE);
+        for (; cursor.getId() - startId < SEGMENT_SIZE; cursor.advance()) {
+            int offset = startOffset + (cursor.getId() - startId) * Character.BYTES;
+            long previous = slab.getChar(offset);
+            long sum = previous + sign * cursor.getAmount();
+            if (Math.max(previous, sum) >= limit) {
+                return;
+            }
+            slab.putChar(offset, (char) sum);
+        }
     }
 
     private void addAmount(int id, long amount) {

@@ -84,6 +84,31 @@ public final class Delta {
             }
         }
 
+        /** Adds the entries before {@code startId + sums.length} to {@code sums}, and marks them in {@code usedBits}. */
+        void addBlock(int startId, long[] sums, long[] usedBits) {
+            while (id - startId < sums.length) {
+                // Entries of two bytes, which most are, are read without touching a field.
+                int index = id - startId;
+                long added = amount;
+                int position = offset;
+                while (true) {
+                    sums[index] += added;
+                    usedBits[index >>> 6] |= 1L << index;
+                    if (position == bytes.length
+                            || (bytes[position] | bytes[position + 1]) < 0
+                            || index + bytes[position] >= sums.length) {
+                        break;
+                    }
+                    index += bytes[position];
+                    added = bytes[position + 1];
+                    position += 2;
+                }
+                id = startId + index;
+                offset = position;
+                advance();
+            }
+        }
+
         private long readVarint() {
             byte next = bytes[offset++];
             long value = next & 0x7F;

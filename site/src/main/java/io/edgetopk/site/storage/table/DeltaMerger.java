@@ -41,11 +41,7 @@ public final class DeltaMerger {
     public int visitBlock(List<Delta.Cursor> cursors, int startId, EntryHandler handler) {
         int nextId = Delta.Cursor.END;
         for (Delta.Cursor cursor : cursors) {
-            for (; cursor.getId() - startId < BLOCK_SIZE; cursor.advance()) {
-                int index = cursor.getId() - startId;
-                sums[index] += cursor.getAmount();
-                usedBits[index / Long.SIZE] |= 1L << index;
-            }
+            cursor.addBlock(startId, sums, usedBits);
             nextId = Math.min(nextId, cursor.getId());
         }
         for (int word = 0; word < usedBits.length; word++) {

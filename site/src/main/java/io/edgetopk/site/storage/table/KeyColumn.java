@@ -13,11 +13,13 @@ public final class KeyColumn {
     private int[] slices = new int[2 * INITIAL_CAPACITY];
 
     private int size;
+    private boolean hasAbsentKey;
 
     /** Removes all keys, and sets the array that later slices refer to. */
     public void reset(byte[] keyBytes) {
         bytes = keyBytes;
         size = 0;
+        hasAbsentKey = false;
     }
 
     /** Replaces the array with one that has the same keys at the same offsets. */
@@ -36,6 +38,11 @@ public final class KeyColumn {
     /** Adds a record that has no key. */
     public void addAbsent() {
         addSlice(0, 0);
+        hasAbsentKey = true;
+    }
+
+    public boolean hasAbsentKey() {
+        return hasAbsentKey;
     }
 
     public int getSize() {
