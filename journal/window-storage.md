@@ -57,8 +57,20 @@ The newer version also parses records, which accounts for 13 to 53 ns an event o
 | Saturated, 10% single-use: million events per CPU-second | 1.60, 1.95, 2.02 | 1.15, 1.52, 1.56 |
 | The same: disk bytes written an event | 34, 31, 34 | 35, 33, 32 |
 
-So one ranking costs a fifth more CPU than before, and acknowledgements have a shorter tail. A later fast path for
-one-byte entries was not measured alone.
+Acknowledgements have a shorter tail, but the first scenario lost a quarter of its rate. **More than half of that is the JIT
+compiler**, which in the first 25 s of load took 0.30 core against 0.13, and later 0.02. Two consecutive saturated phases of
+14 s separate it. All versions ran at the same time, on a VM at a load of about 45; where there are two figures, twice.
+
+| Version | First phase, million events per CPU-second | Second phase |
+|---|---|---|
+| d948698 | 2.21, 2.25 | 2.50, 2.53 |
+| Deltas, with a fast path for one-byte entries | 1.71 | 2.26 |
+| **Also:** no per-record pass for plain batches, shorter loops to merge and sum, and 128 deltas a merge instead of 32 | 1.73, 1.72 | 2.34, 2.31 |
+| Also `dontinline` for the lookup, the sort and the store's methods; not kept | 1.76 | 2.41 |
+
+Warm, one ranking is 6 to 9% below d948698, and about a third of that is on the HTTP thread. I expected more from the shorter
+paths: their 2% is within the noise, and they were not measured one by one. What remains is the work that deltas add: the
+background merges, the reader's sums and their garbage.
 
 ## Queries that would need a scan
 
