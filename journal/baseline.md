@@ -126,7 +126,7 @@ times the disk bytes an event. Neither was investigated.
 
 ## Ingest and WAN cost, against `fcbb94b`
 
-[Performance](../docs/performance.md#against-the-first-version) has the commands, the machine and the medians. The commits
+[Performance](performance-of-0.1.md#against-the-first-version) has the commands, the machine and the medians. The commits
 ran alternately, `baseline` first, and no run was discarded.
 
 ### Do both measure the same thing?
