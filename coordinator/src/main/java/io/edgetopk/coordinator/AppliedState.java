@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epochMs the leader's wall clock in that entry, or {@link #UNKNOWN_TIME} after a snapshot
  * @param rankings by name, and empty before initialization
+ * @param isCatalogKnown false while a rebuilt cluster may still recover more rankings
  * @param unavailableReason why a ranking has no answer
  * @param clusterId in hexadecimal, or null before initialization
  * @param expiry when the next stale flag is due
@@ -28,6 +29,7 @@ record AppliedState(
         long logIndex,
         long epochMs,
         SortedMap<String, PublishedRanking> rankings,
+        boolean isCatalogKnown,
         String unavailableReason,
         @Nullable String clusterId,
         int featureLevel,
@@ -39,6 +41,7 @@ record AppliedState(
             -1,
             UNKNOWN_TIME,
             Collections.emptySortedMap(),
+            false,
             "no log entry is applied yet",
             null,
             FormatVersion.FIRST,
@@ -92,6 +95,7 @@ record AppliedState(
                 nextLogIndex,
                 nextEpochMs,
                 nextRankings,
+                protocol.isCatalogKnown(),
                 protocol.getUnavailableReason(),
                 id.isPresent() ? HexFormat.of().toHexDigits(id.getAsLong()) : null,
                 protocol.getFeatureLevel(),

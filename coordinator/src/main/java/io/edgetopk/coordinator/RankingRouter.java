@@ -61,7 +61,9 @@ final class RankingRouter {
         Responder responder = resource.parseRequest(request);
         return readState(request).thenCompose(state -> {
             PublishedRanking ranking = state.rankings().get(name);
-            if (ranking == null) {
+            if (ranking == null && !state.isCatalogKnown()) {
+                throw new HttpException(503, "no_answer", state.unavailableReason());
+            } else if (ranking == null) {
                 throw new HttpException(
                         404,
                         "unknown_ranking",

@@ -46,6 +46,7 @@ class ConsistentReaderTest {
                 logIndex,
                 epochMs,
                 new TreeMap<>(),
+                true,
                 "",
                 null,
                 1,

@@ -267,8 +267,10 @@ class CoordinatorServerTest {
             cluster.sendPost("c1", INIT, "{\"cluster_id\": \"" + clusterId + "\", \"sites\": [\"s1\", \"s2\"]}");
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertError(cluster.sendGet("c1", TOPK), 503, "reported yet: s2"));
+            assertError(cluster.sendGet("c1", "/v1/rankings/other"), 503, "reported yet: s2");
             cluster.sendPost("c1", "/v1/admin/sites/s2/retire", "");
             TopK after = cluster.awaitAnswer("c1", TOPK, answer -> true);
+            assertError(cluster.sendGet("c1", "/v1/rankings/other"), 404, "unknown_ranking");
             assertThat(after.ranking()).isEqualTo(before.ranking());
             assertThat(after.version()).isGreaterThan(before.version());
         }

@@ -41,6 +41,7 @@ class HistorySamplerTest {
                 version,
                 epochMs,
                 new TreeMap<>(Map.of("r", PublishedRanking.capture("r", view, null))),
+                true,
                 "",
                 "1",
                 2,

@@ -129,6 +129,14 @@ class StreamHubTest {
                         1, RankingDefinition.createDefault(1, false), answer, null, null, EventCounts.ZERO, true),
                 null);
         return new AppliedState(
-                version, 0, new TreeMap<>(Map.of("r", ranking)), "", null, 1, initial.statistics(), initial.expiry());
+                version,
+                0,
+                new TreeMap<>(Map.of("r", ranking)),
+                true,
+                "",
+                null,
+                1,
+                initial.statistics(),
+                initial.expiry());
     }
 }

@@ -216,6 +216,11 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return state.rankings.getNextExpiryMs();
     }
 
+    /** Returns false while a rebuilt cluster waits for sites, from which it may learn of more rankings. */
+    public boolean isCatalogKnown() {
+        return state.sites.getAwaitedIds().isEmpty();
+    }
+
     /** Returns why there is no answer yet. */
     public String getUnavailableReason() {
         if (state.clusterId == 0) {
