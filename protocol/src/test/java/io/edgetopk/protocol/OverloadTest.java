@@ -10,11 +10,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sites' links together are five times as fast as the replicated log, and the proof needs every key. */
+@Tag("system")
 class OverloadTest {
     private static final int SITE_COUNT = 100;
     private static final int KEYS_PER_SITE = 100;

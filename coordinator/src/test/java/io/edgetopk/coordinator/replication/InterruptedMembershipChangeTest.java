@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures while a joint membership is uncommitted. A leader that is elected then drops its old half. */
+@Tag("system")
 class InterruptedMembershipChangeTest {
     /** The tests assign roles by who leads, so a busy machine must not cause an election. */
     private static final int ELECTION_TIMEOUT_MS = 1_000;
