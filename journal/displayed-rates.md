@@ -28,3 +28,10 @@ The dashboard kept the last event rate for as long as the answer was blocked, si
   A first idea was to show rates only while `live`, but a real network always has a site that is down.
 
 A step of the leader's wall clock by less than 30 s distorts rates for 30 s. A larger step forwards drops the samples.
+
+## Movement
+
+Movement first came from the answers that the page had seen. A model that had read only the manual was asked to find a planted
+incident, and found its object, region and minute, but only by the key's name: it had opened the page after the incident began, so
+the column was empty. Movement is now measured from a stored answer, 5 minutes back by default. The same review found that a switch
+was inverted when the environment also set it, so `ship --dry-run` could send its lines.
