@@ -19,6 +19,7 @@ from scenarios import SCENARIOS, Scenario, run_scenario
 from site_logs import build_logs
 
 PORTS_PER_SCENARIO = 200
+DEFAULT_BASE_PORT = 4000  # The Java tests, which CI runs at the same time, choose their ports from 10,100 up.
 CORES_PER_SCENARIO = 4  # A cluster whose JVMs keep restarting uses about 3.
 
 
@@ -73,7 +74,7 @@ def main() -> int:
     parser.add_argument("output_directory", type=Path, help="a new directory for data, logs and histories")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=600.0, help="seconds after which no further fault starts")
-    parser.add_argument("--base-port", type=int, default=28000, help=f"each scenario uses {PORTS_PER_SCENARIO} ports")
+    parser.add_argument("--base-port", type=int, default=DEFAULT_BASE_PORT, help=f"each scenario uses {PORTS_PER_SCENARIO} ports")
     parser.add_argument("--scenario", action="append", choices=[scenario.name for scenario in SCENARIOS])
     default_job_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCENARIO)
     parser.add_argument("--jobs", type=int, default=default_job_count, help="clusters at once (default: one for 4 cores)")
