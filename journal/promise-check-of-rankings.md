@@ -71,3 +71,18 @@ Every answer in these was recounted and exact. Links are 256 kbit/s, except for 
 The simulator caught 29 of 30, each within about 200 seeds. It no longer caught "apply a retried batch twice" in about 20 CPU-minutes of seeds, where
 it once did. The likely cause, which was not confirmed, is that the reports in a repeated batch are refused by their sequence numbers
 anyway. That bug left the list, and `ReplicatedStateTest` states the rule directly.
+
+## After the last fixes
+
+All 14 scenarios ran for 120 s each beside the Maven suite. One safety rule failed: between `init` of a rebuild and the first site's
+report, a defined ranking answered 404. It now answers 503.
+
+On the fixed code, all 14 ran again, and `identity` and `links` ran through all their faults, with no safety violation. Two scenarios
+first failed to start, because a Java test had taken their ports; the check's ports are now below the tests' range. Two deadlines were missed:
+
+- After a merge, a ranking with a 20 s window was 12 and 18 s late in two runs. Windows are not merged, so the retired site's last
+  certificate can block them until it expires.
+- With UDP blocked in both directions, one event took 3.2 s at a load average of 79. The cause was not isolated.
+
+Two checks are weaker than before. The leader's rate limit is 8 to 16 MB/s, since each site's share is now rounded up to a power of
+two, and the rule follows that. The planted bug that applies a retried batch twice is caught by a unit test, and no longer by the simulator.
