@@ -8,6 +8,7 @@ import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -53,7 +54,7 @@ final class TopCommand implements Callable<Integer> {
     private int limit = Integer.MAX_VALUE;
 
     @Option(names = "--ranking", paramLabel = "NAME", description = "The ranking to show. Default: default.")
-    private String rankingName = "default";
+    private String rankingName = RankingDefinition.DEFAULT_NAME;
 
     @Option(names = "--reachable", description = "Show the ranking over reachable sites only.")
     private boolean reachable;
@@ -124,8 +125,8 @@ final class TopCommand implements Callable<Integer> {
         Thread watcher = Thread.currentThread();
         Consumer<List<Section>> listener = sections -> {
             sectionListener.accept(sections.stream()
-                    .map(section -> TopSections.createSection(
-                            section.title(), section.answer().limitRanking(limit)))
+                    .map(section ->
+                            new Section(section.title(), section.answer().limitRanking(limit)))
                     .toList());
             if (out.checkError()) {
                 watcher.interrupt();
@@ -174,7 +175,7 @@ final class TopCommand implements Callable<Integer> {
     }
 
     private List<Section> createSections(TopK answer) {
-        return List.of(TopSections.createSection(rankingName, answer));
+        return List.of(new Section(rankingName, answer));
     }
 
     private void printSections(PrintWriter out, List<Section> sections) {

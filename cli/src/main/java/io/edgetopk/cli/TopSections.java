@@ -37,10 +37,6 @@ final class TopSections implements AutoCloseable {
         return joinSections(answer, readPartialSections(reader, answer));
     }
 
-    static Section createSection(String title, TopK answer) {
-        return new Section(title, answer, answer.sites().stream().allMatch(site -> site.windowStart() == null));
-    }
-
     synchronized void setAnswer(TopK next) {
         answer = next;
         if (next.status() != TopK.Status.BLOCKED) {
@@ -73,10 +69,10 @@ final class TopSections implements AutoCloseable {
         var sections = new ArrayList<Section>();
         if (answer.status() == TopK.Status.BLOCKED) {
             try {
-                sections.add(createSection("Proved now, over all sites", reader.getPrefix()));
+                sections.add(new Section("Proved now, over all sites", reader.getPrefix()));
                 TopK reachable = reader.getReachableTopK();
                 if (!reachable.excludedSites().isEmpty()) {
-                    sections.add(createSection("Reachable sites only", reachable));
+                    sections.add(new Section("Reachable sites only", reachable));
                 }
             } catch (IOException e) {
                 LoggerFactory.getLogger(TopSections.class).debug("Cannot read the partial rankings", e);
@@ -87,7 +83,7 @@ final class TopSections implements AutoCloseable {
     }
 
     private static List<Section> joinSections(TopK answer, List<Section> partialSections) {
-        var sections = new ArrayList<>(List.of(createSection("Last complete ranking", answer)));
+        var sections = new ArrayList<>(List.of(new Section("Last complete ranking", answer)));
         sections.addAll(partialSections);
         return sections;
     }

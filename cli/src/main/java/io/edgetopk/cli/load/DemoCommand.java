@@ -136,9 +136,8 @@ public final class DemoCommand implements Callable<Integer> {
                     if (answer.version() > shownVersion && recent.isPresent()) {
                         shownVersion = answer.version();
                         display.showNotes(formatNotes(coordinatorUrls.get(0), workload, elapsed, run));
-                        display.showSections(List.of(
-                                new Section("All time", answer, true),
-                                new Section("Last minute", recent.get(), false)));
+                        display.showSections(
+                                List.of(new Section("All time", answer), new Section("Last minute", recent.get())));
                     }
                 }
             }

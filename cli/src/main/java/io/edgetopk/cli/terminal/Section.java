@@ -6,6 +6,10 @@ import io.edgetopk.client.api.TopK;
  * One table of a display.
  *
  * @param title is shown if there are several tables, and identifies this one from one update to the next
- * @param hasRates false for a sliding window, whose counts also fall
  */
-public record Section(String title, TopK answer, boolean hasRates) {}
+public record Section(String title, TopK answer) {
+    /** Returns false for a ranking with a window, whose counts also fall. */
+    boolean hasRates() {
+        return answer.sites().stream().allMatch(site -> site.windowStart() == null);
+    }
+}

@@ -62,9 +62,20 @@ class RankingViewTest {
 
     @Test
     void sharesTheScreenBetweenSections() {
+        var site =
+                new TopK.Site("s1", 1, 7, false, true, TopK.SiteState.ACTIVE, 20, 1, Instant.EPOCH, null, null, null);
+        var recent = new TopK(
+                0,
+                5,
+                TopK.Status.LIVE,
+                Instant.EPOCH,
+                List.of(),
+                null,
+                createAnswer(0, "/c").ranking(),
+                List.of(site),
+                List.of());
         view.setSections(List.of(
-                new Section("All time", createAnswer(0, "/a", "/b", "/c"), true),
-                new Section("Last minute", createAnswer(0, "/c"), false)));
+                new Section("All time", createAnswer(0, "/a", "/b", "/c")), new Section("Last minute", recent)));
         assertThat(renderText(60, 11).subList(4, 11))
                 .containsExactly(
                         " RANK  MOVE  COUNT              RATE/S  All time",
@@ -77,7 +88,7 @@ class RankingViewTest {
     }
 
     private void showAnswer(TopK answer) {
-        view.setSections(List.of(new Section("All time", answer, true)));
+        view.setSections(List.of(new Section("All time", answer)));
     }
 
     private List<String> renderText(int width, int height) {
