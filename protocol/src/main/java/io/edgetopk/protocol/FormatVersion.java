@@ -8,7 +8,10 @@ public final class FormatVersion {
     /** Release 0.1: one ranking, over all time. */
     public static final int FIRST = 1;
 
-    public static final int LATEST = 2;
+    /** Release 0.2. A link has this version or a later one; only stored data is older. */
+    public static final int PREVIOUS = 2;
+
+    public static final int LATEST = 3;
 
     private FormatVersion() {}
 }

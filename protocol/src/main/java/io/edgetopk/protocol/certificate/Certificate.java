@@ -2,6 +2,7 @@ package io.edgetopk.protocol.certificate;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
 import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
  *
  * <p>Both ends derive the next certificate with {@link #adopt} and {@link #apply}, so they stay identical.
  *
- * @param formatVersion fixed for a stream. Version 1 has no windows, weights, dormant keys, tie keys or allowances.
+ * @param formatVersion changes only when an upgraded site continues its stream. Version 1 has no windows, weights, dormant keys, tie keys or allowances.
  * @param progressPerTick the usual progress in a tick, or 0 while the site is idle
  * @param expiredShare the {@link FixedPointRatio} of the total that has expired since the previous certificate
  * @param planEpoch the number of plans adopted in this stream
@@ -51,7 +52,7 @@ public record Certificate(
         List<Entry> entries,
         List<Key> namedKeys,
         long digest) {
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = FormatVersion.LATEST;
 
     /** The most records in a log. At 200,000 records/s this lasts 178 years. */
     public static final long MAX_WATERMARK = 1L << 50;
@@ -80,6 +81,29 @@ public record Certificate(
                 List.of(),
                 List.of(),
                 0);
+    }
+
+    /** Returns true if a stream of {@code version} can continue from this certificate, with its dormant keys. */
+    public boolean canUpgradeTo(int version) {
+        return formatVersion > FormatVersion.FIRST && formatVersion <= version;
+    }
+
+    /** Returns the same statements, as the base of a report in {@code version}. */
+    public Certificate upgradeTo(int version) {
+        return version == formatVersion
+                ? this
+                : new Certificate(
+                        version,
+                        coverage,
+                        progressPerTick,
+                        expiredShare,
+                        planEpoch,
+                        limits,
+                        backlog,
+                        nextHandle,
+                        entries,
+                        namedKeys,
+                        digest);
     }
 
     public long watermark() {

@@ -101,8 +101,7 @@ final class Admission {
             sendRefusal(link, Refusal.Reason.TOO_MANY_SITES, output);
         } else if (site.logId != link.hello().logId()) {
             sendRefusal(link, Refusal.Reason.OTHER_LOG, output);
-        } else if (link.getWireVersion() == 1 && state.rankings.find(RankingCatalog.BUILT_IN_ID) == null) {
-            link.close("release 0.1 can report only the built-in ranking, which is deleted: upgrade the site", output);
+
         } else {
             return Optional.of(link);
         }

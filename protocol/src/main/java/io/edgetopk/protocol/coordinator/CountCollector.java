@@ -45,7 +45,7 @@ final class CountCollector {
         var message = new CountQuery(nextQueryId++, ranking.id, key);
         var query = new Query(ranking, key, nowMs + TIMEOUT_MS, new HashSet<>(), new HashMap<>(), listener);
         for (Session session : sessions) {
-            if (session.isConfirmed() && session.getLink().getWireVersion() > 1 && session.hasRanking(ranking.id)) {
+            if (session.isConfirmed() && session.hasRanking(ranking.id)) {
                 session.getLink().send(message, Delivery.URGENT, output);
                 // A session outlives its site's reachability by seconds, which no query should wait for.
                 if (ranking.getSite(session.getSiteId()).isReachable()) {

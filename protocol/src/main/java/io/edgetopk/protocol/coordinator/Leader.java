@@ -111,7 +111,7 @@ final class Leader {
         if (session == null) {
             return;
         } else if (session.getLink().id() != link.id()) {
-            if (message instanceof ForkCheck && session.getLink().getWireVersion() > 1) {
+            if (message instanceof ForkCheck) {
                 session.getLink().send(message, output);
             }
         } else if (message instanceof Report report && session.isConfirmed()) {
@@ -122,7 +122,7 @@ final class Leader {
             endSession(link.siteId());
         } else if (message instanceof CountReply reply && session.isConfirmed()) {
             counts.handleReply(link.siteId(), reply);
-        } else if (message instanceof ForkFound && link.getWireVersion() > 1) {
+        } else if (message instanceof ForkFound) {
             batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
         }
     }

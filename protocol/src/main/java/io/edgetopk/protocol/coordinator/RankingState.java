@@ -141,7 +141,9 @@ final class RankingState {
             throw new MalformedDataException(
                     "sequence=" + certify.sequence() + " does not follow sequence=" + site.sequence);
         }
-        Certificate base = extendsStored ? site.certificate : Certificate.createEmpty(certify.formatVersion());
+        Certificate base = extendsStored
+                ? site.certificate.upgradeTo(certify.formatVersion())
+                : Certificate.createEmpty(certify.formatVersion());
         Certificate draft = PlanCodec.adopt(base, certify.adoptedPlans(), keyPool::intern);
         DiffCodec.Step step = DiffCodec.decode(draft, certify.diff(), keyPool::intern);
         Certificate next = step.certificate();

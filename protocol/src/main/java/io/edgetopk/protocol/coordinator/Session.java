@@ -80,7 +80,7 @@ final class Session {
         heardAtMs = schedule.leaderTimeMs();
         sentSchedule = schedule;
         rateLimit = link.hello().linkBytesPerSecond();
-        RankingCatalog catalog = link.getWireVersion() > 1 ? state.rankings.catalog : RankingCatalog.INITIAL;
+        RankingCatalog catalog = state.rankings.catalog;
         List<StreamStart> starts = new ArrayList<>();
         for (RankingCatalog.Entry entry : catalog.entries()) {
             starts.add(addChannel(
@@ -233,7 +233,9 @@ final class Session {
     private StreamStart addChannel(int rankingId, RankedSite site, int rankingCount) {
         StreamId streamId = link.hello().getStreamId(rankingId);
         boolean continuesStream = site.isContinuedBy(streamId, link.getWireVersion());
-        Certificate base = continuesStream ? site.certificate : Certificate.createEmpty(link.getWireVersion());
+        Certificate base = continuesStream
+                ? site.certificate.upgradeTo(link.getWireVersion())
+                : Certificate.createEmpty(link.getWireVersion());
         int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES / rankingCount);
         PlanStream plans = new PlanStream(streamId, base, link.getWireVersion(), keyByteBudget);
         RankingChannel channel =

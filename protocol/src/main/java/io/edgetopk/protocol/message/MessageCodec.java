@@ -60,15 +60,14 @@ public final class MessageCodec {
         return encode(message, FormatVersion.LATEST);
     }
 
-    /** Version 1 omits what it cannot express. */
     public static byte[] encode(Message message, int version) {
         BitWriter writer = new BitWriter();
         if (message instanceof Report report) {
             writer.writeEnum(Type.REPORT);
-            ReportCodec.writeReport(writer, report, version);
+            ReportCodec.writeReport(writer, report);
         } else if (message instanceof PlanUpdate update) {
             writer.writeEnum(Type.PLAN);
-            ReportCodec.writePlans(writer, update, version);
+            ReportCodec.writePlans(writer, update);
         } else if (message instanceof Hello hello) {
             writer.writeEnum(Type.HELLO);
             writeHello(writer, hello);
@@ -77,10 +76,11 @@ public final class MessageCodec {
             writeResume(writer, resume, version);
         } else if (message instanceof Refusal refusal) {
             writer.writeEnum(Type.REFUSAL);
-            writeRefusal(writer, refusal, version);
+            writer.writeEnum(refusal.reason());
+            writer.writeUnsigned(refusal.term());
         } else if (message instanceof Schedule schedule) {
             writer.writeEnum(Type.SCHEDULE);
-            writeSchedule(writer, schedule, version);
+            writeSchedule(writer, schedule);
         } else if (message instanceof RateLimit limit) {
             writer.writeEnum(Type.RATE_LIMIT);
             writer.writeUnsigned(limit.bytesPerSecond());
@@ -126,12 +126,12 @@ public final class MessageCodec {
     public static Message decode(byte[] frame, int version) {
         BitReader reader = new BitReader(frame);
         Message message = switch (reader.readEnum(Type.class)) {
-            case REPORT -> ReportCodec.readReport(reader, version);
-            case PLAN -> ReportCodec.readPlans(reader, version);
+            case REPORT -> ReportCodec.readReport(reader);
+            case PLAN -> ReportCodec.readPlans(reader);
             case HELLO -> readHello(reader);
             case RESUME -> readResume(reader, version);
-            case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class), version > 1 ? reader.readUnsigned() : 0);
-            case SCHEDULE -> readSchedule(reader, version);
+            case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class), reader.readUnsigned());
+            case SCHEDULE -> readSchedule(reader);
             case RESUMED -> new Resumed(reader.readUnsigned(), reader.readUnsigned(), reader.readBoolean());
             case FOLLOWER_NOTICE -> new FollowerNotice(reader.readUnsigned(), reader.readString());
             case RATE_LIMIT -> new RateLimit(reader.readInt("bytesPerSecond", 1, Integer.MAX_VALUE));
@@ -167,23 +167,19 @@ public final class MessageCodec {
         writer.writeLong(hello.logId());
         writeStreamId(writer, hello.getStreamId(RankingCatalog.BUILT_IN_ID));
         writer.writeUnsigned(hello.linkBytesPerSecond());
-        if (hello.minWireVersion() > 1) {
-            writer.writeUnsigned(hello.maxWireVersion());
-            writer.writeList(
-                    hello.streamNumbers()
-                            .tailMap(RankingCatalog.BUILT_IN_ID + 1)
-                            .entrySet(),
-                    entry -> {
-                        writer.writeUnsigned(entry.getKey());
-                        writer.writeUnsigned(entry.getValue());
-                    });
-            writer.writeUnsigned(hello.versionEra());
-            hello.catalog().write(writer);
-        }
+
+        writer.writeUnsigned(hello.maxWireVersion());
+        writer.writeList(
+                hello.streamNumbers().tailMap(RankingCatalog.BUILT_IN_ID + 1).entrySet(), entry -> {
+                    writer.writeUnsigned(entry.getKey());
+                    writer.writeUnsigned(entry.getValue());
+                });
+        writer.writeUnsigned(hello.versionEra());
+        hello.catalog().write(writer);
     }
 
     private static Hello readHello(BitReader reader) {
-        int minVersion = reader.readInt("wire version", FormatVersion.FIRST, FormatVersion.LATEST);
+        int minVersion = reader.readInt("wire version", FormatVersion.PREVIOUS, FormatVersion.LATEST);
         long clusterId = reader.readLong();
         int generation = reader.readInt("generation");
         long logId = reader.readLong();
@@ -191,14 +187,11 @@ public final class MessageCodec {
         int linkBytesPerSecond = reader.readInt("linkBytesPerSecond", 1, Integer.MAX_VALUE);
         SortedMap<Integer, Integer> streamNumbers =
                 new TreeMap<>(Map.of(RankingCatalog.BUILT_IN_ID, builtInStream.number()));
-        int maxVersion = minVersion;
-        if (minVersion > 1) {
-            maxVersion = reader.readInt("maxWireVersion", minVersion, Integer.MAX_VALUE);
-            for (int remaining = reader.readInt("stream count", 0, RankingCatalog.MAX_RANKINGS);
-                    remaining > 0;
-                    remaining--) {
-                streamNumbers.put(reader.readInt("ranking id"), reader.readInt("stream number"));
-            }
+        int maxVersion = reader.readInt("maxWireVersion", minVersion, Integer.MAX_VALUE);
+        for (int remaining = reader.readInt("stream count", 0, RankingCatalog.MAX_RANKINGS);
+                remaining > 0;
+                remaining--) {
+            streamNumbers.put(reader.readInt("ranking id"), reader.readInt("stream number"));
         }
         return new Hello(
                 minVersion,
@@ -209,16 +202,14 @@ public final class MessageCodec {
                 builtInStream.incarnationId(),
                 streamNumbers,
                 linkBytesPerSecond,
-                minVersion > 1 ? reader.readInt("versionEra", 0, VersionEra.MAX) : 0,
-                minVersion > 1 ? RankingCatalog.read(reader) : RankingCatalog.INITIAL);
+                reader.readInt("versionEra", 0, VersionEra.MAX),
+                RankingCatalog.read(reader));
     }
 
     private static void writeResume(BitWriter writer, Resume resume, int version) {
-        if (version > 1) {
-            writer.writeUnsigned(version);
-            writer.writeUnsigned(resume.versionEra());
-            resume.catalog().write(writer);
-        }
+        writer.writeUnsigned(version);
+        writer.writeUnsigned(resume.versionEra());
+        resume.catalog().write(writer);
         writer.writeUnsigned(resume.term());
         writer.writeUnsigned(resume.sessionNumber());
         writer.writeLong(resume.clusterId());
@@ -229,19 +220,15 @@ public final class MessageCodec {
             writeStreamId(writer, stream.streamId());
             writer.writeUnsigned(stream.baseSequence());
             writer.writeBits(stream.baseDigest(), Integer.SIZE);
-            if (version > 1) {
-                writer.writeLong(stream.minWindowStartMs());
-            }
+            writer.writeLong(stream.minWindowStartMs());
         }
-        writeSchedule(writer, resume.schedule(), version);
+        writeSchedule(writer, resume.schedule());
     }
 
     private static Resume readResume(BitReader reader, int version) {
-        if (version > 1) {
-            reader.readInt("wire version", version, version);
-        }
-        int versionEra = version > 1 ? reader.readInt("versionEra") : 0;
-        RankingCatalog catalog = version > 1 ? RankingCatalog.read(reader) : RankingCatalog.INITIAL;
+        reader.readInt("wire version", version, version);
+        int versionEra = reader.readInt("versionEra");
+        RankingCatalog catalog = RankingCatalog.read(reader);
         return new Resume(
                 reader.readUnsigned(),
                 reader.readUnsigned(),
@@ -251,48 +238,32 @@ public final class MessageCodec {
                 reader.readUnsigned(),
                 versionEra,
                 catalog,
-                Stream.generate(() -> readStreamStart(reader, version))
+                Stream.generate(() -> readStreamStart(reader))
                         .limit(catalog.entries().size())
                         .toList(),
-                readSchedule(reader, version));
+                readSchedule(reader));
     }
 
-    private static StreamStart readStreamStart(BitReader reader, int version) {
+    private static StreamStart readStreamStart(BitReader reader) {
         return new StreamStart(
-                readStreamId(reader),
-                reader.readUnsigned(),
-                (int) reader.readBits(Integer.SIZE),
-                version > 1 ? reader.readLong() : Coverage.NO_WINDOW);
+                readStreamId(reader), reader.readUnsigned(), (int) reader.readBits(Integer.SIZE), reader.readLong());
     }
 
-    /** Version 1 has one reason that stops a site's ingest, which stands for the later ones. */
-    private static void writeRefusal(BitWriter writer, Refusal refusal, int version) {
-        if (version > 1) {
-            writer.writeEnum(refusal.reason());
-            writer.writeUnsigned(refusal.term());
-        } else {
-            boolean isKnown = refusal.reason().compareTo(Refusal.Reason.TOO_MANY_SITES) <= 0;
-            writer.writeEnum(isKnown ? refusal.reason() : Refusal.Reason.OTHER_LOG);
-        }
-    }
-
-    private static void writeSchedule(BitWriter writer, Schedule schedule, int version) {
+    private static void writeSchedule(BitWriter writer, Schedule schedule) {
         writer.writeLong(schedule.leaderTimeMs());
         writer.writeSigned(schedule.nextTickMs() - schedule.leaderTimeMs(), 10);
         writer.writeUnsigned(schedule.tickMs());
         writer.writeUnsigned(schedule.maxRewindMs());
-        if (version > 1) {
-            writer.writeLong(schedule.epochOffsetMs());
-        }
+        writer.writeLong(schedule.epochOffsetMs());
     }
 
-    private static Schedule readSchedule(BitReader reader, int version) {
+    private static Schedule readSchedule(BitReader reader) {
         long leaderTimeMs = reader.readLong();
         return new Schedule(
                 leaderTimeMs,
                 leaderTimeMs + checkRange("tick delay", reader.readSigned(10), -MAX_TICK_MS, MAX_TICK_MS),
                 reader.readInt("tickMs", 10, MAX_TICK_MS),
                 reader.readUnsigned(),
-                version > 1 ? reader.readLong() : 0);
+                reader.readLong());
     }
 }

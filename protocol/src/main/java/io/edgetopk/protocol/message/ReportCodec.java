@@ -24,31 +24,16 @@ import java.util.function.Function;
 public final class ReportCodec {
     private static final long MAX_TIME_MS = 1L << 40;
 
-    /** Declaration order is part of the wire format, in both enums. */
+    /** Declaration order is part of the wire format. */
     private enum Kind {
         TICK,
         REPLY,
         TICK_WITH_STATUS
     }
 
-    private enum Version1Kind {
-        NEW_CUT,
-        REPLY,
-        HELD_CUT
-    }
-
     private ReportCodec() {}
 
-    static void writeReport(BitWriter writer, Report report, int version) {
-        if (version == 1) {
-            RankingReport ranking = report.rankings().get(0);
-            Version1Kind tickKind = ranking.sealAgeMs() == 0 ? Version1Kind.NEW_CUT : Version1Kind.HELD_CUT;
-            writer.writeEnum(report.isTick() ? tickKind : Version1Kind.REPLY);
-            writer.writeUnsigned(ranking.adoptedPlanCount());
-            writer.writeSigned(report.timeCode(), 0);
-            writer.writeTrailingBytes(ranking.diff());
-            return;
-        }
+    static void writeReport(BitWriter writer, Report report) {
         SiteStatus status = report.status();
         writer.writeEnum(status != null ? Kind.TICK_WITH_STATUS : report.isTick() ? Kind.TICK : Kind.REPLY);
         if (report.isTick()) {
@@ -70,15 +55,7 @@ public final class ReportCodec {
                 writer, report.rankings().stream().map(RankingReport::diff).toList());
     }
 
-    static Report readReport(BitReader reader, int version) {
-        if (version == 1) {
-            Version1Kind kind = reader.readEnum(Version1Kind.class);
-            int adoptedPlanCount = reader.readInt("adoptedPlanCount");
-            long timeCode = readTimeCode(reader);
-            long sealAgeMs = kind == Version1Kind.NEW_CUT ? 0 : RankingReport.SAME_CUT;
-            RankingReport ranking = new RankingReport(0, sealAgeMs, adoptedPlanCount, reader.readTrailingBytes());
-            return new Report(kind != Version1Kind.REPLY, timeCode, List.of(ranking), null);
-        }
+    static Report readReport(BitReader reader) {
         Kind kind = reader.readEnum(Kind.class);
         long timeCode = kind == Kind.REPLY ? 0 : readTimeCode(reader);
         SiteStatus status = kind == Kind.TICK_WITH_STATUS ? readStatus(reader) : null;
@@ -93,15 +70,13 @@ public final class ReportCodec {
         return new Report(kind != Kind.REPLY, timeCode, readPayloads(reader, headers), status);
     }
 
-    static void writePlans(BitWriter writer, PlanUpdate update, int version) {
-        if (version > 1) {
-            writer.writeList(update.plans(), plan -> writer.writeUnsigned(plan.rankingIndex()));
-        }
+    static void writePlans(BitWriter writer, PlanUpdate update) {
+        writer.writeList(update.plans(), plan -> writer.writeUnsigned(plan.rankingIndex()));
         writePayloads(writer, update.plans().stream().map(RankingPlan::plan).toList());
     }
 
-    static PlanUpdate readPlans(BitReader reader, int version) {
-        List<Integer> indexes = version > 1 ? reader.readList(() -> checkIndex(reader.readUnsigned())) : List.of(0);
+    static PlanUpdate readPlans(BitReader reader) {
+        List<Integer> indexes = reader.readList(() -> checkIndex(reader.readUnsigned()));
         List<Function<byte[], RankingPlan>> headers = new ArrayList<>();
         indexes.forEach(index -> headers.add(plan -> new RankingPlan(index, plan)));
         return new PlanUpdate(readPayloads(reader, headers));

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
@@ -39,8 +40,11 @@ final class CertificateJournal {
     static void restore(List<byte[]> records, CertificateStream stream) {
         try {
             if (!records.isEmpty()) {
-                readCheckpoint(new BitReader(records.get(0)), stream);
-                records.stream().skip(1).forEach(record -> readReport(new BitReader(record), stream));
+                SiteCertificate certificate = readCheckpoint(new BitReader(records.get(0)), stream);
+                for (byte[] record : records.subList(1, records.size())) {
+                    certificate = readReport(new BitReader(record), certificate);
+                    stream.append(certificate.upgrade());
+                }
             }
         } catch (MalformedDataException expected) {
             // The leader's certificate is then missing, and the site starts a new stream.
@@ -85,18 +89,19 @@ final class CertificateJournal {
         return writer.toByteArray();
     }
 
-    private static void readCheckpoint(BitReader reader, CertificateStream stream) {
-        int version = reader.readInt("journal format version", Certificate.FORMAT_VERSION, Certificate.FORMAT_VERSION);
+    private static SiteCertificate readCheckpoint(BitReader reader, CertificateStream stream) {
+        int version = reader.readInt("journal format version", FormatVersion.PREVIOUS, Certificate.FORMAT_VERSION);
         long sequence = reader.readUnsigned();
         Certificate certificate = CertificateCodec.readCertificate(reader, version, reader::readKey);
         List<KeyCount> offsets = reader.readList(() -> new KeyCount(reader.readKey(), reader.readUnsigned()));
-        stream.restore(sequence, new SiteCertificate(certificate, DormantOffsets.EMPTY.update(List.of(), offsets)));
+        SiteCertificate checkpoint = new SiteCertificate(certificate, DormantOffsets.EMPTY.update(List.of(), offsets));
+        stream.restore(sequence, checkpoint.upgrade());
+        return checkpoint;
     }
 
-    private static void readReport(BitReader reader, CertificateStream stream) {
-        SiteCertificate base = stream.getLatest();
+    private static SiteCertificate readReport(BitReader reader, SiteCertificate base) {
         Certificate draft =
                 PlanCodec.adopt(base.certificate(), reader.readList(reader::readBytes), UnaryOperator.identity());
-        stream.append(base.apply(draft, DiffCodec.decode(draft, reader.readTrailingBytes(), UnaryOperator.identity())));
+        return base.apply(draft, DiffCodec.decode(draft, reader.readTrailingBytes(), UnaryOperator.identity()));
     }
 }

@@ -9,6 +9,11 @@ public record SiteCertificate(Certificate certificate, DormantOffsets offsets) {
         return new SiteCertificate(Certificate.createEmpty(formatVersion), DormantOffsets.EMPTY);
     }
 
+    /** Returns the same statements in the format that this release sends. */
+    SiteCertificate upgrade() {
+        return new SiteCertificate(certificate.upgradeTo(Certificate.FORMAT_VERSION), offsets);
+    }
+
     /** Returns the result of {@code step}, which was applied to {@code draft}. */
     SiteCertificate apply(Certificate draft, DiffCodec.Step step) {
         return new SiteCertificate(

@@ -47,11 +47,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The bytes of every message and command. Those of version 1 were written by release 0.1.0. */
+/** The bytes of every message and command. Those of version 2 were written by release 0.2.0. */
 class GoldenFormatTest {
     private static final StreamId STREAM = new StreamId(0x1122334455667788L, 3);
     private static final byte[] PAYLOAD = {1, 2, 3};
@@ -62,7 +61,7 @@ class GoldenFormatTest {
             -3000, new TreeMap<>(Map.of(5, new EventCounts(900, 2, 1))), new TreeMap<>(Map.of("region", "eu")));
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {2, 3})
     void messagesKeepTheirBytes(int version) throws IOException {
         StringBuilder text = new StringBuilder();
         for (Message message : listMessages(version)) {
@@ -76,11 +75,12 @@ class GoldenFormatTest {
     }
 
     /** {@link LogReplayTest} has the commands of version 1, and the snapshots. */
-    @Test
-    void commandsAndRegistrationKeepTheirBytes() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void commandsAndRegistrationKeepTheirBytes(int version) throws IOException {
         List<Update> updates = List.of(
-                new Open("s1", 77, 2, 99, 2, 1, CATALOG),
-                new Certify("s1", 2, 5, 2, STREAM, 18, 5000, List.of(PAYLOAD), PAYLOAD),
+                new Open("s1", 77, 2, 99, version, 1, CATALOG),
+                new Certify("s1", 2, 5, version, STREAM, 18, 5000, List.of(PAYLOAD), PAYLOAD),
                 new MarkLogLost("s1", 2),
                 new SetReachable("s1", true),
                 new MarkForked("s1", 2),
@@ -91,7 +91,7 @@ class GoldenFormatTest {
                 new Initialize(77, List.of("s1")),
                 new PutRanking("errors", DEFINITION),
                 new DeleteRanking("errors"))) {
-            byte[] bytes = CommandCodec.encode(command, 2);
+            byte[] bytes = CommandCodec.encode(command, version);
             assertThat(CommandCodec.decode(bytes).command())
                     .usingRecursiveComparison()
                     .isEqualTo(command);
@@ -100,7 +100,7 @@ class GoldenFormatTest {
         Registration registration = new Registration(77, 2, true, 1, CATALOG);
         assertThat(Registration.fromBytes(registration.toBytes())).isEqualTo(registration);
         text.append(formatLine(registration, registration.toBytes()));
-        GoldenFile.assertContent(GoldenFile.getPath("golden/commands-2.txt"), text.toString());
+        GoldenFile.assertContent(GoldenFile.getPath("golden/commands-" + version + ".txt"), text.toString());
     }
 
     private static String formatLine(Object value, byte[] bytes) {
@@ -108,8 +108,8 @@ class GoldenFormatTest {
     }
 
     private static List<Message> listMessages(int version) {
-        RankingCatalog catalog = version == 1 ? RankingCatalog.INITIAL : CATALOG;
-        Schedule schedule = new Schedule(5000, 5700, 1000, 40, version == 1 ? 0 : 1_800_000_000_000L);
+        RankingCatalog catalog = CATALOG;
+        Schedule schedule = new Schedule(5000, 5700, 1000, 40, 1_800_000_000_000L);
         List<StreamStart> streams = Collections.nCopies(
                 catalog.entries().size(), new StreamStart(STREAM, 17, 0xCAFEF00D, Coverage.NO_WINDOW));
         SortedMap<Integer, Integer> streamNumbers = new TreeMap<>();
@@ -128,7 +128,7 @@ class GoldenFormatTest {
                         catalog),
                 new Resume(4, 9, 77, 2, STREAM.incarnationId(), 1234, version - 1, catalog, streams, schedule),
                 new Resumed(4, 9, true),
-                new Refusal(Refusal.Reason.OTHER_CLUSTER, version == 1 ? 0 : 4),
+                new Refusal(Refusal.Reason.OTHER_CLUSTER, 4),
                 schedule,
                 new RateLimit(8192),
                 new PlanUpdate(List.of(new RankingPlan(0, PAYLOAD))),
@@ -137,20 +137,18 @@ class GoldenFormatTest {
                 new Report(true, 0, List.of(new RankingReport(0, RankingReport.SAME_CUT, 0, PAYLOAD)), null),
                 new FollowerNotice(4, "c2"),
                 new Probe()));
-        if (version > 1) {
-            List<RankingReport> reports = List.of(
-                    new RankingReport(3, 1500, 0, PAYLOAD),
-                    new RankingReport(1, RankingReport.MISALIGNED_CUT, 2, PAYLOAD));
-            messages.addAll(List.of(
-                    new Report(true, 0, List.of(new RankingReport(0, 0, 0, PAYLOAD)), null),
-                    new Report(true, 0, reports, STATUS),
-                    new PlanUpdate(List.of(new RankingPlan(2, PAYLOAD), new RankingPlan(0, PAYLOAD))),
-                    new Refusal(Refusal.Reason.OLD_REPLICAS, 4),
-                    new ForkCheck(STREAM.incarnationId(), 1234),
-                    new ForkFound(),
-                    new Message.CountQuery(7, 5, Key.of("/a")),
-                    new Message.CountReply(7, 300, 9000, 1)));
-        }
+
+        List<RankingReport> reports = List.of(
+                new RankingReport(3, 1500, 0, PAYLOAD), new RankingReport(1, RankingReport.MISALIGNED_CUT, 2, PAYLOAD));
+        messages.addAll(List.of(
+                new Report(true, 0, List.of(new RankingReport(0, 0, 0, PAYLOAD)), null),
+                new Report(true, 0, reports, STATUS),
+                new PlanUpdate(List.of(new RankingPlan(2, PAYLOAD), new RankingPlan(0, PAYLOAD))),
+                new Refusal(Refusal.Reason.OLD_REPLICAS, 4),
+                new ForkCheck(STREAM.incarnationId(), 1234),
+                new ForkFound(),
+                new Message.CountQuery(7, 5, Key.of("/a")),
+                new Message.CountReply(7, 300, 9000, 1)));
         return messages;
     }
 }
