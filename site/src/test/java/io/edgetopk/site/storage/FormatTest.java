@@ -26,10 +26,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Pins the formats on disk. Release 0.1.0 wrote the directories in {@code format-1}. If {@link #version2IsUnchanged}
- * fails, raise the format version, and keep {@code format-2} as a directory that must open.
+ * Pins the formats on disk. Release 0.1.0 wrote {@code format-1}, and 0.2.0 {@code format-2}. If {@link
+ * #version3IsUnchanged} fails after a release, raise the format version, and keep {@code format-3} as it is.
  */
 final class FormatTest {
     private static final StoreSettings SETTINGS = StoreFixture.createSettings(48, 512, 1024);
@@ -48,7 +50,7 @@ final class FormatTest {
 
         fixture.commitKeys(StoreFixture.createKeys("new", 100));
         fixture.finishTasks();
-        assertThat(listFormatVersions(fixture.disk, Snapshot.PREFIX)).containsExactly(2);
+        assertThat(listFormatVersions(fixture.disk, Snapshot.PREFIX)).containsExactly(Blocks.FORMAT_VERSION);
         fixture.restartAfterPowerLoss();
         assertThat(fixture.getCount("/hot-0")).isEqualTo(40);
     }
@@ -95,25 +97,26 @@ final class FormatTest {
 
     /** {@code -Dstorage.goldenDirectory=PATH} writes the files there. */
     @Test
-    void version2IsUnchanged() throws Exception {
-        MemoryDisk actual = writeVersion2Directory().disk;
+    void version3IsUnchanged() throws Exception {
+        MemoryDisk actual = writeDirectory().disk;
         String goldenDirectory = System.getProperty("storage.goldenDirectory");
         for (String name : goldenDirectory == null ? List.<String>of() : actual.listFiles()) {
             Files.write(Path.of(goldenDirectory, name), StoreFixture.readFile(actual, name));
         }
 
-        MemoryDisk expected = loadDirectory("format-2");
+        MemoryDisk expected = loadDirectory("format-3");
         assertThat(actual.listFiles()).isEqualTo(expected.listFiles());
         for (String name : expected.listFiles()) {
             assertThat(StoreFixture.readFile(actual, name)).as(name).isEqualTo(StoreFixture.readFile(expected, name));
         }
     }
 
-    @Test
-    void version2DirectoryOpensWhole() throws Exception {
-        SiteStore expected = writeVersion2Directory().store;
+    @ParameterizedTest
+    @ValueSource(strings = {"format-2", "format-3"})
+    void directoryOpensWhole(String resourceName) throws Exception {
+        SiteStore expected = writeDirectory().store;
         var fixture = new StoreFixture(SETTINGS);
-        fixture.open(loadDirectory("format-2"));
+        fixture.open(loadDirectory(resourceName));
 
         for (int rankingId = 0; rankingId < 3; rankingId++) {
             Cut expectedCut = expected.sealCut(rankingId, Coverage.NO_WINDOW);
@@ -140,7 +143,7 @@ final class FormatTest {
     }
 
     /** The log is retained from its start, so it has every record type. */
-    private static StoreFixture writeVersion2Directory() throws IOException {
+    private static StoreFixture writeDirectory() throws IOException {
         var fixture = new StoreFixture(StoreFixture.createSettings(40, 1024, 512));
         fixture.store.retainFrames(0);
         Window window = new Window.Sliding(10_000, 2000);

@@ -19,7 +19,7 @@ public final class Blocks {
     /** The format of release 0.1.0, in which a mirror keeps the log of such a site. */
     public static final int FIRST_FORMAT_VERSION = 1;
 
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     private static final int VERSION_OFFSET = 4;
     private static final int LENGTH_OFFSET = 8;
