@@ -1,95 +1,120 @@
 package io.edgetopk.cli.client;
 
 import static io.edgetopk.cli.client.TestCluster.awaitCondition;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.assertj.core.api.ListAssert;
-import org.openqa.selenium.By;
-import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
-import org.openqa.selenium.logging.LogEntry;
-import org.openqa.selenium.logging.LogType;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
-/** A headless Chromium. It and chromedriver are found on PATH. */
+/** A headless browser in the time zone UTC. {@code chromedriver} and {@code firefox-esr} are found on PATH. */
 final class Browser implements AutoCloseable {
-    private static final String VISIBLE_TEXTS_SCRIPT =
-            "return [...document.querySelectorAll(arguments[0])].filter(e => e.checkVisibility()).map(e => e.textContent)";
+    enum Engine {
+        CHROMIUM,
+        FIREFOX
+    }
 
-    private final ChromeDriver driver;
+    private static final String POLICY_SCRIPT =
+            "() => addEventListener('securitypolicyviolation', (event) => reportError(event.violatedDirective))";
 
-    Browser(Path downloadDirectory) {
-        var options = new ChromeOptions()
-                .setBinary(findProgram("chromium"))
-                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync")
-                .addArguments("--disable-background-networking", "--disable-component-update", "--window-size=1440,960")
-                .setExperimentalOption("prefs", Map.of("download.default_directory", downloadDirectory.toString()));
-        if (System.getProperty("user.name").equals("root")) {
-            options.addArguments("--no-sandbox");
+    private final List<String> scriptErrors = new CopyOnWriteArrayList<>();
+    private final Path downloadDirectory;
+    private final Process process;
+    private final BidiSession session;
+
+    /** {@code directory} receives the profile, the log and the downloads. */
+    Browser(Engine engine, Path directory) throws IOException {
+        downloadDirectory = Files.createDirectories(directory.resolve("downloads"));
+        Path profile = Files.createDirectories(directory.resolve("profile"));
+        int port = TestCluster.findFreePort();
+        ProcessBuilder builder = engine == Engine.CHROMIUM
+                ? new ProcessBuilder("chromedriver", "--port=" + port)
+                : new ProcessBuilder(
+                        "firefox-esr",
+                        "--headless",
+                        "--profile",
+                        profile.toString(),
+                        "--remote-debugging-port=" + port);
+        builder.environment()
+                .putAll(Map.of(
+                        "TZ",
+                        "UTC",
+                        "LANGUAGE",
+                        "en_US",
+                        "HOME",
+                        directory.toString(),
+                        "TMPDIR",
+                        directory.toString()));
+        process = builder.redirectErrorStream(true)
+                .redirectOutput(directory.resolve("browser.log").toFile())
+                .start();
+        try {
+            session = awaitCondition().ignoreExceptions().until(() -> connectSession(port), connected -> true);
+            Map<String, ?> capabilities = engine == Engine.CHROMIUM ? createChromiumCapabilities(profile) : Map.of();
+            session.sendCommand("session.new", Map.of("capabilities", Map.of("alwaysMatch", capabilities)));
+            session.sendCommand("session.subscribe", Map.of("events", List.of("log.entryAdded")));
+            session.sendCommand("script.addPreloadScript", Map.of("functionDeclaration", POLICY_SCRIPT));
+            session.sendCommand(
+                    "browser.setDownloadBehavior",
+                    Map.of(
+                            "downloadBehavior",
+                            Map.of("type", "allowed", "destinationFolder", downloadDirectory.toString())));
+        } catch (RuntimeException e) {
+            close();
+            throw e;
         }
-        driver = new ChromeDriver(
-                new ChromeDriverService.Builder()
-                        .usingDriverExecutable(findProgram("chromedriver"))
-                        .build(),
-                options);
     }
 
-    void openPage(URI url) {
-        driver.get(url.toString());
+    BrowserTab openTab() {
+        scriptErrors.clear();
+        return new BrowserTab(session);
     }
 
-    void reloadPage() {
-        driver.navigate().refresh();
-    }
-
-    void setViewportWidth(int pixels) {
-        driver.executeCdpCommand(
-                "Emulation.setDeviceMetricsOverride",
-                Map.of("width", pixels, "height", 844, "deviceScaleFactor", 1, "mobile", true));
-    }
-
-    WebElement findElement(String selector) {
-        return driver.findElement(By.cssSelector(selector));
-    }
-
-    /** Returns the texts of the visible elements that match {@code selector}. */
-    List<String> getTexts(String selector) {
-        return ((List<?>) driver.executeScript(VISIBLE_TEXTS_SCRIPT, selector))
-                .stream().map(String::valueOf).toList();
-    }
-
-    void waitForTexts(String selector, Consumer<ListAssert<String>> assertion) {
-        awaitCondition()
-                .untilAsserted(
-                        () -> assertion.accept(assertThat(getTexts(selector)).as(selector)));
-    }
-
-    /** Returns the uncaught exceptions and the violations of the content security policy so far. */
+    /** Returns the uncaught exceptions and the violations of the content security policy since {@link #openTab}. */
     List<String> getScriptErrors() {
-        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
-                .map(LogEntry::getMessage)
-                .filter(message -> message.contains("Uncaught") || message.contains("Content Security Policy"))
-                .toList();
+        return scriptErrors;
+    }
+
+    String waitForDownload(String fileName) throws IOException {
+        Path file = downloadDirectory.resolve(fileName);
+        awaitCondition().until(() -> Files.exists(file) && Files.size(file) > 0);
+        return Files.readString(file);
     }
 
     @Override
     public void close() {
-        driver.quit();
+        List<ProcessHandle> processes = Stream.concat(Stream.of(process.toHandle()), process.descendants())
+                .toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        process.onExit().join();
     }
 
-    private static File findProgram(String name) {
-        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                .map(directory -> new File(directory, name))
-                .filter(File::canExecute)
-                .findFirst()
-                .orElseThrow(() -> new IllegalStateException(name + " is not on PATH"));
+    private BidiSession connectSession(int port) {
+        return new BidiSession(URI.create("ws://127.0.0.1:" + port + "/session"), entry -> {
+            String text = entry.path("text").asText();
+            // Firefox reports a refused connection to another replica as a script error.
+            if (entry.path("type").asText().equals("javascript") && !text.contains("CORS request did not succeed")) {
+                scriptErrors.add(text);
+            }
+        });
+    }
+
+    private static Map<String, ?> createChromiumCapabilities(Path profile) {
+        var arguments = new ArrayList<>(List.of(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--user-data-dir=" + profile));
+        if (System.getProperty("user.name").equals("root")) {
+            arguments.add("--no-sandbox");
+        }
+        return Map.of("goog:chromeOptions", Map.of("args", arguments));
     }
 }

@@ -1,5 +1,6 @@
 package io.edgetopk.cli.client;
 
+import static io.edgetopk.cli.client.BrowserTab.ENTER;
 import static io.edgetopk.cli.client.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +11,6 @@ import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -19,49 +18,33 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.Keys;
 
 /** The dashboard in a browser, on scripted responses. */
-@Tag("system")
-class DashboardViewIT {
+class DashboardViewIT extends BrowserTestBase {
     private static final String DEFAULT = "/v1/rankings/default";
-    private static final String KEYS = "#ranking td.key";
     private static final String HOSTILE_KEY = "=<img src=x onerror=alert(1)>,\"\033\u200b";
     private static final Instant START = Instant.parse("2100-01-01T12:00:00Z"); // A future time adds no age to a lag.
 
-    @TempDir
-    private Path directory;
-
-    private Browser browser;
     private ScriptedCoordinator coordinator;
 
     @BeforeEach
-    void startBrowser() throws IOException {
+    void startCoordinator() throws IOException {
         coordinator = new ScriptedCoordinator();
-        browser = new Browser(directory);
     }
 
     @AfterEach
-    void stopBrowser() {
-        try (Browser closing = browser) {
-            assertThat(closing.getScriptErrors()).isEmpty();
-        } finally {
-            coordinator.close();
-        }
+    void stopCoordinator() {
+        coordinator.close();
     }
 
     @Test
     void showsHostileKeysAsTextAndExportsTheCsvOfTopWithAByteOrderMark() throws IOException {
         TopK answer = createAnswer(7, HOSTILE_KEY, "/plain");
         openPage(answer);
-        waitForTexts(KEYS, "=<img src=x onerror=alert(1)>,\"\\x1B\\u{200B}", "/plain");
-        browser.findElement("#ranking .export").click();
-        Path csv = directory.resolve("topk-7.csv");
-        awaitCondition().until(() -> Files.exists(csv) && Files.size(csv) > 0);
-        assertThat(Files.readString(csv))
+        tab.waitForTexts(KEYS, "=<img src=x onerror=alert(1)>,\"\\x1B\\u{200B}", "/plain");
+        tab.clickElement("#ranking .export");
+        assertThat(browser.waitForDownload("topk-7.csv"))
                 .isEqualTo("\uFEFF" + RankingText.CSV_HEADER + "\n"
                         + String.join("\n", RankingText.formatCsvRows(answer)) + "\n");
     }
@@ -69,51 +52,51 @@ class DashboardViewIT {
     @Test
     void findsAKeyWithAJoinerDespiteLetterCaseAndStraySpaces() {
         openPage(createAnswer(7, "/other", "/team/\u2764\u200d\u2620"));
-        waitForTexts("#ranking td.rank", "1", "2");
-        browser.findElement("#key-search").sendKeys(" TEAM/\u2764\u200d\u2620 ");
-        waitForTexts("#ranking td.rank", "2");
+        tab.waitForTexts("#ranking td.rank", "1", "2");
+        tab.pressKeys("#key-search", " TEAM/\u2764\u200d\u2620 ");
+        tab.waitForTexts("#ranking td.rank", "2");
     }
 
     @Test
     void neverShowsAnOlderVersion() {
         openPage(createAnswer(7, "/a", "/b"));
-        waitForTexts(KEYS, "/a", "/b");
+        tab.waitForTexts(KEYS, "/a", "/b");
         coordinator.setResponse(DEFAULT, createAnswer(6, "/older"));
         long streamCountBefore = countStreams();
         awaitCondition().until(() -> countStreams() > streamCountBefore + 2);
-        assertThat(browser.getTexts(KEYS)).containsExactly("/a", "/b");
+        assertThat(tab.getTexts(KEYS)).containsExactly("/a", "/b");
 
         coordinator.setResponse(DEFAULT, createAnswer(8, "/b", "/c"));
-        waitForTexts("#ranking td.move", "▲ 1", "new");
-        assertThat(browser.getTexts("#ranking td.rate")).containsExactly("81.2 ±4.06/s", "–");
-        assertThat(browser.getTexts("#change-rows td:nth-child(2)")).containsExactly("in at 2", "out from 1");
+        tab.waitForTexts("#ranking td.move", "▲ 1", "new");
+        assertThat(tab.getTexts("#ranking td.rate")).containsExactly("81.2 ±4.06/s", "–");
+        assertThat(tab.getTexts("#change-rows td:nth-child(2)")).containsExactly("in at 2", "out from 1");
     }
 
     @Test
     void showsMovementFromTheHistoryAsSoonAsItOpens() {
         coordinator.setResponse(DEFAULT + "/history", createAnswer(2, "/a", "/b"));
         openPage(createAnswer(7, "/c", "/a"));
-        waitForTexts("#ranking td.move", "new", "▼ 1");
+        tab.waitForTexts("#ranking td.move", "new", "▼ 1");
     }
 
     @Test
     void listsEveryEntryAndExitOfACrowd() {
         openPage(
                 createAnswer(7, IntStream.range(0, 12).mapToObj(i -> "/old" + i).toArray(String[]::new)));
-        browser.waitForTexts(KEYS, texts -> texts.hasSize(12));
+        tab.waitForTexts(KEYS, texts -> texts.hasSize(12));
         coordinator.setResponse(
                 DEFAULT,
                 createAnswer(8, IntStream.range(0, 12).mapToObj(i -> "/new" + i).toArray(String[]::new)));
-        waitForTexts("#change-summary", "12 in, 12 out since this view was opened");
-        assertThat(browser.getTexts("#change-rows .key")).hasSize(24);
+        tab.waitForTexts("#change-summary", "12 in, 12 out since this view was opened");
+        assertThat(tab.getTexts("#change-rows .key")).hasSize(24);
     }
 
     @Test
     void showsNoRateButThePrefixAndTheReachableRankingWhileBlocked() {
         openPage(createAnswer(7, "/a", "/b"));
-        waitForTexts(KEYS, "/a", "/b");
+        tab.waitForTexts(KEYS, "/a", "/b");
         coordinator.setResponse(DEFAULT, createAnswer(8, "/a", "/b"));
-        waitForTexts("#total-rate", "0");
+        tab.waitForTexts("#total-rate", "0");
         coordinator.setResponse(DEFAULT + "/prefix", createAnswer(9, "/new"));
         TopK reachable = createAnswer(9, "/new", "/b");
         coordinator.setResponse(
@@ -129,19 +112,18 @@ class DashboardViewIT {
                         reachable.sites(),
                         List.of("s1")));
         coordinator.setResponse(DEFAULT, createBlockedAnswer(START.plusSeconds(8), 2));
-        waitForTexts(".ranking h2", "Proved now: top 1", "Reachable sites only", "Top 2");
-        assertThat(browser.getTexts("#prefix td.key, #reachable td.key")).containsExactly("/new", "/new", "/b");
-        assertThat(browser.getTexts("#total-rate, #total-saving, #ranking td.rate"))
-                .containsExactly("–", "–", "–");
+        tab.waitForTexts(".ranking h2", "Proved now: top 1", "Reachable sites only", "Top 2");
+        assertThat(tab.getTexts("#prefix td.key, #reachable td.key")).containsExactly("/new", "/new", "/b");
+        assertThat(tab.getTexts("#total-rate, #total-saving, #ranking td.rate")).containsExactly("–", "–", "–");
     }
 
     @Test
     void pointsAtTheOneOf4000SitesThatBlocksTheRanking() {
         openPage(createBlockedAnswer(START, 4000));
-        waitForTexts("#site-legend li", "1 unreachable", "3,999 reporting");
-        assertThat(browser.getTexts("#site-grid div")).hasSize(4000);
-        assertThat(browser.getTexts("#site-rows tr:first-child td")).containsExactly("s1", "unreachable", "90 s", "10");
-        assertThat(browser.getTexts("#banner-text")).singleElement().asString().contains("do not report: s1.");
+        tab.waitForTexts("#site-legend li", "1 unreachable", "3,999 reporting");
+        assertThat(tab.getTexts("#site-grid div")).hasSize(4000);
+        assertThat(tab.getTexts("#site-rows tr:first-child td")).containsExactly("s1", "unreachable", "90 s", "10");
+        assertThat(tab.getTexts("#banner-text")).singleElement().asString().contains("do not report: s1.");
     }
 
     @Test
@@ -149,7 +131,7 @@ class DashboardViewIT {
         var site = new TopK.Site("s1", 1, 10, false, true, TopK.SiteState.ACTIVE, 50, 1, START, null, true, 9000L);
         var answer = new TopK(7, 1, TopK.Status.LIVE, START, List.of(), null, List.of(), List.of(site), List.of());
         openPage(answer);
-        waitForTexts(
+        tab.waitForTexts(
                 "#banner-text",
                 "Events that a second process of s1 acknowledged are not counted. A wrong clock shifts the windows of s1.");
         assertThat(RankingText.formatWarnings(answer)).hasSize(2).allMatch(warning -> warning.endsWith("(s1)."));
@@ -158,7 +140,7 @@ class DashboardViewIT {
     @Test
     void raisesTheLagOfAStaleSiteToTheAgeOfTheProof() {
         openPage(createBlockedAnswer(Instant.now().minus(Duration.ofHours(5)), 2));
-        waitForTexts("#site-rows td:nth-child(3)", "5 h", "5 h");
+        tab.waitForTexts("#site-rows td:nth-child(3)", "5 h", "5 h");
     }
 
     @Test
@@ -175,9 +157,9 @@ class DashboardViewIT {
                 List.of(new TopK.Entry(1, "/a", count, count)),
                 small.sites(),
                 List.of()));
-        waitForTexts("#ranking td.count", "1,152,921,504,606,846,977");
-        var cell = browser.findElement("#ranking td.count");
-        assertThat(cell.getDomProperty("scrollWidth")).isEqualTo(cell.getDomProperty("clientWidth"));
+        tab.waitForTexts("#ranking td.count", "1,152,921,504,606,846,977");
+        assertThat(tab.evaluateOnElement("#ranking td.count", "scrollWidth"))
+                .isEqualTo(tab.evaluateOnElement("#ranking td.count", "clientWidth"));
     }
 
     @Test
@@ -192,19 +174,19 @@ class DashboardViewIT {
         coordinator.setResponse("/v1/rankings/errors", createAnswer(3, "/failing"));
         coordinator.setResponse("/v1/rankings/errors/history", createAnswer(2, "/failed-earlier"));
         openPage(createAnswer(7, "/a"));
-        waitForTexts("#ranking-select", "defaulterrors");
-        browser.findElement("#ranking-select option:last-child").click();
-        waitForTexts(KEYS, "/failing");
-        waitForTexts(
+        tab.waitForSubstrings("#definition", "bytes");
+        tab.pressKeys("#ranking-select", "e");
+        tab.waitForTexts(KEYS, "/failing");
+        tab.waitForTexts(
                 "#definition",
                 "Sum of bytes by path in the last 5m, where status>=500. 4 records lacked a valid field.");
-        assertThat(browser.getTexts("#ranking td.rate")).isEmpty();
-        browser.findElement("#time-earlier").click();
-        waitForTexts("#status, " + KEYS, "history", "/failed-earlier");
-        browser.reloadPage();
-        waitForTexts("#status, " + KEYS, "history", "/failed-earlier");
-        browser.findElement("#time-live").click();
-        waitForTexts("#status, " + KEYS, "live", "/failing");
+        assertThat(tab.getTexts("#ranking td.rate")).isEmpty();
+        tab.clickElement("#time-earlier");
+        tab.waitForTexts("#status, " + KEYS, "history", "/failed-earlier");
+        tab.reloadPage();
+        tab.waitForTexts("#status, " + KEYS, "history", "/failed-earlier");
+        tab.clickElement("#time-live");
+        tab.waitForTexts("#status, " + KEYS, "live", "/failing");
     }
 
     @Test
@@ -229,15 +211,15 @@ class DashboardViewIT {
                                 new KeyHistory.Point(START, null, null, null),
                                 new KeyHistory.Point(START.plusSeconds(60), 7, 40L, 40L),
                                 new KeyHistory.Point(START.plusSeconds(120), 1, 90L, 95L))));
-        browser.setViewportWidth(390);
+        tab.setViewportWidth(390);
         openPage(createAnswer(7, key));
-        waitForTexts("#ranking td:is(.move, .count, .margin, .rate)", "", "560", "", "–");
-        assertThat(browser.findElement("html").getDomProperty("scrollWidth")).isEqualTo("390");
-        browser.findElement(KEYS + " a").sendKeys(Keys.ENTER);
-        waitForTexts("#key-groups-rows td", "region=eu", "90", "90.0%", "region=us", "10", "10.0%");
-        waitForTexts("#key-history-rows td:nth-child(2)", "1", "7", "not ranked");
-        assertThat(browser.getTexts("#key-text")).containsExactly(key);
-        assertThat(browser.getTexts("#key-history-summary"))
+        tab.waitForTexts("#ranking td:is(.move, .count, .margin, .rate)", "", "560", "", "–");
+        assertThat(tab.evaluateOnElement("html", "scrollWidth").asInt()).isLessThanOrEqualTo(390);
+        tab.pressKeys(KEYS + " a", ENTER);
+        tab.waitForTexts("#key-groups-rows td", "region=eu", "90", "90.0%", "region=us", "10", "10.0%");
+        tab.waitForTexts("#key-history-rows td:nth-child(2)", "1", "7", "not ranked");
+        assertThat(tab.getTexts("#key-text")).containsExactly(key);
+        assertThat(tab.getTexts("#key-history-summary"))
                 .singleElement()
                 .asString()
                 .startsWith("Entered the ranking between");
@@ -249,17 +231,13 @@ class DashboardViewIT {
         var replica = Map.of("id", "c1", "address", "localhost:1", "role", "leader", "http_port", 1);
         coordinator.setResponse("/v1/status", Map.of("id", "c1", "replicas", List.of(replica)));
         openPage(createAnswer(7, "/a"));
-        waitForTexts("#replicas li", "c1 leader");
-        assertThat(browser.getTexts("#replicas a")).isEmpty();
+        tab.waitForTexts("#replicas li", "c1 leader");
+        assertThat(tab.getTexts("#replicas a")).isEmpty();
     }
 
     private void openPage(TopK answer) {
         coordinator.setResponse(DEFAULT, answer);
-        browser.openPage(coordinator.getUrl());
-    }
-
-    private void waitForTexts(String selector, String... expected) {
-        browser.waitForTexts(selector, texts -> texts.containsExactly(expected));
+        tab.openPage(coordinator.getUrl());
     }
 
     private long countStreams() {
