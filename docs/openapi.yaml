@@ -616,9 +616,17 @@ components:
       required: [version, k, status, as_of, blocked_by, ranking, sites, excluded_sites]
       properties:
         version: {$ref: "#/components/schemas/Count", description: Only increases.}
-        k: {type: integer, minimum: 1}
+        k: {type: integer, minimum: 0}
         status: {enum: [live, degraded, blocked]}
+        scope: {enum: [all, reachable, prefix], description: Only in the current view and in history.}
         as_of: {type: string, format: date-time}
+        created_at: {type: string, format: date-time, description: The ranking counts from then. Absent if release 0.2 or 0.1 created it.}
+        total:
+          $ref: "#/components/schemas/Count"
+          description: >-
+            The sum of all keys' counts over the same events. Absent in an answer that release 0.2 proved, and in the
+            prefix of a ranking that is blocked by `total_limit` or `merge_conflict`.
+        event_rate: {$ref: "#/components/schemas/Rate", description: Records per second at the fresh sites.}
         blocked_by: {type: array, items: {type: string}}
         blocked_reason: {enum: [unreachable_sites, resolving, state_limit, link_limit, total_limit, merge_conflict]}
         ranking:
@@ -643,6 +651,7 @@ components:
               merged_into: {type: string, description: The site that has taken over this retired site's counts.}
               forked: {type: boolean, description: A second process of the site has acknowledged events that are not counted.}
               clock_offset_ms: {type: integer, format: int64, description: The site's clock minus the leader's. Absent within 2 s.}
+              lagging_senders: {type: integer, minimum: 0, description: "`ship --follow` processes that have stopped, or are more than 10 s behind."}
         excluded_sites: {type: array, items: {type: string}, description: Empty except in the reachable ranking.}
 
     RankedKey:
@@ -653,14 +662,25 @@ components:
         key: {type: string, minLength: 1}
         count_min: {$ref: "#/components/schemas/Count"}
         count_max: {$ref: "#/components/schemas/Count"}
+        rate: {$ref: "#/components/schemas/Rate", description: The count's increase at the fresh sites.}
+
+    Rate:
+      type: object
+      description: Bounds on a mean per second, over at most 30 s. Only with `rates=true`, and absent while it is unknown.
+      required: [min, max]
+      properties:
+        min: {type: number, minimum: 0}
+        max: {type: number, minimum: 0}
 
     RankingChange:
       type: object
       description: Relative to the previous event of the same connection.
-      required: [version, initial, entered, exited]
+      required: [version, initial, status, scope, entered, exited]
       properties:
         version: {$ref: "#/components/schemas/Count"}
         initial: {type: boolean, description: "The connection's first event, in which every key enters."}
+        status: {$ref: "#/components/schemas/TopK/properties/status"}
+        scope: {$ref: "#/components/schemas/TopK/properties/scope"}
         entered: {type: array, items: {$ref: "#/components/schemas/RankedKey"}}
         exited: {type: array, items: {type: string}}
 
@@ -676,6 +696,7 @@ components:
         time_zone: {type: string}
         k: {type: integer, minimum: 1, maximum: 10000, default: 100}
         exact_counts: {type: boolean, default: false}
+        sites: {type: object, additionalProperties: {type: string}, description: Only sites with all of these labels are ranked.}
 
     RankingList:
       type: object
@@ -691,6 +712,8 @@ components:
               definition: {$ref: "#/components/schemas/RankingSpec"}
               status: {$ref: "#/components/schemas/TopK/properties/status"}
               blocked_reason: {$ref: "#/components/schemas/TopK/properties/blocked_reason"}
+              scope: {$ref: "#/components/schemas/TopK/properties/scope"}
+              created_at: {$ref: "#/components/schemas/TopK/properties/created_at"}
               version: {$ref: "#/components/schemas/Count"}
               counted: {$ref: "#/components/schemas/Count"}
               skipped: {$ref: "#/components/schemas/Count", description: Events with a missing or invalid field.}
@@ -701,6 +724,7 @@ components:
       required: [key, count_min, count_max, sites]
       properties:
         key: {type: string}
+        total: {$ref: "#/components/schemas/Count", description: "The sum of all keys' counts. Here and below, a site of release 0.2 can leave it absent."}
         count_min: {$ref: "#/components/schemas/Count"}
         count_max: {$ref: "#/components/schemas/Count"}
         sites:
@@ -715,6 +739,8 @@ components:
               count_max: {$ref: "#/components/schemas/Count"}
               watermark: {$ref: "#/components/schemas/Count"}
               labels: {type: object, additionalProperties: {type: string}}
+              total: {$ref: "#/components/schemas/Count"}
+              stale: {type: boolean, description: "The site has not replied, so these are its last certified bounds."}
         groups:
           type: array
           description: Only with group_by. Largest first.
@@ -724,6 +750,7 @@ components:
             properties:
               value: {type: string, description: Absent for the sites without the label.}
               site_count: {type: integer}
+              total: {$ref: "#/components/schemas/Count"}
               count_min: {$ref: "#/components/schemas/Count"}
               count_max: {$ref: "#/components/schemas/Count"}
 

@@ -61,7 +61,7 @@ class TopKReaderTest {
     @Test
     void addressesANamedRankingAndKeepsCountsExactBeyondTwoToThe53() throws IOException {
         long count = (1L << 53) + 1;
-        var total = new KeyTotal("/a b&é+", count, count, List.of(), null);
+        var total = new KeyTotal("/a b&é+", count, count, List.of(), null, null);
         var targets = new CopyOnWriteArrayList<String>();
         List<URI> urls = startServers(exchange -> {
             targets.add(exchange.getRequestURI().toString());
@@ -169,7 +169,7 @@ class TopKReaderTest {
                         "{\"version\":7,\"k\":1,\"status\":\"live\",\"as_of\":\"1970-01-01T00:00:00.000Z\","
                                 + "\"blocked_by\":[],\"ranking\":[{\"rank\":1,\"key\":\"a\",\"count_min\":2,\"count_max\":3}],"
                                 + "\"sites\":[{\"id\":\"s1\",\"generation\":1,\"watermark\":3,\"stale\":false,"
-                                + "\"reachable\":true,\"state\":\"log_lost\",\"lag_ms\":9,\"first\":1}],\"excluded_sites\":[]}");
+                                + "\"reachable\":true,\"state\":\"log_lost\",\"lag_ms\":9,\"first\":1,\"lagging_senders\":0}],\"excluded_sites\":[]}");
     }
 
     private List<URI> startServers(HttpHandler... handlers) {

@@ -39,7 +39,9 @@ final class ChangeTracker {
                 ranking.stream()
                         .filter(entry -> !previous.contains(entry.key()))
                         .toList(),
-                previous.stream().filter(key -> !current.contains(key)).toList());
+                previous.stream().filter(key -> !current.contains(key)).toList(),
+                answer.getTopK().status(),
+                Objects.requireNonNullElse(answer.getTopK().scope(), TopK.Scope.ALL));
         return Optional.of(ServerEvent.of(answer.getVersion(), Json.toBytes(change)));
     }
 }

@@ -76,9 +76,16 @@ final class CountApi {
                 total.countMax(),
                 sites.stream()
                         .map(site -> new KeyTotal.SiteCount(
-                                site.siteId(), site.countMin(), site.countMax(), site.watermark(), site.labels()))
+                                site.siteId(),
+                                site.countMin(),
+                                site.countMax(),
+                                site.watermark(),
+                                site.labels(),
+                                null,
+                                false))
                         .toList(),
-                groupLabel.map(label -> groupSites(sites, label)).orElse(null));
+                groupLabel.map(label -> groupSites(sites, label)).orElse(null),
+                null);
     }
 
     private static List<KeyTotal.Group> groupSites(List<SiteCount> sites, String label) {
@@ -98,6 +105,7 @@ final class CountApi {
                 value,
                 sites.size(),
                 sites.stream().mapToLong(SiteCount::countMin).reduce(0, Math::addExact),
-                sites.stream().mapToLong(SiteCount::countMax).reduce(0, Math::addExact));
+                sites.stream().mapToLong(SiteCount::countMax).reduce(0, Math::addExact),
+                null);
     }
 }

@@ -48,7 +48,9 @@ record PublishedRanking(
                 current.map(TopK::version).orElse(null),
                 view.eventCounts().counted(),
                 view.eventCounts().skipped(),
-                view.eventCounts().tooOld());
+                view.eventCounts().tooOld(),
+                null,
+                null);
     }
 
     private static @Nullable PublishedAnswer reuseOrPublish(@Nullable PublishedAnswer previous, @Nullable Answer next) {

@@ -65,7 +65,8 @@ class CoordinatorServerTest {
                     KeyTotal.class);
             assertThat(total.countMax()).isEqualTo(7);
             assertThat(total.groups())
-                    .containsExactly(new KeyTotal.Group("of s1", 1, 4, 4), new KeyTotal.Group("of s2", 1, 3, 3));
+                    .containsExactly(
+                            new KeyTotal.Group("of s1", 1, 4, 4, null), new KeyTotal.Group("of s2", 1, 3, 3, null));
             Iterator<String> events = openStream(cluster, follower, "", answer.version());
             assertThat(parseEvent(events.next()).version()).isGreaterThan(answer.version());
             cluster.stopServer(leader);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The response of {@code GET /v1/rankings/NAME/count?key=KEY}: a key's count in all, and at each site.
  *
+ * @param total the sum of all keys' counts over the same events; null if a site of release 0.2 leaves it unknown
  * @param groups the sums by the label that {@code group_by} names, largest first; null without that parameter
  */
 public record KeyTotal(
@@ -14,10 +15,27 @@ public record KeyTotal(
         long countMin,
         long countMax,
         List<SiteCount> sites,
-        @Nullable List<Group> groups) {
-    /** The count at {@code watermark}: exact if the site has replied, and otherwise its last certified bounds. */
-    public record SiteCount(String id, long countMin, long countMax, long watermark, Map<String, String> labels) {}
+        @Nullable List<Group> groups,
+        @Nullable Long total) {
+    /**
+     * The count at {@code watermark}.
+     *
+     * @param stale true if the site has not replied, so that these are its last certified bounds
+     */
+    public record SiteCount(
+            String id,
+            long countMin,
+            long countMax,
+            long watermark,
+            Map<String, String> labels,
+            @Nullable Long total,
+            boolean stale) {}
 
     /** The sum over the sites whose label has {@code value}, or over those without the label if it is null. */
-    public record Group(@Nullable String value, int siteCount, long countMin, long countMax) {}
+    public record Group(
+            @Nullable String value,
+            int siteCount,
+            long countMin,
+            long countMax,
+            @Nullable Long total) {}
 }

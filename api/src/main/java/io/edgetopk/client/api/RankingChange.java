@@ -7,5 +7,12 @@ import java.util.List;
  * the previous event of the same connection.
  *
  * @param initial whether this is the connection's first event, in which every ranked key enters
+ * @param scope {@code all}, except in {@code /current/stream}
  */
-public record RankingChange(long version, boolean initial, List<TopK.Entry> entered, List<String> exited) {}
+public record RankingChange(
+        long version,
+        boolean initial,
+        List<TopK.Entry> entered,
+        List<String> exited,
+        TopK.Status status,
+        TopK.Scope scope) {}

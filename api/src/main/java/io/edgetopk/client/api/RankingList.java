@@ -1,5 +1,6 @@
 package io.edgetopk.client.api;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ public record RankingList(List<Ranking> rankings) {
      * @param counted the events that it has counted
      * @param skipped the events with a missing or invalid field
      * @param tooOld the events that were older than the window when they arrived
+     * @param scope that of the current view
+     * @param createdAt null if release 0.2 or 0.1 created the ranking
      */
     public record Ranking(
             String name,
@@ -20,5 +23,7 @@ public record RankingList(List<Ranking> rankings) {
             @Nullable Long version,
             long counted,
             long skipped,
-            long tooOld) {}
+            long tooOld,
+            TopK.@Nullable Scope scope,
+            @Nullable Instant createdAt) {}
 }

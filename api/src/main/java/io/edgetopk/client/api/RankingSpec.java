@@ -1,6 +1,7 @@
 package io.edgetopk.client.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param window {@code all}, a duration such as {@code 5m}, or the calendar period {@code hour} or {@code day}
  * @param step how far the start of a duration window moves at a time
  * @param timeZone of a calendar period
+ * @param sites the labels that a site must all have to be ranked
  */
 public record RankingSpec(
         @Nullable List<String> key,
@@ -22,4 +24,19 @@ public record RankingSpec(
         @Nullable String step,
         @Nullable String timeZone,
         @Nullable Integer k,
-        @Nullable Boolean exactCounts) {}
+        @Nullable Boolean exactCounts,
+        @Nullable Map<String, String> sites) {
+    /** Creates a definition with only the fields of release 0.2. */
+    public RankingSpec(
+            @Nullable List<String> key,
+            @Nullable String separator,
+            @Nullable List<String> where,
+            @Nullable String weight,
+            @Nullable String window,
+            @Nullable String step,
+            @Nullable String timeZone,
+            @Nullable Integer k,
+            @Nullable Boolean exactCounts) {
+        this(key, separator, where, weight, window, step, timeZone, k, exactCounts, null);
+    }
+}

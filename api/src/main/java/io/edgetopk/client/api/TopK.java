@@ -2,15 +2,21 @@ package io.edgetopk.client.api;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The response of {@code GET /v1/rankings/NAME}, and of its {@code /reachable} and {@code /prefix}: the exact, ordered
- * top-k over the events up to the watermarks of {@code sites}.
+ * The response of {@code GET /v1/rankings/NAME}, and of its {@code /current}, {@code /reachable} and {@code /prefix}:
+ * the exact, ordered top-k over the events up to the watermarks of {@code sites}.
  *
  * @param asOf the leader's wall clock when the ranking was proved
  * @param blockedReason null unless {@code status} is {@link Status#BLOCKED}
  * @param excludedSites empty, except in the ranking over reachable sites
+ * @param scope null, except in the current view and in history
+ * @param total the sum of all keys' counts over the same events; null in an answer that release 0.2 proved, and while
+ *     the ranking is blocked by its total or by a merge conflict
+ * @param createdAt the time from which the ranking counts; null if release 0.2 or 0.1 created it
+ * @param eventRate the records per second at the fresh sites; null unless rates were requested and it is known
  */
 public record TopK(
         long version,
@@ -21,8 +27,11 @@ public record TopK(
         @Nullable BlockedReason blockedReason,
         List<Entry> ranking,
         List<Site> sites,
-        List<String> excludedSites) {
-
+        List<String> excludedSites,
+        @Nullable Scope scope,
+        @Nullable Long total,
+        @Nullable Instant createdAt,
+        @Nullable Rate eventRate) {
     public TopK {
         blockedBy = List.copyOf(blockedBy);
         ranking = List.copyOf(ranking);
@@ -30,11 +39,61 @@ public record TopK(
         excludedSites = excludedSites == null ? List.of() : List.copyOf(excludedSites);
     }
 
+    /** Creates an answer with only the fields of release 0.2. */
+    public TopK(
+            long version,
+            int k,
+            Status status,
+            Instant asOf,
+            List<String> blockedBy,
+            @Nullable BlockedReason blockedReason,
+            List<Entry> ranking,
+            List<Site> sites,
+            List<String> excludedSites) {
+        this(version, k, status, asOf, blockedBy, blockedReason, ranking, sites, excludedSites, null, null, null, null);
+    }
+
     /** Returns a copy with only the first {@code keyCount} keys of the ranking. */
     public TopK limitRanking(int keyCount) {
-        List<Entry> first = ranking.subList(0, Math.min(keyCount, ranking.size()));
-        return new TopK(version, k, status, asOf, blockedBy, blockedReason, first, sites, excludedSites);
+        return withRanking(ranking.subList(0, Math.min(keyCount, ranking.size())), eventRate);
     }
+
+    public TopK withRanking(List<Entry> newRanking, @Nullable Rate newEventRate) {
+        return new TopK(
+                version,
+                k,
+                status,
+                asOf,
+                blockedBy,
+                blockedReason,
+                newRanking,
+                sites,
+                excludedSites,
+                scope,
+                total,
+                createdAt,
+                newEventRate);
+    }
+
+    /** Returns a lower bound on the share of {@code entry} in the total, from 0 to 1, if the total is known. */
+    public OptionalDouble findShare(Entry entry) {
+        return total == null || total == 0
+                ? OptionalDouble.empty()
+                : OptionalDouble.of((double) entry.countMin() / total);
+    }
+
+    /** What the current view covers. */
+    public enum Scope {
+        /** The ranking over all sites. */
+        ALL,
+        /** The ranking without the events of {@code excludedSites}. */
+        REACHABLE,
+        /** The leading ranks that are proved over all sites, stale ones included. */
+        PREFIX
+    }
+
+    /** Bounds on a mean rate per second. */
+    public record Rate(double min, double max) {}
 
     public enum Status {
         LIVE,
@@ -63,12 +122,25 @@ public record TopK(
         ACTIVE,
         /** The site returned with an empty or rolled-back log. Its last certificate is still counted. */
         LOG_LOST,
-        /** An operator retired the site. Its last certificate is still counted. */
+        /** An operator retired the site, or it has lost the labels of the ranking. Its last certificate is still counted. */
         RETIRED
     }
 
-    /** A key whose true count is in {@code [countMin, countMax]}. {@code rank} starts at 1. */
-    public record Entry(int rank, String key, long countMin, long countMax) {}
+    /**
+     * A key whose true count is in {@code [countMin, countMax]}. {@code rank} starts at 1.
+     *
+     * @param rate the count's increase at the fresh sites; null unless rates were requested and it is known
+     */
+    public record Entry(
+            int rank,
+            String key,
+            long countMin,
+            long countMax,
+            @Nullable Rate rate) {
+        public Entry(int rank, String key, long countMin, long countMax) {
+            this(rank, key, countMin, countMax, null);
+        }
+    }
 
     /**
      * One site's part of the answer.
@@ -80,6 +152,7 @@ public record TopK(
      * @param mergedInto the site that has taken over the counts of this retired site, or null
      * @param forked true if a second process of the site has acknowledged events that are not counted; otherwise null
      * @param clockOffsetMs the site's wall clock minus the leader's, or null if they differ by at most 2 s
+     * @param laggingSenders the {@code ship --follow} processes that have stopped, or are more than 10 s behind
      */
     public record Site(
             String id,
@@ -93,10 +166,41 @@ public record TopK(
             @Nullable Instant windowStart,
             @Nullable String mergedInto,
             @Nullable Boolean forked,
-            @Nullable Long clockOffsetMs) {
+            @Nullable Long clockOffsetMs,
+            int laggingSenders) {
 
         public Site {
             first = Math.max(first, 1); // A 0.1 coordinator omits the field.
+        }
+
+        /** Creates a site's part with only the fields of release 0.2. */
+        public Site(
+                String id,
+                int generation,
+                long watermark,
+                boolean stale,
+                boolean reachable,
+                SiteState state,
+                long lagMs,
+                long first,
+                @Nullable Instant windowStart,
+                @Nullable String mergedInto,
+                @Nullable Boolean forked,
+                @Nullable Long clockOffsetMs) {
+            this(
+                    id,
+                    generation,
+                    watermark,
+                    stale,
+                    reachable,
+                    state,
+                    lagMs,
+                    first,
+                    windowStart,
+                    mergedInto,
+                    forked,
+                    clockOffsetMs,
+                    0);
         }
 
         /** Creates a site's part of a ranking over all its events. */

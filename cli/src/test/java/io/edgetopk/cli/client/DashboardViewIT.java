@@ -169,8 +169,8 @@ class DashboardViewIT extends BrowserTestBase {
         coordinator.setResponse(
                 "/v1/rankings",
                 new RankingList(List.of(
-                        new RankingList.Ranking("default", definition, null, null, null, 0, 0, 0),
-                        new RankingList.Ranking("errors", definition, null, null, null, 9, 4, 0))));
+                        new RankingList.Ranking("default", definition, null, null, null, 0, 0, 0, null, null),
+                        new RankingList.Ranking("errors", definition, null, null, null, 9, 4, 0, null, null))));
         coordinator.setResponse("/v1/rankings/errors", createAnswer(3, "/failing"));
         coordinator.setResponse("/v1/rankings/errors/history", createAnswer(2, "/failed-earlier"));
         openPage(createAnswer(7, "/a"));
@@ -199,10 +199,11 @@ class DashboardViewIT extends BrowserTestBase {
                         100,
                         100,
                         List.of(
-                                new KeyTotal.SiteCount("s1", 10, 10, 10, Map.of("region", "us")),
-                                new KeyTotal.SiteCount("s2", 60, 60, 60, Map.of("region", "eu")),
-                                new KeyTotal.SiteCount("s3", 30, 30, 30, Map.of("region", "eu"))),
-                        null));
+                                new KeyTotal.SiteCount("s1", 10, 10, 10, Map.of("region", "us"), 10L, false),
+                                new KeyTotal.SiteCount("s2", 60, 60, 60, Map.of("region", "eu"), 60L, false),
+                                new KeyTotal.SiteCount("s3", 30, 30, 30, Map.of("region", "eu"), 30L, false)),
+                        null,
+                        100L));
         coordinator.setResponse(
                 DEFAULT + "/history?key",
                 new KeyHistory(

@@ -81,7 +81,12 @@ class TopCommandIT {
         coordinator.setResponse(
                 PATH + "/count",
                 new KeyTotal(
-                        "/a", 1, 1, List.of(new KeyTotal.SiteCount("s1", 1, 1, 1, Map.of("region", "eu"))), List.of()));
+                        "/a",
+                        1,
+                        1,
+                        List.of(new KeyTotal.SiteCount("s1", 1, 1, 1, Map.of("region", "eu"), 1L, false)),
+                        List.of(),
+                        1L));
         String url = "--url=" + coordinator.getUrl();
         assertThat(ProgramRun.runEdgetopk(directory, "count", "/a", "--ranking=hot", url, "--since=6h"))
                 .containsPattern("1970-01-01T00:01:00Z +7 +40")
