@@ -102,7 +102,10 @@ final class AdminApi {
     private CompletableFuture<Response> putRanking(Request request) {
         String name = checkRankingName(request);
         RankingDefinition definition = parseDefinition(request);
-        return runOperation(() -> submitCatalogChange(Commands.putRanking(name, definition)), "defined ranking " + name)
+        return runOperation(
+                        () -> submitCatalogChange(
+                                Commands.putRanking(name, definition), definition.getMinFormatVersion()),
+                        "defined ranking " + name)
                 // The barrier makes this replica apply the command, if another one has committed it.
                 .thenCompose(response -> HttpFailures.mapUnavailable(replica.awaitBarrier(), 504, "outcome_unknown")
                         .thenCompose(ignored -> awaitAdoption(name))
@@ -134,16 +137,18 @@ final class AdminApi {
                     if (!appliedState.get().rankings().containsKey(name)) {
                         throw new HttpException(404, "unknown_ranking", "ranking " + name + " does not exist");
                     }
-                    return submitCatalogChange(Commands.deleteRanking(name));
+                    return submitCatalogChange(Commands.deleteRanking(name), FormatVersion.PREVIOUS);
                 },
                 "deleted ranking " + name);
     }
 
-    /** A replica of release 0.1 would stop at this command. */
-    private CompletableFuture<CommitResult> submitCatalogChange(byte[] command) {
-        if (appliedState.get().featureLevel() == FormatVersion.FIRST) {
+    /** A replica that does not support {@code formatVersion} would stop at this command. */
+    private CompletableFuture<CommitResult> submitCatalogChange(byte[] command, int formatVersion) {
+        if (appliedState.get().featureLevel() < formatVersion) {
             throw new HttpException(
-                    409, "refused", "rankings can change once every coordinator replica is upgraded and running");
+                    409,
+                    "refused",
+                    "this change of the rankings is possible once every coordinator replica is upgraded and running");
         }
         return replica.submitCommand(command);
     }

@@ -81,11 +81,11 @@ final class CountApi {
                                 site.countMax(),
                                 site.watermark(),
                                 site.labels(),
-                                null,
-                                false))
+                                site.total(),
+                                site.stale()))
                         .toList(),
                 groupLabel.map(label -> groupSites(sites, label)).orElse(null),
-                null);
+                total.total());
     }
 
     private static List<KeyTotal.Group> groupSites(List<SiteCount> sites, String label) {
@@ -106,6 +106,19 @@ final class CountApi {
                 sites.size(),
                 sites.stream().mapToLong(SiteCount::countMin).reduce(0, Math::addExact),
                 sites.stream().mapToLong(SiteCount::countMax).reduce(0, Math::addExact),
-                null);
+                sumTotals(sites));
+    }
+
+    /** Returns null if a site's total is unknown, or the sum exceeds 64 bits. */
+    private static @Nullable Long sumTotals(List<SiteCount> sites) {
+        long sum = 0;
+        for (SiteCount site : sites) {
+            Long total = site.total();
+            if (total == null || total > Long.MAX_VALUE - sum) {
+                return null;
+            }
+            sum += total;
+        }
+        return sum;
     }
 }

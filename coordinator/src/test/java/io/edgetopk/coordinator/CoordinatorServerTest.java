@@ -66,7 +66,7 @@ class CoordinatorServerTest {
             assertThat(total.countMax()).isEqualTo(7);
             assertThat(total.groups())
                     .containsExactly(
-                            new KeyTotal.Group("of s1", 1, 4, 4, null), new KeyTotal.Group("of s2", 1, 3, 3, null));
+                            new KeyTotal.Group("of s1", 1, 4, 4, 9L), new KeyTotal.Group("of s2", 1, 3, 3, 4L));
             Iterator<String> events = openStream(cluster, follower, "", answer.version());
             assertThat(parseEvent(events.next()).version()).isGreaterThan(answer.version());
             cluster.stopServer(leader);
@@ -174,7 +174,7 @@ class CoordinatorServerTest {
             site.addEvents("/c", 6);
             assertThat(changes.next())
                     .endsWith(
-                            "\"initial\":false,\"entered\":[{\"rank\":2,\"key\":\"/c\",\"count_min\":6,\"count_max\":6}],\"exited\":[\"/\\\"a\\\\\"]}");
+                            "\"initial\":false,\"entered\":[{\"rank\":2,\"key\":\"/c\",\"count_min\":6,\"count_max\":6}],\"exited\":[\"/\\\"a\\\\\"],\"status\":\"live\",\"scope\":\"all\"}");
 
             assertError(cluster.sendGet("c1", "/v1/rankings/other"), 404, "unknown_ranking");
             assertError(cluster.sendGet("c1", TOPK + "/history?at=2020-01-01T00:00:00+01:00"), 404, "no_history");
@@ -230,7 +230,7 @@ class CoordinatorServerTest {
             cluster.awaitAnswer("c1", TOPK, answer -> answer.sites().get(1).stale());
             assertThat(cluster.sendGet("c1", TOPK + "/count?key=/b").body())
                     .contains(
-                            "{\"id\":\"s2\",\"count_min\":5,\"count_max\":5,\"watermark\":5,\"labels\":{\"region\":\"of s2\"}}");
+                            "{\"id\":\"s2\",\"count_min\":5,\"count_max\":5,\"watermark\":5,\"labels\":{\"region\":\"of s2\"},\"total\":5,\"stale\":true}");
             assertThat(cluster.sendGet("c1", "/metrics").body())
                     .contains(
                             "edgetopk_sites_unreachable 1.0",

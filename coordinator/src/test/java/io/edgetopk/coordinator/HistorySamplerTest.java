@@ -32,11 +32,19 @@ class HistorySamplerTest {
 
     private void applyAnswer(long version, long epochMs, long windowStartMs) {
         var site = new Answer.Site(
-                "s1", 1, version, false, true, Answer.SiteState.ACTIVE, 0, false, 0, 1, windowStartMs, null);
+                "s1", 1, version, false, true, Answer.SiteState.ACTIVE, 0, false, 0, 1, windowStartMs, null, 0);
         var answer = new Answer(
-                version, 1, Answer.Status.LIVE, epochMs, List.of(), null, List.of(), List.of(site), List.of());
+                version, 1, Answer.Status.LIVE, epochMs, List.of(), null, List.of(), List.of(site), List.of(), 0, null);
         var view = new RankingStatus(
-                1, RankingDefinition.fromFields(Map.of("window", "hour")), answer, null, null, EventCounts.ZERO, true);
+                1,
+                RankingDefinition.fromFields(Map.of("window", "hour")),
+                0,
+                answer,
+                null,
+                null,
+                answer,
+                EventCounts.ZERO,
+                true);
         var next = new AppliedState(
                 version,
                 epochMs,

@@ -121,12 +121,21 @@ class StreamHubTest {
     }
 
     private static AppliedState createState(long version) {
-        var answer = new Answer(version, 1, Answer.Status.LIVE, 0, List.of(), null, List.of(), List.of(), List.of());
+        var answer = new Answer(
+                version, 1, Answer.Status.LIVE, 0, List.of(), null, List.of(), List.of(), List.of(), 0, null);
         AppliedState initial = AppliedState.INITIAL;
         var ranking = PublishedRanking.capture(
                 "r",
                 new RankingStatus(
-                        1, RankingDefinition.createDefault(1, false), answer, null, null, EventCounts.ZERO, true),
+                        1,
+                        RankingDefinition.createDefault(1, false),
+                        0,
+                        answer,
+                        null,
+                        null,
+                        answer,
+                        EventCounts.ZERO,
+                        true),
                 null);
         return new AppliedState(
                 version,

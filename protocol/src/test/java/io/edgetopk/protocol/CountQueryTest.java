@@ -46,12 +46,14 @@ class CountQueryTest {
             assertThat(counts.get(0).countMin()).isEqualTo(counts.get(0).countMax());
             assertThat(expected.getValue())
                     .isBetween(counts.get(2).countMin(), counts.get(2).countMax());
+            assertThat(counts).extracting(SiteCount::stale).containsExactly(false, false, true);
+            assertThat(counts.get(2).total()).isEqualTo(100_105);
             assertThat(counts.get(2).countMin() > 0).isEqualTo(expected.getKey().equals("top"));
         }
     }
 
     private SiteCount countExactly(int siteIndex, long count) {
         TestSite site = cluster.sites.get(siteIndex);
-        return new SiteCount(site.id, count, count, site.getWatermark(), Map.of());
+        return new SiteCount(site.id, count, count, site.getWatermark(), Map.of(), site.getWatermark(), false);
     }
 }

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** The commands of the text scenarios. Times are milliseconds, and a process is named after its site unless it is a copy. */
@@ -43,6 +45,12 @@ final class ScenarioInterpreter {
             case "trace" -> output.addAll(traceMessages(Long.parseLong(subject)));
             case "answer" -> output.addAll(describeAnswer(subject, RankingStatus::answer));
             case "reachable" -> output.addAll(describeAnswer(subject, RankingStatus::reachableAnswer));
+            case "current" -> output.addAll(describeAnswer(subject, RankingStatus::currentAnswer));
+            case "created" ->
+                output.add(cluster.coordinator.getRankings().get(subject).createdAtMs() - TestCluster.START_EPOCH_MS
+                        + " ms");
+            case "labels" -> site.labels = parseLabels(arguments);
+            case "lagging" -> site.laggingSenderCount = Integer.parseInt(arguments.get(0));
             case "ingest" -> output.add(site.protocol.getIngestRefusal().orElse("accepted"));
             case "add" -> parseOptions(arguments).forEach((key, count) -> addEvents(site, key, (Integer) count));
             case "copy" -> copyDirectory(site, arguments.get(0));
@@ -75,9 +83,19 @@ final class ScenarioInterpreter {
         Map<String, Object> options = new LinkedHashMap<>();
         for (String argument : arguments) {
             String[] parts = argument.split("=", 2);
-            options.put(parts[0], parts[1].matches("[0-9]+") ? Integer.valueOf(parts[1]) : parts[1]);
+            if (parts[0].equals("sites")) {
+                options.put(parts[0], parseLabels(List.of(parts[1].split(",", -1))));
+            } else {
+                options.put(parts[0], parts[1].matches("[0-9]+") ? Integer.valueOf(parts[1]) : parts[1]);
+            }
         }
         return options;
+    }
+
+    private static SortedMap<String, String> parseLabels(List<String> arguments) {
+        SortedMap<String, String> labels = new TreeMap<>();
+        parseOptions(arguments).forEach((name, value) -> labels.put(name, value.toString()));
+        return labels;
     }
 
     private void startCluster(int siteCount, Map<String, Object> options) {
@@ -157,7 +175,8 @@ final class ScenarioInterpreter {
         Answer answer = resource.apply(ranking);
         List<String> lines = new ArrayList<>();
         lines.add(answer.status() + " "
-                + answer.ranking().stream().map(Answer.RankedKey::key).toList());
+                + answer.ranking().stream().map(Answer.RankedKey::key).toList()
+                + (answer.scope() == null ? "" : " scope=" + answer.scope() + " total=" + answer.total()));
         answer.sites().forEach(site -> lines.add(describeSite(site)));
         return lines;
     }
@@ -172,6 +191,7 @@ final class ScenarioInterpreter {
                 + (site.stale() ? " stale" : "")
                 + (site.reachable() ? "" : " unreachable")
                 + (site.forked() ? " forked" : "")
+                + (site.laggingSenders() == 0 ? "" : " lagging_senders=" + site.laggingSenders())
                 + (site.clockOffsetMs() == 0 ? "" : " clock_offset_ms=" + site.clockOffsetMs());
     }
 }

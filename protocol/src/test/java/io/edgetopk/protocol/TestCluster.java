@@ -2,6 +2,7 @@ package io.edgetopk.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
@@ -182,6 +183,7 @@ final class TestCluster {
             checkAnswer(name, ranking.answer());
             checkAnswer(name + "/reachable", ranking.reachableAnswer());
             checkAnswer(name + "/prefix", ranking.prefixAnswer());
+            checkAnswer(name + "/current", ranking.currentAnswer());
         });
         return coordinator.getLastCommandError();
     }
@@ -316,6 +318,12 @@ final class TestCluster {
                         .findFirst()
                         .orElseThrow())
                 .toList();
+        if (answer.total() != Coverage.UNKNOWN_TOTAL) {
+            assertThat(answer.total())
+                    .isEqualTo(cuts.stream()
+                            .mapToLong(cut -> cut.getCoverage().total())
+                            .sum());
+        }
         List<KeyCount> expected = MapCut.rankTotals(cuts, answer.k());
         assertThat(answer.ranking().stream().map(Answer.RankedKey::key).toList())
                 .isEqualTo(expected.stream().map(KeyCount::key).toList());

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -35,6 +37,10 @@ final class TestSite implements SiteLog, JournalStore {
     long clockOffsetMs;
     long epochOffsetMs;
     long readDelayMs;
+    int laggingSenderCount;
+
+    /** They take effect at the next start. */
+    SortedMap<String, String> labels = new TreeMap<>();
 
     /** The ranking whose reads take {@code readDelayMs}, or null for all. */
     String slowRanking;
@@ -80,8 +86,9 @@ final class TestSite implements SiteLog, JournalStore {
     void start(long newIncarnationId, long nowMs) {
         endedIncarnations.put(incarnationId, getWatermark());
         incarnationId = newIncarnationId;
-        protocol = new SiteProtocol(new SiteSettings(id, 32_000), this, this::readEpochMs, readClockMs(nowMs));
+        protocol = new SiteProtocol(new SiteSettings(id, 32_000, labels), this, this::readEpochMs, readClockMs(nowMs));
         protocol.restoreCertificates(this);
+        protocol.setLaggingSenderSource(() -> laggingSenderCount);
     }
 
     long readClockMs(long clusterTimeMs) {
@@ -144,9 +151,11 @@ final class TestSite implements SiteLog, JournalStore {
     @Override
     public void saveRegistrationAndSync(Registration newRegistration) {
         registration = newRegistration;
-        adoptions.keySet().removeIf(rankingId -> !registration.catalog().containsId(rankingId));
+        adoptions
+                .keySet()
+                .removeIf(rankingId -> !registration.getCountedRankings().containsId(rankingId));
         registration
-                .catalog()
+                .getCountedRankings()
                 .entries()
                 .forEach(entry ->
                         adoptions.putIfAbsent(entry.id(), new Adoption(getWatermark() + 1, Coverage.NO_WINDOW)));
@@ -154,7 +163,7 @@ final class TestSite implements SiteLog, JournalStore {
 
     @Override
     public Cut sealCut(int rankingId, long windowStartMs) {
-        RankingCatalog.Entry ranking = registration.catalog().entries().stream()
+        RankingCatalog.Entry ranking = registration.getCountedRankings().entries().stream()
                 .filter(entry -> entry.id() == rankingId)
                 .findFirst()
                 .orElseThrow();

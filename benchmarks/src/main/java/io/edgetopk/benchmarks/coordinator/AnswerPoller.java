@@ -156,7 +156,8 @@ final class AnswerPoller implements AutoCloseable {
                         0,
                         1,
                         Coverage.NO_WINDOW,
-                        null))
+                        null,
+                        0))
                 .toList();
         TopK.BlockedReason reason = answer.blockedReason();
         return new Answer(
@@ -168,6 +169,8 @@ final class AnswerPoller implements AutoCloseable {
                 reason == null ? null : Answer.BlockedReason.valueOf(reason.name()),
                 ranking,
                 sites,
-                List.of());
+                List.of(),
+                Coverage.UNKNOWN_TOTAL,
+                null);
     }
 }

@@ -27,6 +27,9 @@ public record Coverage(
         List<MergedLog> mergedLogs) {
     public static final long NO_WINDOW = Long.MIN_VALUE;
 
+    /** Stands for a total that an older format version lacks, or that has no exact value. */
+    public static final long UNKNOWN_TOTAL = -1;
+
     /** At 10 Gbit/s, a site's ranking by bytes reaches this after 29 years. */
     public static final long MAX_PROGRESS = 1L << 60;
 

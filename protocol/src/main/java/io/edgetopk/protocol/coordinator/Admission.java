@@ -65,7 +65,7 @@ final class Admission {
             return false;
         }
         Hello hello = link.hello();
-        boolean isCatalogNewer = hello.catalog().version() > state.rankings.catalog.version();
+        boolean isCatalogNewer = hello.catalog().isNewerThan(state.rankings.catalog);
         openingLinks.add(link);
         openingCounts.merge(ProcessId.of(link), 1, Integer::sum);
         batcher.add(
@@ -76,7 +76,8 @@ final class Admission {
                         hello.logId(),
                         link.getWireVersion(),
                         hello.versionEra(),
-                        isCatalogNewer ? hello.catalog() : RankingCatalog.INITIAL),
+                        isCatalogNewer ? hello.catalog() : RankingCatalog.INITIAL,
+                        hello.labels()),
                 dueMs);
         return true;
     }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param asOfEpochMs the leader's wall clock when the ranking was proved
  * @param blockedReason null unless {@code status} is {@link Status#BLOCKED}
  * @param excludedSites empty, except in the ranking over reachable sites
+ * @param total the sum of all keys' counts over the same events, or {@link Coverage#UNKNOWN_TOTAL}
+ * @param scope null, except in the current view
  */
 public record Answer(
         long version,
@@ -21,7 +23,15 @@ public record Answer(
         @Nullable BlockedReason blockedReason,
         List<RankedKey> ranking,
         List<Site> sites,
-        List<String> excludedSites) {
+        List<String> excludedSites,
+        long total,
+        @Nullable Scope scope) {
+    /** Which of a ranking's answers the current view shows. Declaration order is part of the snapshot format. */
+    public enum Scope {
+        ALL,
+        REACHABLE,
+        PREFIX
+    }
 
     public enum Status {
         LIVE,
@@ -48,7 +58,7 @@ public record Answer(
         ACTIVE,
         /** The site returned with an empty or rolled-back log. Its last certificate is still counted. */
         LOG_LOST,
-        /** An operator retired the site. Its last certificate is still counted. */
+        /** An operator retired the site, or it has lost the ranking's labels. Its last certificate is still counted. */
         RETIRED
     }
 
@@ -77,5 +87,6 @@ public record Answer(
             long clockOffsetMs,
             long first,
             long windowStartMs,
-            @Nullable String mergedInto) {}
+            @Nullable String mergedInto,
+            int laggingSenders) {}
 }

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
+import java.util.SortedMap;
 
 /** An entry of the replicated log. */
 sealed interface Command {
@@ -47,6 +48,7 @@ sealed interface Command {
      * A site has connected.
      *
      * @param catalog the site's, if it is newer than the cluster's; otherwise the initial one
+     * @param labels those of the hello, which has them from wire version 3 on
      */
     record Open(
             String siteId,
@@ -55,7 +57,8 @@ sealed interface Command {
             long logId,
             int wireVersion,
             int versionEra,
-            RankingCatalog catalog)
+            RankingCatalog catalog,
+            SortedMap<String, String> labels)
             implements Update {}
 
     /**

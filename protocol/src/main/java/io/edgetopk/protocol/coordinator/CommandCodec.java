@@ -19,6 +19,7 @@ import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.message.ReportCodec;
+import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
@@ -146,7 +147,10 @@ final class CommandCodec {
             if (version > 1) {
                 writer.writeUnsigned(open.wireVersion());
                 writer.writeUnsigned(open.versionEra());
-                open.catalog().write(writer);
+                open.catalog().write(writer, version);
+            }
+            if (version > 2) {
+                Labels.writeLabels(writer, open.labels());
             }
         } else if (update instanceof MarkLogLost lost) {
             writer.writeEnum(UpdateType.MARK_LOG_LOST);
@@ -159,7 +163,7 @@ final class CommandCodec {
             writer.writeUnsigned(forked.generation());
         } else if (update instanceof SetStatus change) {
             writer.writeEnum(UpdateType.SET_STATUS);
-            ReportCodec.writeStatus(writer, change.status());
+            ReportCodec.writeStatus(writer, change.status(), version);
         }
     }
 
@@ -185,11 +189,12 @@ final class CommandCodec {
                         reader.readLong(),
                         version > 1 ? reader.readInt("wireVersion", 1, version) : 1,
                         version > 1 ? reader.readInt("versionEra") : 0,
-                        version > 1 ? RankingCatalog.read(reader) : RankingCatalog.INITIAL);
+                        version > 1 ? RankingCatalog.read(reader, version) : RankingCatalog.INITIAL,
+                        version > 2 ? Labels.readLabels(reader) : Labels.NONE);
             case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));
             case SET_REACHABLE -> new SetReachable(siteId, reader.readBoolean());
             case MARK_FORKED -> new MarkForked(siteId, reader.readInt("generation"));
-            case SET_STATUS -> new SetStatus(siteId, ReportCodec.readStatus(reader));
+            case SET_STATUS -> new SetStatus(siteId, ReportCodec.readStatus(reader, version));
         };
     }
 }

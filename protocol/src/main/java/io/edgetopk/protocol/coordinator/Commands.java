@@ -46,9 +46,9 @@ public final class Commands {
         return CommandCodec.encode(new Command.Reset(siteId), FormatVersion.FIRST);
     }
 
-    /** Creates a ranking, or changes its {@code k} and {@code exactCounts}. The cluster must be at feature level 2. */
+    /** Creates a ranking, or changes its {@code k} and {@code exactCounts}. The cluster must be at the definition's format version. */
     public static byte[] putRanking(String name, RankingDefinition definition) {
-        return CommandCodec.encode(new Command.PutRanking(name, definition), 2);
+        return CommandCodec.encode(new Command.PutRanking(name, definition), definition.getMinFormatVersion());
     }
 
     /** Deletes a ranking and its data on every node. The cluster must be at feature level 2. */

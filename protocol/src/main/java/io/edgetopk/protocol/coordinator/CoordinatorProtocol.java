@@ -194,7 +194,8 @@ public final class CoordinatorProtocol implements LinkProtocol {
         for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
             views.put(
                     entry.name(),
-                    RankingStatus.capture(state.rankings.get(entry.id()), state.rankings.getDefinition(entry)));
+                    RankingStatus.capture(
+                            state.rankings.get(entry.id()), state.rankings.getDefinition(entry), entry.createdAtMs()));
         }
         return views;
     }

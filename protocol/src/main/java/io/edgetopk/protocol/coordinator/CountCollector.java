@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.Message.CountQuery;
@@ -14,7 +15,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,13 +83,15 @@ final class CountCollector {
     /** A merged site's events are in its receiver's count. A reply from across a merge would count them twice or never. */
     private static SiteCount countSite(Query query, RankedSite site, MergedSites.@Nullable Merge merge) {
         Certificate certificate = site.certificate;
-        Map<String, String> labels = Objects.requireNonNullElse(site.site.status.labels(), Map.of());
+        Map<String, String> labels = site.site.getLabels();
+        long certifiedTotal = certificate.coverage().total();
         CountReply reply = query.replies().get(site.getId());
         if (merge != null) {
-            return new SiteCount(site.getId(), 0, 0, merge.log().watermark(), labels);
+            return new SiteCount(site.getId(), 0, 0, merge.log().watermark(), labels, 0L, false);
         } else if (reply != null
                 && reply.mergedLogCount() == certificate.coverage().mergedLogs().size()) {
-            return new SiteCount(site.getId(), reply.count(), reply.count(), reply.watermark(), labels);
+            Long total = reply.total() == Coverage.UNKNOWN_TOTAL ? null : reply.total();
+            return new SiteCount(site.getId(), reply.count(), reply.count(), reply.watermark(), labels, total, false);
         }
         for (Entry entry : certificate.entries()) {
             if (entry.key().equals(query.key())) {
@@ -98,11 +100,19 @@ final class CountCollector {
                         certificate.getLowerBound(entry),
                         certificate.getUpperBound(entry),
                         certificate.watermark(),
-                        labels);
+                        labels,
+                        certifiedTotal,
+                        true);
             }
         }
         long countMax = query.ranking().getUntrackedBound(site.getId(), query.key());
         return new SiteCount(
-                site.getId(), 0, Math.min(countMax, certificate.coverage().total()), certificate.watermark(), labels);
+                site.getId(),
+                0,
+                Math.min(countMax, certifiedTotal),
+                certificate.watermark(),
+                labels,
+                certifiedTotal,
+                true);
     }
 }

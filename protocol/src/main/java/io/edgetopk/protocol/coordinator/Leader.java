@@ -18,9 +18,11 @@ import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -37,11 +39,12 @@ final class Leader {
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
     private static final long SESSION_TIMEOUT_MS = 10_000;
 
+    private static final String OTHER_LABELS = "another process of the site has registered other labels";
+
     /** What every session has told its site. When the state's differs, all sessions start again. */
-    private record Announcement(long clusterId, int featureLevel, int versionEra, int catalogVersion) {
+    private record Announcement(long clusterId, int featureLevel, int versionEra, RankingCatalog catalog) {
         static Announcement of(ReplicatedState state) {
-            return new Announcement(
-                    state.clusterId, state.featureLevel, state.versionEra, state.rankings.catalog.version());
+            return new Announcement(state.clusterId, state.featureLevel, state.versionEra, state.rankings.catalog);
         }
     }
 
@@ -216,13 +219,26 @@ final class Leader {
         for (Update update : batch.updates()) {
             if (update instanceof Open) {
                 admission.completeOpen(links, nowMs, output).ifPresent(link -> openSession(link, nowMs, output));
+                Session session = sessions.get(update.siteId());
+                if (session != null && !hasRegisteredLabels(session.getLink())) {
+                    closeSession(update.siteId(), OTHER_LABELS, output);
+                }
             }
         }
+    }
+
+    /** The last hello of two simultaneous processes sets the labels, but the first gets the session. */
+    private boolean hasRegisteredLabels(SiteLink link) {
+        SiteRecord site = Objects.requireNonNull(state.sites.find(link.siteId()));
+        return link.getWireVersion() < 3 || link.hello().labels().equals(site.getLabels());
     }
 
     private void openSession(SiteLink link, long nowMs, Output output) {
         if (sessions.containsKey(link.siteId())) {
             link.close("another link of the site has a session", output);
+            return;
+        } else if (!hasRegisteredLabels(link)) {
+            link.close(OTHER_LABELS, output);
             return;
         }
         Session session = new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), output);

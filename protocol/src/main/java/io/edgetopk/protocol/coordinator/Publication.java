@@ -35,7 +35,7 @@ final class Publication {
             @Nullable String mergedInto) {}
 
     /** A ranking that the verifier proved, at {@code positions}. */
-    record Proof(int k, long provedAtEpochMs, List<RankedKey> ranking, Map<String, Position> positions) {}
+    record Proof(int k, long provedAtEpochMs, List<RankedKey> ranking, Map<String, Position> positions, long total) {}
 
     private static final Position NO_EVENTS = new Position(1, 0, RankedSite.UNKNOWN_TIME, 1, Coverage.NO_WINDOW, null);
 
@@ -70,7 +70,7 @@ final class Publication {
     }
 
     /** Takes what the scope proves. This is the only way in which a ranking or a watermark changes. */
-    void acceptIfProved(RankingScope scope, long epochMs) {
+    void acceptIfProved(RankingScope scope, RankingState.Context context) {
         if (kind != Kind.PREFIX && !scope.isProved()) {
             return;
         }
@@ -104,7 +104,13 @@ final class Publication {
         List<RankedKey> ranking = scope.getProvedPrefix().stream()
                 .map(bounds -> new RankedKey(bounds.key(), bounds.lower(), bounds.upper()))
                 .toList();
-        proof = new Proof(kind == Kind.PREFIX ? ranking.size() : scope.result().k(), epochMs, ranking, positions);
+        long total = context.featureLevel() > 2 ? scope.sumTotals() : Coverage.UNKNOWN_TOTAL;
+        proof = new Proof(
+                kind == Kind.PREFIX ? ranking.size() : scope.result().k(),
+                context.epochMs(),
+                ranking,
+                positions,
+                total);
     }
 
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
@@ -145,20 +151,24 @@ final class Publication {
                 nextExpiryMs = Math.min(nextExpiryMs, position.sealedAtMs() + MAX_FRESH_AGE_MS + 1);
             }
             anyFresh |= !stale;
-            degraded |= site.forked || (stale && site.state != SiteState.RETIRED);
+            boolean isSelected = ranked.isSelected();
+            SiteState state = isSelected ? site.state : SiteState.RETIRED;
+            boolean forked = isSelected && site.forked;
+            degraded |= forked || (stale && state != SiteState.RETIRED);
             sites.add(new Answer.Site(
                     site.id,
                     position.generation(),
                     position.watermark(),
                     stale,
                     ranked.isReachable(),
-                    site.state,
+                    state,
                     lagMs,
-                    site.forked,
-                    site.status.clockOffsetMs(),
+                    forked,
+                    isSelected ? site.status.clockOffsetMs() : 0,
                     position.first(),
                     position.windowStartMs(),
-                    position.mergedInto()));
+                    position.mergedInto(),
+                    state == SiteState.RETIRED ? 0 : site.status.laggingSenders()));
         }
         // A resolution that ends while the last proof is still fresh is normal operation.
         Blockage blockage = anyFresh || kind == Kind.PREFIX ? null : findBlockage(allSites, scope);
@@ -171,7 +181,9 @@ final class Publication {
                 blockage == null ? null : blockage.reason(),
                 proof.ranking(),
                 List.copyOf(sites),
-                List.copyOf(excluded));
+                List.copyOf(excluded),
+                proof.total(),
+                null);
         if (answer == null || !removeVolatileFields(next).equals(removeVolatileFields(answer))) {
             answer = next;
         }
@@ -209,7 +221,8 @@ final class Publication {
                         site.clockOffsetMs(),
                         site.first(),
                         site.windowStartMs(),
-                        site.mergedInto()))
+                        site.mergedInto(),
+                        site.laggingSenders()))
                 .toList();
         return new Answer(
                 0,
@@ -220,6 +233,8 @@ final class Publication {
                 answer.blockedReason(),
                 answer.ranking(),
                 sites,
-                answer.excludedSites());
+                answer.excludedSites(),
+                answer.total(),
+                answer.scope());
     }
 }

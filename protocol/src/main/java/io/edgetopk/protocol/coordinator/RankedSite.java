@@ -9,26 +9,36 @@ final class RankedSite {
     static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
     final SiteRecord site;
-    private final int rankingId;
+    private final RankingState ranking;
 
     StreamId streamId = StreamId.NONE;
     long sequence;
     Certificate certificate = Certificate.EMPTY;
     long sealedAtMs = UNKNOWN_TIME;
 
-    RankedSite(SiteRecord site, int rankingId) {
+    RankedSite(SiteRecord site, RankingState ranking) {
         this.site = site;
-        this.rankingId = rankingId;
+        this.ranking = ranking;
     }
 
     String getId() {
         return site.id;
     }
 
+    /** Returns false for a site that has lost the ranking's labels. Its last certificate stays, like a retired site's. */
+    boolean isSelected() {
+        return ranking.selectsSite(site);
+    }
+
+    /** A site with the labels whose wire version cannot express the ranking is listed, and is stale. */
+    boolean canReport() {
+        return isSelected() && site.canServe(ranking.id) && (ranking.isGlobal() || site.wireVersion > 2);
+    }
+
     /** Returns true if the site reports on this ranking now. In a rebuilt cluster its watermark is unknown until it has. */
     boolean isReachable() {
         boolean isAwaited = site.awaited && sequence == 0 && site.wireVersion > 1;
-        return site.reachable && site.canServe(rankingId) && !isAwaited;
+        return site.reachable && canReport() && !isAwaited;
     }
 
     /** Returns true if {@code next} starts from the stored certificate, and not from the empty one. */

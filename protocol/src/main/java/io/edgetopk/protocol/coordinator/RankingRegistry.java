@@ -108,7 +108,7 @@ final class RankingRegistry {
         for (RankingCatalog.Entry entry : newCatalog.entries()) {
             RankingState ranking = states.remove(entry.id());
             if (ranking == null) {
-                ranking = new RankingState(entry.id());
+                ranking = new RankingState(entry);
                 sites.forEach(ranking::resetSite);
             }
             updated.put(entry.id(), ranking);
@@ -120,7 +120,7 @@ final class RankingRegistry {
 
     /** Returns why the command is refused, or null. */
     @Nullable
-    String putRanking(PutRanking put, int versionEra, Collection<SiteRecord> sites) {
+    String putRanking(PutRanking put, int versionEra, long createdAtMs, Collection<SiteRecord> sites) {
         RankingDefinition existing =
                 catalog.findEntry(put.name()).map(this::getDefinition).orElse(null);
         if (existing != null && !existing.countsSameEvents(put.definition())) {
@@ -130,7 +130,8 @@ final class RankingRegistry {
         } else if (existing == null && catalog.entries().size() == RankingCatalog.MAX_RANKINGS) {
             return "the cluster has reached its limit of " + RankingCatalog.MAX_RANKINGS + " rankings";
         } else if (!put.definition().equals(existing)) {
-            setCatalog(catalog.withRanking(getNextVersion(versionEra), put.name(), put.definition()), sites);
+            setCatalog(
+                    catalog.withRanking(getNextVersion(versionEra), put.name(), put.definition(), createdAtMs), sites);
         }
         return null;
     }

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
@@ -49,6 +50,15 @@ record RankingScope(
 
     List<VerificationResult.Bounds> getProvedPrefix() {
         return mergedSites.conflictingSiteIds().isEmpty() ? result.getProvedPrefix() : List.of();
+    }
+
+    /** Returns the sum of all keys' counts, unless it could overflow or count an event twice. */
+    long sumTotals() {
+        return limitReached || !mergedSites.conflictingSiteIds().isEmpty()
+                ? Coverage.UNKNOWN_TOTAL
+                : sites.stream()
+                        .mapToLong(site -> site.certificate.coverage().total())
+                        .sum();
     }
 
     /** Returns true if a version 2 site has half of its capacity, or has been allowed to make keys dormant. */

@@ -42,6 +42,9 @@ final class RankingSnapshotCodec {
         if (formatVersion > 1) {
             writePublication(writer, ranking.prefixPublication, formatVersion);
         }
+        if (formatVersion > 2) {
+            ranking.currentView.writeSnapshot(writer);
+        }
         List<Certificate> certificates =
                 ranking.sites.values().stream().map(site -> site.certificate).toList();
         Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot();
@@ -61,6 +64,13 @@ final class RankingSnapshotCodec {
         readPublication(reader, ranking.reachablePublication, formatVersion);
         if (formatVersion > 1) {
             readPublication(reader, ranking.prefixPublication, formatVersion);
+        }
+        if (formatVersion > 2) {
+            ranking.currentView.readSnapshot(reader);
+        } else {
+            ranking.currentView.update(formatVersion, 0);
+        }
+        if (formatVersion > 1) {
             ranking.dormantKeys = DormantKeys.readSnapshot(reader);
         }
         List<Key> keys = reader.readList(reader::readKey);
@@ -103,6 +113,9 @@ final class RankingSnapshotCodec {
             writer.writeLong(ranked.countMin());
             writer.writeLong(ranked.countMax());
         });
+        if (formatVersion > 2) {
+            writer.writeLong(proof.total());
+        }
         writer.writeList(proof.positions().entrySet(), entry -> {
             writer.writeString(entry.getKey());
             writer.writeUnsigned(entry.getValue().generation());
@@ -136,6 +149,9 @@ final class RankingSnapshotCodec {
                 writer.writeLong(site.windowStartMs());
                 writer.writeString(Objects.requireNonNullElse(site.mergedInto(), ""));
             }
+            if (formatVersion > 2) {
+                writer.writeUnsigned(site.laggingSenders());
+            }
         });
         writer.writeList(answer.excludedSites(), writer::writeString);
         writer.writeLong(publication.getNextExpiryMs());
@@ -149,7 +165,8 @@ final class RankingSnapshotCodec {
                 reader.readInt("k"),
                 reader.readLong(),
                 reader.readList(() -> new RankedKey(reader.readKey(), reader.readLong(), reader.readLong())),
-                new TreeMap<>());
+                new TreeMap<>(),
+                formatVersion > 2 ? reader.readLong() : Coverage.UNKNOWN_TOTAL);
         for (int remaining = reader.readInt("site count"); remaining > 0; remaining--) {
             proof.positions()
                     .put(
@@ -182,8 +199,11 @@ final class RankingSnapshotCodec {
                         formatVersion > 1 ? reader.readSigned(0) : 0,
                         formatVersion > 1 ? reader.readUnsigned() : 1,
                         formatVersion > 1 ? reader.readLong() : Coverage.NO_WINDOW,
-                        formatVersion > 1 ? readSiteId(reader) : null)),
-                reader.readList(reader::readString));
+                        formatVersion > 1 ? readSiteId(reader) : null,
+                        formatVersion > 2 ? reader.readInt("laggingSenders") : 0)),
+                reader.readList(reader::readString),
+                proof.total(),
+                null);
         publication.restore(proof, answer, reader.readLong());
     }
 

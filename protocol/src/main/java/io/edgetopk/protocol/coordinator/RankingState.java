@@ -12,6 +12,8 @@ import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,12 +45,16 @@ final class RankingState {
 
     final int id;
 
-    /** Every registered site, by id. */
+    /** Only its fixed parts are used: the catalog has the current {@code k}. */
+    private final RankingDefinition definition;
+
+    /** By id: the registered sites that have the ranking's labels, or have had them. */
     final SortedMap<String, RankedSite> sites = new TreeMap<>();
 
     final Publication publication = new Publication(Publication.Kind.ALL_SITES);
     final Publication reachablePublication = new Publication(Publication.Kind.REACHABLE);
     final Publication prefixPublication = new Publication(Publication.Kind.PREFIX);
+    final CurrentView currentView = new CurrentView(publication, reachablePublication, prefixPublication);
 
     /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
     boolean needsVerification;
@@ -65,8 +71,17 @@ final class RankingState {
     private RankingScope allScope = RankingScope.EMPTY;
     private RankingScope reachableScope = allScope;
 
-    RankingState(int id) {
-        this.id = id;
+    RankingState(RankingCatalog.Entry entry) {
+        id = entry.id();
+        definition = entry.definition();
+    }
+
+    boolean isGlobal() {
+        return definition.siteLabels().isEmpty();
+    }
+
+    boolean selectsSite(SiteRecord site) {
+        return definition.selectsSite(site.getLabels());
     }
 
     RankingScope getAllScope() {
@@ -115,17 +130,31 @@ final class RankingState {
 
     /** Returns the highest version that this ranking has published, or 0. */
     long getMaxVersion() {
-        return Stream.of(publication.getAnswer(), reachablePublication.getAnswer(), prefixPublication.getAnswer())
+        return Stream.of(
+                        publication.getAnswer(),
+                        reachablePublication.getAnswer(),
+                        prefixPublication.getAnswer(),
+                        currentView.getAnswer())
                 .filter(Objects::nonNull)
                 .mapToLong(Answer::version)
                 .max()
                 .orElse(0);
     }
 
-    /** Adds a site without a certificate, or discards the certificate that it has. */
+    /** Discards the site's certificate, and lists the site only if it has the labels. */
     void resetSite(SiteRecord site) {
-        sites.put(site.id, new RankedSite(site, id));
+        sites.remove(site.id);
         dormantKeys.removeHolder(site.id);
+        applyLabels(site);
+    }
+
+    /** A site that has lost the labels deletes its counts, so it cannot continue its stream if it regains them. */
+    void applyLabels(SiteRecord site) {
+        if (selectsSite(site)) {
+            sites.computeIfAbsent(site.id, siteId -> new RankedSite(site, this));
+        } else if (sites.containsKey(site.id)) {
+            getSite(site.id).endStream();
+        }
     }
 
     /**
@@ -201,13 +230,13 @@ final class RankingState {
         if (changed) {
             verifyScopes(context.settings());
             if (context.mayPublish() && context.isRosterComplete()) {
-                publication.acceptIfProved(allScope, context.epochMs());
+                publication.acceptIfProved(allScope, context);
                 if (context.featureLevel() > 1) {
-                    prefixPublication.acceptIfProved(allScope, context.epochMs());
+                    prefixPublication.acceptIfProved(allScope, context);
                 }
             }
             if (context.mayPublish()) {
-                reachablePublication.acceptIfProved(reachableScope, context.epochMs());
+                reachablePublication.acceptIfProved(reachableScope, context);
             }
         }
         if (changed || context.monotonicMs() >= getNextExpiryMs()) {
@@ -215,6 +244,7 @@ final class RankingState {
             prefixPublication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
             reachablePublication.refresh(sites.values(), reachableScope, context.monotonicMs(), context.minVersion());
         }
+        currentView.update(context.featureLevel(), context.minVersion());
     }
 
     /** Publishes the flags that have changed, without verifying. The scopes are not used, since a snapshot has none. */
@@ -222,6 +252,7 @@ final class RankingState {
         for (Publication each : List.of(publication, prefixPublication, reachablePublication)) {
             each.refresh(sites.values(), null, context.monotonicMs(), context.minVersion());
         }
+        currentView.update(context.featureLevel(), context.minVersion());
     }
 
     void verifyScopes(CoordinatorSettings settings) {

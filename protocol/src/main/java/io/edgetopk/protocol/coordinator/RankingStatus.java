@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import org.jspecify.annotations.Nullable;
 
@@ -8,18 +9,21 @@ import org.jspecify.annotations.Nullable;
  * One ranking as readers see it. An answer is null until its first version.
  *
  * @param id tells the ranking from a deleted one of the same name
+ * @param createdAtMs the time from which it counts, or {@link RankingCatalog#UNKNOWN_TIME}
  * @param eventCounts summed over the sites, each up to five seconds old
  * @param adopted true once every reachable site that can report this ranking has done so
  */
 public record RankingStatus(
         int id,
         RankingDefinition definition,
+        long createdAtMs,
         @Nullable Answer answer,
         @Nullable Answer reachableAnswer,
         @Nullable Answer prefixAnswer,
+        @Nullable Answer currentAnswer,
         EventCounts eventCounts,
         boolean adopted) {
-    static RankingStatus capture(RankingState ranking, RankingDefinition definition) {
+    static RankingStatus capture(RankingState ranking, RankingDefinition definition, long createdAtMs) {
         EventCounts eventCounts = EventCounts.ZERO;
         boolean adopted = true;
         for (RankedSite site : ranking.sites.values()) {
@@ -31,9 +35,11 @@ public record RankingStatus(
         return new RankingStatus(
                 ranking.id,
                 definition,
+                createdAtMs,
                 ranking.publication.getAnswer(),
                 ranking.reachablePublication.getAnswer(),
                 ranking.prefixPublication.getAnswer(),
+                ranking.currentView.getAnswer(),
                 eventCounts,
                 adopted);
     }

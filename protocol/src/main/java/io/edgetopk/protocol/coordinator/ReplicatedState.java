@@ -149,12 +149,7 @@ final class ReplicatedState {
             if (site != null && update instanceof Certify certify) {
                 reports.addReport(certify, site);
             } else if (site != null && update instanceof SetStatus change) {
-                if (change.status().clockOffsetMs() != site.status.clockOffsetMs()) {
-                    rankings.invalidateAll();
-                }
-                site.status = change.status().labels() == null
-                        ? change.status().withLabels(site.status.labels())
-                        : change.status();
+                sites.setStatus(site, change.status());
             } else {
                 if (!(update instanceof SetReachable)) {
                     reports.applyReports();
@@ -194,7 +189,10 @@ final class ReplicatedState {
             versionEra = Math.max(versionEra, open.versionEra());
         }
         site.wireVersion = open.wireVersion();
-        if (open.catalog().version() > rankings.catalog.version()) {
+        if (open.wireVersion() > 2) {
+            sites.setStatus(site, site.status.withLabels(open.labels()));
+        }
+        if (open.catalog().isNewerThan(rankings.catalog)) {
             rankings.setCatalog(open.catalog(), sites.getAll());
         }
         sites.updateAwaited(site);
@@ -202,10 +200,11 @@ final class ReplicatedState {
 
     /** Returns why the command was refused, or null. */
     private @Nullable String applyOperatorCommand(Command command, Stamp stamp) {
+        long createdAtMs = featureLevel > 2 ? stamp.epochMs() : RankingCatalog.UNKNOWN_TIME;
         if (command instanceof Initialize initialize) {
-            return applyInitialize(initialize);
+            return applyInitialize(initialize, createdAtMs);
         } else if (command instanceof PutRanking || command instanceof DeleteRanking) {
-            return applyCatalogChange(command);
+            return applyCatalogChange(command, createdAtMs);
         }
         String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
         SiteRecord site = sites.find(siteId);
@@ -218,7 +217,7 @@ final class ReplicatedState {
         return null;
     }
 
-    private @Nullable String applyCatalogChange(Command command) {
+    private @Nullable String applyCatalogChange(Command command, long createdAtMs) {
         if (clusterId == 0) {
             return "the cluster is not initialized: run 'edgetopk init'";
         } else if (!sites.getAwaitedIds().isEmpty()) {
@@ -226,11 +225,11 @@ final class ReplicatedState {
                     + String.join(", ", sites.getAwaitedIds());
         }
         return command instanceof PutRanking put
-                ? rankings.putRanking(put, versionEra, sites.getAll())
+                ? rankings.putRanking(put, versionEra, createdAtMs, sites.getAll())
                 : rankings.deleteRanking(((DeleteRanking) command).name(), versionEra);
     }
 
-    private @Nullable String applyInitialize(Initialize initialize) {
+    private @Nullable String applyInitialize(Initialize initialize, long createdAtMs) {
         if (clusterId != 0) {
             return "the cluster is initialized already";
         } else if (initialize.clusterId() == 0) {
@@ -240,6 +239,9 @@ final class ReplicatedState {
                     + SiteRegistry.MAX_SITES;
         }
         clusterId = initialize.clusterId();
+        if (initialize.roster().isEmpty()) {
+            rankings.setCatalog(RankingCatalog.createInitial(createdAtMs), List.of());
+        }
         initialize.roster().forEach(siteId -> sites.register(siteId).awaited = true);
         return null;
     }

@@ -39,9 +39,10 @@ final class ReportApplier {
         this.rejectedSites = rejectedSites;
     }
 
-    /** Drops the report if its ranking was deleted while it was queued. */
+    /** Drops the report if its ranking was deleted, or the site lost its labels, while it was queued. */
     void addReport(Certify certify, SiteRecord site) {
-        if (state.rankings.find(certify.rankingId()) != null) {
+        RankingState ranking = state.rankings.find(certify.rankingId());
+        if (ranking != null && ranking.selectsSite(site)) {
             reports.add(new PendingReport(certify, site));
         }
     }

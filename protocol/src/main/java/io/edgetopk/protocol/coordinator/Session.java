@@ -80,7 +80,8 @@ final class Session {
         heardAtMs = schedule.leaderTimeMs();
         sentSchedule = schedule;
         rateLimit = link.hello().linkBytesPerSecond();
-        RankingCatalog catalog = state.rankings.catalog;
+        RankingCatalog catalog =
+                state.rankings.catalog.selectForSite(link.hello().labels());
         List<StreamStart> starts = new ArrayList<>();
         for (RankingCatalog.Entry entry : catalog.entries()) {
             starts.add(addChannel(
@@ -97,7 +98,7 @@ final class Session {
                         site.certifiedIncarnationId,
                         site.certifiedWatermark,
                         Math.min(state.versionEra + 1, VersionEra.MAX),
-                        catalog,
+                        state.rankings.catalog,
                         starts,
                         schedule),
                 output);

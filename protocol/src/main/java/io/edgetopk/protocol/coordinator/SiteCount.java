@@ -1,6 +1,19 @@
 package io.edgetopk.protocol.coordinator;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A key's count at one site: exact if the site has replied to the query, and otherwise its certified bounds. */
-public record SiteCount(String siteId, long countMin, long countMax, long watermark, Map<String, String> labels) {}
+/**
+ * A key's count at one site.
+ *
+ * @param total the sum of all keys' counts at {@code watermark}; null if a site of wire version 2 leaves it unknown
+ * @param stale true if the site has not replied to the query, so that the count has its certified bounds
+ */
+public record SiteCount(
+        String siteId,
+        long countMin,
+        long countMax,
+        long watermark,
+        Map<String, String> labels,
+        @Nullable Long total,
+        boolean stale) {}

@@ -2,6 +2,8 @@ package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * The replicated state of one registered site that all rankings share. Only {@link SiteRegistry} and the snapshot
@@ -34,6 +36,10 @@ final class SiteRecord {
 
     SiteRecord(String id) {
         this.id = id;
+    }
+
+    Map<String, String> getLabels() {
+        return Objects.requireNonNullElse(status.labels(), Map.of());
     }
 
     /** Wire version 1 has only the built-in ranking. */

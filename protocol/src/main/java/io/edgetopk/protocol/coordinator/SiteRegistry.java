@@ -4,10 +4,12 @@ import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.ranking.EventCounts;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,7 @@ final class SiteRegistry {
             // A log acknowledges nothing before it is registered. To be fresh in a window, it must state a start too.
             rankings.catalog.entries().stream()
                     .filter(entry -> entry.definition().window().isAllTime()
+                            && rankings.get(entry.id()).isGlobal()
                             && (open.wireVersion() > 1 || site.canServe(entry.id())))
                     .forEach(entry -> rankings.get(entry.id()).getSite(site.id).sealedAtMs = monotonicMs);
         }
@@ -99,6 +102,26 @@ final class SiteRegistry {
             return null;
         }
         return site;
+    }
+
+    /** Null labels are unchanged. A ranking that the site has left keeps its last event counts. */
+    void setStatus(SiteRecord site, SiteStatus status) {
+        SiteStatus previous = site.status;
+        site.status = status.labels() == null ? status.withLabels(previous.labels()) : status;
+        SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>(status.eventCounts());
+        for (RankingState ranking : rankings.getAll()) {
+
+            ranking.applyLabels(site);
+            ranking.needsVerification |=
+                    (!ranking.isGlobal() && !Objects.equals(site.status.labels(), previous.labels()))
+                            || status.clockOffsetMs() != previous.clockOffsetMs()
+                            || status.laggingSenders() != previous.laggingSenders();
+            if (!ranking.selectsSite(site) && previous.eventCounts().containsKey(ranking.id)) {
+                eventCounts.put(ranking.id, previous.eventCounts().get(ranking.id));
+            }
+        }
+        site.status =
+                new SiteStatus(status.clockOffsetMs(), status.laggingSenders(), eventCounts, site.status.labels());
     }
 
     void markLogLost(SiteRecord site) {
@@ -122,7 +145,8 @@ final class SiteRegistry {
     void updateAwaited(SiteRecord site) {
         if (site.awaited
                 && rankings.getAll().stream()
-                        .allMatch(ranking -> !site.canServe(ranking.id) || ranking.getSite(site.id).sequence > 0)) {
+                        .map(ranking -> ranking.sites.get(site.id))
+                        .allMatch(ranked -> ranked == null || !ranked.canReport() || ranked.sequence > 0)) {
             site.awaited = false;
             rankings.invalidateAll();
         }
@@ -151,7 +175,7 @@ final class SiteRegistry {
         site.certifiedWatermark = 0;
         site.awaited = false;
         site.forked = false;
-        site.status = SiteStatus.DEFAULT;
+        site.status = SiteStatus.DEFAULT.withLabels(featureLevel > 2 ? site.status.labels() : null);
         if (site.state != SiteState.RETIRED || featureLevel == 1) {
             site.state = SiteState.ACTIVE;
         }

@@ -8,6 +8,7 @@ import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.message.ReportCodec;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,20 +33,23 @@ final class SnapshotCodec {
             RankingState ranking = state.rankings.get(RankingCatalog.BUILT_IN_ID);
             header.writeBoolean(ranking.needsVerification);
             CommandCodec.writeSettings(header, state.rankings.options);
-            header.writeList(state.sites.getAll(), site -> writeSite(header, site, ranking.getSite(site.id)));
+            header.writeList(state.sites.getAll(), site -> writeSite(header, version, site, ranking.getSite(site.id)));
             return RankingSnapshotCodec.startEncoding(header, ranking, version);
         }
         header.writeUnsigned(state.versionEra);
         header.writeUnsigned(state.rankings.maxDeletedVersion);
-        state.rankings.catalog.write(header);
+        state.rankings.catalog.write(header, version);
         CommandCodec.writeSettings(header, state.rankings.options);
-        header.writeList(state.sites.getAll(), site -> writeSite(header, site, null));
+        header.writeList(state.sites.getAll(), site -> writeSite(header, version, site, null));
         List<Supplier<List<byte[]>>> sections = new ArrayList<>();
         sections.add(() -> List.of(header.toByteArray()));
         for (RankingState ranking : state.rankings.getAll()) {
             BitWriter writer = new BitWriter();
             writer.writeBoolean(ranking.needsVerification);
             writer.writeUnsigned(ranking.pauseMs);
+            if (!ranking.isGlobal()) {
+                state.sites.getAll().forEach(site -> writer.writeBoolean(ranking.sites.containsKey(site.id)));
+            }
             ranking.sites.values().forEach(site -> writeStreamPosition(writer, site));
             sections.add(RankingSnapshotCodec.startEncoding(writer, ranking, version));
         }
@@ -67,7 +71,7 @@ final class SnapshotCodec {
         } else {
             state.versionEra = reader.readInt("versionEra");
             state.rankings.maxDeletedVersion = reader.readUnsigned();
-            state.rankings.setCatalog(RankingCatalog.read(reader), List.of());
+            state.rankings.setCatalog(RankingCatalog.read(reader, version), List.of());
         }
         state.rankings.options = CommandCodec.readSettings(reader);
         for (int remaining = reader.readInt("site count"); remaining > 0; remaining--) {
@@ -75,18 +79,23 @@ final class SnapshotCodec {
         }
         for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
             RankingState ranking = state.rankings.get(entry.id());
-            readRanking(reader, ranking, version);
+            readRanking(reader, ranking, state.sites.getAll(), version);
             ranking.verifyScopes(state.rankings.getSettings(entry));
         }
         reader.checkEnd();
         return state;
     }
 
-    private static void readRanking(BitReader reader, RankingState ranking, int version) {
+    private static void readRanking(BitReader reader, RankingState ranking, Collection<SiteRecord> sites, int version) {
         if (version > 1) {
             reader.skipToByteBoundary();
             ranking.needsVerification = reader.readBoolean();
             ranking.pauseMs = reader.readUnsigned();
+            for (SiteRecord site : ranking.isGlobal() ? List.<SiteRecord>of() : sites) {
+                if (reader.readBoolean()) {
+                    ranking.sites.put(site.id, new RankedSite(site, ranking));
+                }
+            }
             ranking.sites.values().forEach(site -> readStreamPosition(reader, site));
         }
         RankingSnapshotCodec.readRanking(reader, ranking, version);
@@ -99,7 +108,7 @@ final class SnapshotCodec {
     }
 
     /** {@code version1Stream} is null from version 2 on. */
-    private static void writeSite(BitWriter writer, SiteRecord site, @Nullable RankedSite version1Stream) {
+    private static void writeSite(BitWriter writer, int version, SiteRecord site, @Nullable RankedSite version1Stream) {
         writer.writeString(site.id);
         writer.writeUnsigned(site.generation);
         writer.writeLong(site.logId);
@@ -110,7 +119,7 @@ final class SnapshotCodec {
             writer.writeUnsigned(site.certifiedWatermark);
             writer.writeUnsigned(site.wireVersion);
             writer.writeBoolean(site.forked);
-            ReportCodec.writeStatus(writer, site.status);
+            ReportCodec.writeStatus(writer, site.status, version);
         }
         writer.writeEnum(site.state);
         writer.writeBoolean(site.reachable);
@@ -129,7 +138,7 @@ final class SnapshotCodec {
             site.certifiedWatermark = reader.readUnsigned();
             site.wireVersion = reader.readInt("wireVersion");
             site.forked = reader.readBoolean();
-            site.status = ReportCodec.readStatus(reader);
+            site.status = ReportCodec.readStatus(reader, state.featureLevel);
         }
         site.state = reader.readEnum(SiteState.class);
         site.reachable = reader.readBoolean();

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.message;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Collections;
@@ -33,6 +34,7 @@ public sealed interface Message {
      * @param streamNumbers by ranking id; an absent one is 0
      * @param versionEra for a rebuilt cluster: every version that was published so far belongs to an earlier era
      * @param catalog for a rebuilt cluster
+     * @param labels they select the rankings of the session; empty in version 2, which has them in its first status
      */
     record Hello(
             int minWireVersion,
@@ -44,7 +46,8 @@ public sealed interface Message {
             SortedMap<Integer, Integer> streamNumbers,
             int linkBytesPerSecond,
             int versionEra,
-            RankingCatalog catalog)
+            RankingCatalog catalog,
+            SortedMap<String, String> labels)
             implements Message {
         public StreamId getStreamId(int rankingId) {
             return new StreamId(incarnationId, streamNumbers.getOrDefault(rankingId, 0));
@@ -57,7 +60,7 @@ public sealed interface Message {
      * @param sessionNumber increases within a term
      * @param certifiedIncarnationId with {@code certifiedWatermark}, the history that the log must contain; or 0
      * @param versionEra for the site to save, and to repeat in its hellos
-     * @param streams one for each entry of {@code catalog}
+     * @param streams one for each entry of {@code catalog} that the labels of the hello select
      */
     record Resume(
             long term,
@@ -158,18 +161,20 @@ public sealed interface Message {
      * What operators see of a site besides its certificates.
      *
      * @param clockOffsetMs the site's wall clock minus the leader's, or 0 if they agree
+     * @param laggingSenders the followers of log files that have stopped or are behind; 0 in version 2
      * @param eventCounts by ranking id, for the rankings that have not counted every record
-     * @param labels by name; null if they are unchanged, as they are after a session's first status
+     * @param labels by name; on a link, null except in the first status of a version 2 session
      */
     record SiteStatus(
             long clockOffsetMs,
+            int laggingSenders,
             SortedMap<Integer, EventCounts> eventCounts,
             @Nullable SortedMap<String, String> labels) {
-        public static final int MAX_LABELS = 16;
-        public static final SiteStatus DEFAULT = new SiteStatus(0, Collections.emptySortedMap(), null);
+
+        public static final SiteStatus DEFAULT = new SiteStatus(0, 0, Collections.emptySortedMap(), null);
 
         public SiteStatus withLabels(@Nullable SortedMap<String, String> newLabels) {
-            return new SiteStatus(clockOffsetMs, eventCounts, newLabels);
+            return new SiteStatus(clockOffsetMs, laggingSenders, eventCounts, newLabels);
         }
     }
 
@@ -180,8 +185,9 @@ public sealed interface Message {
      * Site to leader: the answer to a {@link CountQuery}.
      *
      * @param mergedLogCount how many logs of retired sites the count includes
+     * @param total the sum of all keys' counts at the same cut; {@link Coverage#UNKNOWN_TOTAL} in version 2
      */
-    record CountReply(long queryId, long count, long watermark, int mergedLogCount) implements Message {}
+    record CountReply(long queryId, long count, long watermark, int mergedLogCount, long total) implements Message {}
 
     /**
      * From a process that is refused as {@link Refusal.Reason#OTHER_PROCESS} and has events: the last of

@@ -23,6 +23,7 @@ import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
+import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Map;
 import java.util.SortedMap;
@@ -64,7 +65,7 @@ public final class MessageCodec {
         BitWriter writer = new BitWriter();
         if (message instanceof Report report) {
             writer.writeEnum(Type.REPORT);
-            ReportCodec.writeReport(writer, report);
+            ReportCodec.writeReport(writer, report, version);
         } else if (message instanceof PlanUpdate update) {
             writer.writeEnum(Type.PLAN);
             ReportCodec.writePlans(writer, update);
@@ -104,6 +105,9 @@ public final class MessageCodec {
             writer.writeUnsigned(reply.count());
             writer.writeUnsigned(reply.watermark());
             writer.writeUnsigned(reply.mergedLogCount());
+            if (version > 2) {
+                writer.writeUnsigned(reply.total());
+            }
         } else if (message instanceof ForkCheck check) {
             writer.writeEnum(Type.FORK_CHECK);
             writer.writeLong(check.incarnationId());
@@ -126,7 +130,7 @@ public final class MessageCodec {
     public static Message decode(byte[] frame, int version) {
         BitReader reader = new BitReader(frame);
         Message message = switch (reader.readEnum(Type.class)) {
-            case REPORT -> ReportCodec.readReport(reader);
+            case REPORT -> ReportCodec.readReport(reader, version);
             case PLAN -> ReportCodec.readPlans(reader);
             case HELLO -> readHello(reader);
             case RESUME -> readResume(reader, version);
@@ -143,7 +147,10 @@ public final class MessageCodec {
                         reader.readUnsigned(),
                         checkRange("count", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS),
                         reader.readUnsigned(),
-                        reader.readInt("mergedLogCount"));
+                        reader.readInt("mergedLogCount"),
+                        version > 2
+                                ? checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS)
+                                : Coverage.UNKNOWN_TOTAL);
             case FORK_FOUND -> new ForkFound();
         };
         reader.checkEnd();
@@ -175,7 +182,10 @@ public final class MessageCodec {
                     writer.writeUnsigned(entry.getValue());
                 });
         writer.writeUnsigned(hello.versionEra());
-        hello.catalog().write(writer);
+        hello.catalog().write(writer, hello.minWireVersion());
+        if (hello.minWireVersion() > 2) {
+            Labels.writeLabels(writer, hello.labels());
+        }
     }
 
     private static Hello readHello(BitReader reader) {
@@ -203,13 +213,17 @@ public final class MessageCodec {
                 streamNumbers,
                 linkBytesPerSecond,
                 reader.readInt("versionEra", 0, VersionEra.MAX),
-                RankingCatalog.read(reader));
+                RankingCatalog.read(reader, minVersion),
+                minVersion > 2 ? Labels.readLabels(reader) : Labels.NONE);
     }
 
     private static void writeResume(BitWriter writer, Resume resume, int version) {
         writer.writeUnsigned(version);
         writer.writeUnsigned(resume.versionEra());
-        resume.catalog().write(writer);
+        resume.catalog().write(writer, version);
+        if (version > 2) {
+            writer.writeUnsigned(resume.streams().size());
+        }
         writer.writeUnsigned(resume.term());
         writer.writeUnsigned(resume.sessionNumber());
         writer.writeLong(resume.clusterId());
@@ -228,7 +242,10 @@ public final class MessageCodec {
     private static Resume readResume(BitReader reader, int version) {
         reader.readInt("wire version", version, version);
         int versionEra = reader.readInt("versionEra");
-        RankingCatalog catalog = RankingCatalog.read(reader);
+        RankingCatalog catalog = RankingCatalog.read(reader, version);
+        int streamCount = version > 2
+                ? reader.readInt("stream count", 0, catalog.entries().size())
+                : catalog.entries().size();
         return new Resume(
                 reader.readUnsigned(),
                 reader.readUnsigned(),
@@ -239,7 +256,7 @@ public final class MessageCodec {
                 versionEra,
                 catalog,
                 Stream.generate(() -> readStreamStart(reader))
-                        .limit(catalog.entries().size())
+                        .limit(streamCount)
                         .toList(),
                 readSchedule(reader));
     }

@@ -10,6 +10,7 @@ import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,14 +34,14 @@ public final class ReportCodec {
 
     private ReportCodec() {}
 
-    static void writeReport(BitWriter writer, Report report) {
+    static void writeReport(BitWriter writer, Report report, int version) {
         SiteStatus status = report.status();
         writer.writeEnum(status != null ? Kind.TICK_WITH_STATUS : report.isTick() ? Kind.TICK : Kind.REPLY);
         if (report.isTick()) {
             writer.writeSigned(report.timeCode(), 0);
         }
         if (status != null) {
-            writeStatus(writer, status);
+            writeStatus(writer, status, version);
         }
         int nextIndex = 0;
         for (RankingReport ranking : report.rankings()) {
@@ -55,10 +56,10 @@ public final class ReportCodec {
                 writer, report.rankings().stream().map(RankingReport::diff).toList());
     }
 
-    static Report readReport(BitReader reader) {
+    static Report readReport(BitReader reader, int version) {
         Kind kind = reader.readEnum(Kind.class);
         long timeCode = kind == Kind.REPLY ? 0 : readTimeCode(reader);
-        SiteStatus status = kind == Kind.TICK_WITH_STATUS ? readStatus(reader) : null;
+        SiteStatus status = kind == Kind.TICK_WITH_STATUS ? readStatus(reader, version) : null;
         List<Function<byte[], RankingReport>> headers = new ArrayList<>();
         for (int nextIndex = 0; reader.readBoolean(); ) {
             int index = checkIndex(nextIndex + reader.readSigned(0));
@@ -82,38 +83,32 @@ public final class ReportCodec {
         return new PlanUpdate(readPayloads(reader, headers));
     }
 
-    public static void writeStatus(BitWriter writer, SiteStatus status) {
+    public static void writeStatus(BitWriter writer, SiteStatus status, int version) {
         writer.writeSigned(status.clockOffsetMs(), 0);
+        if (version > 2) {
+            writer.writeUnsigned(status.laggingSenders());
+        }
         writer.writeList(status.eventCounts().entrySet(), entry -> {
             writer.writeBits(entry.getKey(), Integer.SIZE - 1);
             entry.getValue().write(writer);
         });
         writer.writeBoolean(status.labels() != null);
         if (status.labels() != null) {
-            writer.writeList(status.labels().entrySet(), label -> {
-                writer.writeString(label.getKey());
-                writer.writeString(label.getValue());
-            });
+            Labels.writeLabels(writer, status.labels());
         }
     }
 
-    public static SiteStatus readStatus(BitReader reader) {
+    public static SiteStatus readStatus(BitReader reader, int version) {
         long clockOffsetMs = reader.readSigned(0);
+        int laggingSenders = version > 2 ? reader.readInt("laggingSenders") : 0;
         SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
         for (int remaining = reader.readInt("ranking count", 0, RankingCatalog.MAX_RANKINGS);
                 remaining > 0;
                 remaining--) {
             eventCounts.put((int) reader.readBits(Integer.SIZE - 1), EventCounts.read(reader));
         }
-        return new SiteStatus(clockOffsetMs, eventCounts, reader.readBoolean() ? readLabels(reader) : null);
-    }
-
-    private static SortedMap<String, String> readLabels(BitReader reader) {
-        SortedMap<String, String> labels = new TreeMap<>();
-        for (int remaining = reader.readInt("label count", 0, SiteStatus.MAX_LABELS); remaining > 0; remaining--) {
-            labels.put(reader.readString(), reader.readString());
-        }
-        return labels;
+        return new SiteStatus(
+                clockOffsetMs, laggingSenders, eventCounts, reader.readBoolean() ? Labels.readLabels(reader) : null);
     }
 
     /** The last payload needs no length. */

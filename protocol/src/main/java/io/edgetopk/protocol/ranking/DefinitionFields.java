@@ -6,12 +6,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a {@link RankingDefinition} from and to the fields of its JSON object. A null value is an absent field. */
 final class DefinitionFields {
     private static final List<String> NAMES =
-            List.of("key", "separator", "where", "weight", "window", "step", "time_zone", "k", "exact_counts");
+            List.of("key", "separator", "where", "weight", "window", "step", "time_zone", "k", "exact_counts", "sites");
 
     private final Map<String, ?> fields;
 
@@ -31,7 +33,8 @@ final class DefinitionFields {
                 reader.readProjection(),
                 reader.readWindow(),
                 reader.readValue("k", Integer.class, "an integer", RankingDefinition.DEFAULT_K),
-                reader.readValue("exact_counts", Boolean.class, "true or false", false));
+                reader.readValue("exact_counts", Boolean.class, "true or false", false),
+                reader.readSiteLabels());
     }
 
     static Map<String, Object> writeDefinition(RankingDefinition definition) {
@@ -56,6 +59,9 @@ final class DefinitionFields {
         }
         fields.put("k", definition.k());
         fields.put("exact_counts", definition.exactCounts());
+        if (!definition.siteLabels().isEmpty()) {
+            fields.put("sites", definition.siteLabels());
+        }
         return fields;
     }
 
@@ -67,6 +73,19 @@ final class DefinitionFields {
                 readText("separator", ""),
                 readTexts("where", List.of()).stream().map(Condition::parse).toList(),
                 isUnweighted ? null : readValue("weight", String.class, "the name of a field", ""));
+    }
+
+    private SortedMap<String, String> readSiteLabels() {
+        String expected = "an object of labels, such as {\"region\": \"asia\"}";
+        Map<?, ?> object = readValue("sites", Map.class, expected, Map.of());
+        SortedMap<String, String> labels = new TreeMap<>();
+        object.forEach((name, value) -> {
+            if (!(value instanceof String text)) {
+                throw createError("sites", object, expected);
+            }
+            labels.put(name.toString(), text);
+        });
+        return labels;
     }
 
     private Window readWindow() {

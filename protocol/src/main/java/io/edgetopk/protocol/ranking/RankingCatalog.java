@@ -8,6 +8,7 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -25,6 +26,8 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
 
     public static final int MAX_RANKINGS = 64;
 
+    public static final long UNKNOWN_TIME = 0;
+
     public static final RankingCatalog INITIAL = new RankingCatalog(
             0,
             List.of(new Entry(
@@ -33,11 +36,48 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
                     RankingDefinition.createDefault(RankingDefinition.DEFAULT_K, false))),
             true);
 
-    /** One ranking. Its id, which is not negative, tells it from a deleted ranking of the same name. */
-    public record Entry(int id, String name, RankingDefinition definition) {}
+    /**
+     * One ranking. Its id, which is not negative, tells it from a deleted ranking of the same name.
+     *
+     * @param createdAtMs the leader's wall clock, or {@link #UNKNOWN_TIME} if it was created below feature level 3
+     */
+    public record Entry(int id, String name, RankingDefinition definition, long createdAtMs) {
+        public Entry(int id, String name, RankingDefinition definition) {
+            this(id, name, definition, UNKNOWN_TIME);
+        }
+    }
 
     public RankingCatalog {
         entries = List.copyOf(entries);
+    }
+
+    /** Returns the catalog of a new cluster. */
+    public static RankingCatalog createInitial(long createdAtMs) {
+        Entry builtIn = INITIAL.entries.get(0);
+        return new RankingCatalog(
+                0, List.of(new Entry(builtIn.id(), builtIn.name(), builtIn.definition(), createdAtMs)), true);
+    }
+
+    /** Returns the rankings that a site with {@code labels} counts and reports. */
+    public RankingCatalog selectForSite(Map<String, String> labels) {
+        List<Entry> selected = entries.stream()
+                .filter(entry -> entry.definition().selectsSite(labels))
+                .toList();
+        return new RankingCatalog(version, selected, builtInFollowsOptions);
+    }
+
+    /** Of two copies of one version, the newer is the one that format version 2 has not reduced. */
+    public boolean isNewerThan(RankingCatalog other) {
+        return version > other.version
+                || (version == other.version && getMinFormatVersion() > other.getMinFormatVersion());
+    }
+
+    /** Returns the oldest format version that keeps all of this catalog. */
+    public int getMinFormatVersion() {
+        return entries.stream()
+                .mapToInt(entry ->
+                        entry.createdAtMs() == UNKNOWN_TIME ? entry.definition().getMinFormatVersion() : 3)
+                .reduce(2, Math::max);
     }
 
     public Optional<Entry> findEntry(String name) {
@@ -48,11 +88,15 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
         return entries.stream().anyMatch(entry -> entry.id() == id);
     }
 
-    /** Returns the catalog with a new ranking, or with new settings for the ranking that has this name. */
     public RankingCatalog withRanking(int newVersion, String name, RankingDefinition definition) {
+        return withRanking(newVersion, name, definition, UNKNOWN_TIME);
+    }
+
+    /** Returns the catalog with a new ranking, or with new settings for the ranking that has this name. */
+    public RankingCatalog withRanking(int newVersion, String name, RankingDefinition definition, long createdAtMs) {
         Optional<Entry> existing = findEntry(name);
-        Entry entry =
-                new Entry(existing.map(Entry::id).orElseGet(() -> createId(newVersion, definition)), name, definition);
+        Entry entry = existing.map(old -> new Entry(old.id(), name, definition, old.createdAtMs()))
+                .orElseGet(() -> new Entry(createId(newVersion, definition), name, definition, createdAtMs));
         List<Entry> updated = new ArrayList<>(entries);
         existing.ifPresentOrElse(old -> updated.set(updated.indexOf(old), entry), () -> updated.add(entry));
         return new RankingCatalog(newVersion, updated, builtInFollowsOptions && entry.id() != BUILT_IN_ID);
@@ -64,26 +108,32 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
         return new RankingCatalog(newVersion, remaining, builtInFollowsOptions);
     }
 
-    /** The initial catalog takes one bit. */
-    public void write(BitWriter writer) {
+    /** Format version 2 has neither creation times nor rankings over labelled sites. */
+    public void write(BitWriter writer, int formatVersion) {
         writer.writeUnsigned(version);
-        if (version > 0) {
-            writer.writeList(entries, entry -> {
+        if (version > 0 || formatVersion > 2) {
+            writer.writeList(formatVersion > 2 ? entries : selectForSite(Labels.NONE).entries, entry -> {
                 writer.writeUnsigned(entry.id());
                 writer.writeString(entry.name());
                 entry.definition().write(writer);
+                if (formatVersion > 2) {
+                    writer.writeLong(entry.createdAtMs());
+                }
             });
             writer.writeBoolean(builtInFollowsOptions);
         }
     }
 
-    public static RankingCatalog read(BitReader reader) {
+    public static RankingCatalog read(BitReader reader, int formatVersion) {
         int version = reader.readInt("catalog version", 0, Integer.MAX_VALUE - 1);
-        if (version == 0) {
+        if (version == 0 && formatVersion < 3) {
             return INITIAL;
         }
-        List<Entry> entries = reader.readList(
-                () -> new Entry(reader.readInt("ranking id"), reader.readString(), RankingDefinition.read(reader)));
+        List<Entry> entries = reader.readList(() -> new Entry(
+                reader.readInt("ranking id"),
+                reader.readString(),
+                RankingDefinition.read(reader),
+                formatVersion > 2 ? reader.readLong() : UNKNOWN_TIME));
         checkRange("ranking count", entries.size(), 0, MAX_RANKINGS);
         if (entries.stream().map(Entry::id).distinct().count() < entries.size()
                 || entries.stream().map(Entry::name).distinct().count() < entries.size()) {

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.ranking;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
@@ -7,6 +8,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.regex.Pattern;
 
 /**
@@ -14,8 +16,10 @@ import java.util.regex.Pattern;
  * IllegalArgumentException} whose message starts with the name of the JSON field.
  *
  * @param exactCounts true if each published count must be exact, not only the order
+ * @param siteLabels the labels that a site must all have to be ranked
  */
-public record RankingDefinition(RecordProjection projection, Window window, int k, boolean exactCounts) {
+public record RankingDefinition(
+        RecordProjection projection, Window window, int k, boolean exactCounts, SortedMap<String, String> siteLabels) {
     public static final String DEFAULT_NAME = "default";
     public static final int DEFAULT_K = 100;
     public static final int MAX_K = 10_000;
@@ -24,16 +28,24 @@ public record RankingDefinition(RecordProjection projection, Window window, int 
     private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._-]{0,63}");
 
     /** Declaration order is part of the binary format. */
-    private enum WindowType {
+    private enum Tag {
         ALL,
         SLIDING,
-        CALENDAR
+        CALENDAR,
+        /** Format version 3: the site labels precede the window's tag. Any other definition keeps its bytes. */
+        SITE_LABELS
     }
 
     public RankingDefinition {
         if (k < 1 || k > MAX_K) {
             throw new IllegalArgumentException("k=" + k + " must be in 1.." + MAX_K);
         }
+        Labels.checkLabels("sites", siteLabels);
+    }
+
+    /** Creates a definition over all sites. */
+    public RankingDefinition(RecordProjection projection, Window window, int k, boolean exactCounts) {
+        this(projection, window, k, exactCounts, Labels.NONE);
     }
 
     /** Returns the ranking of the field {@code key} over all time. */
@@ -60,7 +72,19 @@ public record RankingDefinition(RecordProjection projection, Window window, int 
 
     /** Returns whether {@code other} differs at most in {@code k} and {@code exactCounts}. */
     public boolean countsSameEvents(RankingDefinition other) {
-        return projection.equals(other.projection) && window.equals(other.window);
+        return projection.equals(other.projection)
+                && window.equals(other.window)
+                && siteLabels.equals(other.siteLabels);
+    }
+
+    /** Returns whether a site with {@code labels} counts and reports this ranking. */
+    public boolean selectsSite(Map<String, String> labels) {
+        return labels.entrySet().containsAll(siteLabels.entrySet());
+    }
+
+    /** Returns the oldest {@link FormatVersion} that can express this definition. */
+    public int getMinFormatVersion() {
+        return siteLabels.isEmpty() ? 2 : 3;
     }
 
     public void write(BitWriter writer) {
@@ -72,16 +96,20 @@ public record RankingDefinition(RecordProjection projection, Window window, int 
             writer.writeString(condition.value());
         });
         writer.writeString(projection.weightField() == null ? "" : projection.weightField());
+        if (!siteLabels.isEmpty()) {
+            writer.writeEnum(Tag.SITE_LABELS);
+            Labels.writeLabels(writer, siteLabels);
+        }
         if (window instanceof Window.Sliding sliding) {
-            writer.writeEnum(WindowType.SLIDING);
+            writer.writeEnum(Tag.SLIDING);
             writer.writeUnsigned(sliding.durationMs());
             writer.writeUnsigned(sliding.stepMs());
         } else if (window instanceof Window.Calendar calendar) {
-            writer.writeEnum(WindowType.CALENDAR);
+            writer.writeEnum(Tag.CALENDAR);
             writer.writeEnum(calendar.period());
             writer.writeString(calendar.zone().getId());
         } else {
-            writer.writeEnum(WindowType.ALL);
+            writer.writeEnum(Tag.ALL);
         }
         writer.writeUnsigned(k);
         writer.writeBoolean(exactCounts);
@@ -95,7 +123,10 @@ public record RankingDefinition(RecordProjection projection, Window window, int 
             List<Condition> conditions = reader.readList(() ->
                     new Condition(reader.readString(), reader.readEnum(Condition.Operator.class), reader.readString()));
             String weightField = reader.readString();
-            Window window = switch (reader.readEnum(WindowType.class)) {
+            Tag tag = reader.readEnum(Tag.class);
+            SortedMap<String, String> siteLabels = tag == Tag.SITE_LABELS ? Labels.readLabels(reader) : Labels.NONE;
+            Window window = switch (tag == Tag.SITE_LABELS ? reader.readEnum(Tag.class) : tag) {
+                case SITE_LABELS -> throw new MalformedDataException("the ranking definition repeats its site labels");
                 case ALL -> Window.ALL;
                 case SLIDING -> new Window.Sliding(reader.readUnsigned(), reader.readUnsigned());
                 case CALENDAR ->
@@ -105,7 +136,8 @@ public record RankingDefinition(RecordProjection projection, Window window, int 
                     new RecordProjection(keyFields, separator, conditions, weightField.isEmpty() ? null : weightField),
                     window,
                     reader.readInt("k"),
-                    reader.readBoolean());
+                    reader.readBoolean(),
+                    siteLabels);
         } catch (IllegalArgumentException | DateTimeException e) {
             throw new MalformedDataException("invalid ranking definition: " + e.getMessage());
         }

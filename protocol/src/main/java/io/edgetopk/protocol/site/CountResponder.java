@@ -33,7 +33,8 @@ final class CountResponder {
                         query.queryId(),
                         cut.getCount(query.key()),
                         cut.getWatermark(),
-                        cut.getCoverage().mergedLogs().size());
+                        cut.getCoverage().mergedLogs().size(),
+                        cut.getCoverage().total());
                 return (nowMs, unused) -> {
                     stream.isBusy = false;
                     replies.add(reply);

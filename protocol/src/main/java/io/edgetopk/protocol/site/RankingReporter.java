@@ -3,7 +3,7 @@ package io.edgetopk.protocol.site;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
-import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
@@ -45,16 +45,22 @@ final class RankingReporter {
     /** When a certificate is due without a tick: for an urgent plan, or for keys that the last had no room for. */
     private long replyAtMs = Long.MAX_VALUE;
 
-    RankingReporter(int index, Resume resume, RankingStream stream, LinkPacer pacer, Listener listener) {
+    RankingReporter(
+            int index,
+            RankingCatalog.Entry ranking,
+            StreamStart start,
+            RankingStream stream,
+            LinkPacer pacer,
+            Listener listener) {
         this.index = index;
         this.stream = stream;
         counts = new CountResponder(stream);
         this.pacer = pacer;
         this.listener = listener;
-        ranking = resume.catalog().entries().get(index);
-        minWindowStartMs = resume.streams().get(index).minWindowStartMs();
+        this.ranking = ranking;
+        minWindowStartMs = start.minWindowStartMs();
         builder = new CertificateBuilder(stream.certificates.getLatest());
-        hasWaitingKeys = resume.streams().get(index).baseSequence() == 0;
+        hasWaitingKeys = start.baseSequence() == 0;
     }
 
     void handleTick(Tick tick) {

@@ -1,39 +1,74 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.SortedMap;
 
 /**
  * What a site saves of the coordinator's answer to its hello.
  *
  * @param diverged true if the log lacks events that the site has certified
  * @param versionEra the {@link VersionEra} in which a rebuilt cluster must continue, or 0 if none is known
- * @param catalog the rankings that the log counts
+ * @param catalog all rankings of the cluster, for a rebuild
+ * @param labels the site's, which select the rankings that the log counts
  */
-public record Registration(long clusterId, int generation, boolean diverged, int versionEra, RankingCatalog catalog) {
+public record Registration(
+        long clusterId,
+        int generation,
+        boolean diverged,
+        int versionEra,
+        RankingCatalog catalog,
+        SortedMap<String, String> labels) {
+    /** No cluster has this id, with which format version 2 starts. It precedes the number of any later version. */
+    private static final long VERSION_MARKER = 0;
+
+    /** Creates the registration of a site without labels. */
+    public Registration(long clusterId, int generation, boolean diverged, int versionEra, RankingCatalog catalog) {
+        this(clusterId, generation, diverged, versionEra, catalog, Labels.NONE);
+    }
+
     /** Creates a registration of format version 1. */
     public Registration(long clusterId, int generation, boolean diverged) {
         this(clusterId, generation, diverged, 0, RankingCatalog.INITIAL);
     }
 
+    /** Returns the rankings that the log counts. */
+    public RankingCatalog getCountedRankings() {
+        return catalog.selectForSite(labels);
+    }
+
+    /** Uses the oldest format version that keeps all fields. */
     public byte[] toBytes() {
         BitWriter writer = new BitWriter();
+        int version = labels.isEmpty() ? catalog.getMinFormatVersion() : 3;
+        if (version > 2) {
+            writer.writeLong(VERSION_MARKER);
+            writer.writeUnsigned(version);
+        }
         writer.writeLong(clusterId);
         writer.writeUnsigned(generation);
         writer.writeBoolean(diverged);
         writer.writeUnsigned(versionEra);
-        catalog.write(writer);
+        catalog.write(writer, version);
+        if (version > 2) {
+            Labels.writeLabels(writer, labels);
+        }
         return writer.toByteArray();
     }
 
     public static Registration fromBytes(byte[] bytes) {
         BitReader reader = new BitReader(bytes);
+        long first = reader.readLong();
+        int version = first == VERSION_MARKER ? reader.readInt("registration version", 3, FormatVersion.LATEST) : 2;
         return new Registration(
-                reader.readLong(),
+                version > 2 ? reader.readLong() : first,
                 reader.readInt("generation"),
                 reader.readBoolean(),
                 reader.readInt("versionEra"),
-                RankingCatalog.read(reader));
+                RankingCatalog.read(reader, version),
+                version > 2 ? Labels.readLabels(reader) : Labels.NONE);
     }
 }

@@ -13,6 +13,7 @@ import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.TickTimeCoder;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,7 @@ final class Reporter {
     private record Finished(int index, @Nullable Tick sealTick, boolean isAligned, int adoptedPlanCount, byte[] diff) {}
 
     private final List<RankingReporter> rankings = new ArrayList<>();
-    private final SortedMap<String, String> labels;
+    private final IntSupplier laggingSenders;
     private final LeaderClock clock;
     private final TickTimeCoder timeCoder;
     private final List<Finished> finished = new ArrayList<>();
@@ -57,14 +59,23 @@ final class Reporter {
 
     private long nextStatusMs = Long.MIN_VALUE;
 
-    /** {@code streams} has one element for each ranking of {@code resume}. */
-    Reporter(SiteSettings settings, Resume resume, List<RankingStream> streams, LongSupplier epochMs, long nowMs) {
-        labels = settings.labels();
+    /** {@code streams} has one element for each stream of {@code resume}. */
+    Reporter(
+            SiteSettings settings,
+            Resume resume,
+            List<RankingStream> streams,
+            LongSupplier epochMs,
+            IntSupplier laggingSenders,
+            long nowMs) {
+        this.laggingSenders = laggingSenders;
         clock = new LeaderClock(resume.schedule(), epochMs, nowMs);
         timeCoder = new TickTimeCoder(resume.schedule().leaderTimeMs());
-        for (RankingStream stream : streams) {
+        for (RankingCatalog.Entry entry :
+                resume.catalog().selectForSite(settings.labels()).entries()) {
+            int index = rankings.size();
             LinkPacer pacer = new LinkPacer(settings.linkBytesPerSecond(), nowMs);
-            rankings.add(new RankingReporter(rankings.size(), resume, stream, pacer, this::handleCertificate));
+            rankings.add(new RankingReporter(
+                    index, entry, resume.streams().get(index), streams.get(index), pacer, this::handleCertificate));
         }
     }
 
@@ -185,7 +196,11 @@ final class Reporter {
     /** The clock offset is rounded to seconds, so that its jitter sends nothing. */
     private @Nullable SiteStatus takeChangedStatus(Tick tick, long nowMs) {
         long clockOffsetMs = 1000 * Math.round(tick.clockOffsetMs() / 1000.0);
-        if (sentStatus != null && nowMs < nextStatusMs && (clockOffsetMs == 0) == (sentStatus.clockOffsetMs() == 0)) {
+        int laggingSenderCount = laggingSenders.getAsInt();
+        if (sentStatus != null
+                && nowMs < nextStatusMs
+                && laggingSenderCount == sentStatus.laggingSenders()
+                && (clockOffsetMs == 0) == (sentStatus.clockOffsetMs() == 0)) {
             return null;
         }
         SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
@@ -194,13 +209,13 @@ final class Reporter {
                     .filter(cut -> !cut.getEventCounts().equals(EventCounts.createComplete(cut.getCoverage())))
                     .ifPresent(cut -> eventCounts.put(ranking.ranking.id(), cut.getEventCounts()));
         }
-        SiteStatus status = new SiteStatus(clockOffsetMs, eventCounts, null);
+        SiteStatus status = new SiteStatus(clockOffsetMs, laggingSenderCount, eventCounts, null);
         if (status.equals(sentStatus)) {
             return null;
         }
         nextStatusMs = eventCounts.isEmpty() ? nowMs : nowMs + STATUS_INTERVAL_MS;
-        boolean isFirst = sentStatus == null;
+
         sentStatus = status;
-        return isFirst ? status.withLabels(labels) : status;
+        return status;
     }
 }

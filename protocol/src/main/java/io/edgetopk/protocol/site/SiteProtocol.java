@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.site;
 
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
@@ -28,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,7 @@ public final class SiteProtocol implements LinkProtocol {
     private final SortedMap<Integer, RankingStream> streams = new TreeMap<>();
 
     private JournalStore journalStore = JournalStore.NONE;
+    private IntSupplier laggingSenders = () -> 0;
 
     /** Null unless the locator has a session. */
     private @Nullable Reporter reporter;
@@ -72,6 +76,11 @@ public final class SiteProtocol implements LinkProtocol {
         store.readRecords()
                 .forEach(
                         (rankingId, records) -> CertificateJournal.restore(records, getStream(rankingId).certificates));
+    }
+
+    /** Sets what counts the senders that have stopped or are behind. It is called in every tick, and must not block. */
+    public void setLaggingSenderSource(IntSupplier source) {
+        laggingSenders = source;
     }
 
     /** {@code relayed} is true if the link leads to {@code replicaId}, the leader, through a follower. */
@@ -205,12 +214,13 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void handleResume(long linkId, Resume resume, long nowMs, Output output) {
         Registration saved = log.getRegistration().orElse(new Registration(resume.clusterId(), 0, false));
-        if (locator.isSuperseded(resume) || !answersLatestHello(resume)) {
+        RankingCatalog counted = resume.catalog().selectForSite(settings.labels());
+        if (locator.isSuperseded(resume) || !answersLatestHello(resume, counted)) {
             return;
         } else if (saved.clusterId() != resume.clusterId()) {
             handleRefusal(linkId, new Refusal(Refusal.Reason.OTHER_CLUSTER, 0), nowMs, output);
             return;
-        } else if (resume.catalog().version() < saved.catalog().version()) {
+        } else if (saved.catalog().isNewerThan(resume.catalog())) {
             // Adopting an old catalog would delete the rankings that were created since.
             sendHellos(List.of(linkId), output);
             return;
@@ -218,8 +228,8 @@ public final class SiteProtocol implements LinkProtocol {
         boolean diverged = resume.certifiedIncarnationId() != 0
                 && !log.containsHistory(resume.certifiedIncarnationId(), resume.certifiedWatermark());
         int versionEra = Math.max(saved.versionEra(), resume.versionEra());
-        Registration received =
-                new Registration(resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog());
+        Registration received = new Registration(
+                resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog(), settings.labels());
         if (!received.equals(saved)) {
             output.tasks().add(StoreTask.createWrite(store -> {
                 store.saveRegistrationAndSync(received);
@@ -228,11 +238,11 @@ public final class SiteProtocol implements LinkProtocol {
         }
         gate.handleAnswer(null);
         closeReporter();
-        List<RankingStream> sessionStreams = adoptCatalog(resume.catalog(), output);
+        List<RankingStream> sessionStreams = adoptCatalog(counted, output);
         boolean offersDirectLinks = locator.isRelayed(linkId) && locator.isNewLeader(linkId, resume.term());
         if (diverged || rewindStreams(sessionStreams, resume)) {
             send(linkId, new Resumed(resume.term(), resume.sessionNumber(), diverged), Delivery.STREAM, output);
-            reporter = diverged ? null : new Reporter(settings, resume, sessionStreams, epochMs, nowMs);
+            reporter = diverged ? null : new Reporter(settings, resume, sessionStreams, epochMs, laggingSenders, nowMs);
         } else {
             sendHellos(locator.getLinkIds(), output);
         }
@@ -243,14 +253,18 @@ public final class SiteProtocol implements LinkProtocol {
         }
     }
 
-    private boolean answersLatestHello(Resume resume) {
+    private boolean answersLatestHello(Resume resume, RankingCatalog counted) {
+        checkRange(
+                "stream count",
+                resume.streams().size(),
+                counted.entries().size(),
+                counted.entries().size());
         Hello hello = createHello();
         return IntStream.range(0, resume.streams().size())
                 .allMatch(index -> resume.streams()
                         .get(index)
                         .streamId()
-                        .equals(hello.getStreamId(
-                                resume.catalog().entries().get(index).id())));
+                        .equals(hello.getStreamId(counted.entries().get(index).id())));
     }
 
     /** Returns the stream of each of the catalog's rankings, and drops the others. */
@@ -328,7 +342,8 @@ public final class SiteProtocol implements LinkProtocol {
                 streamNumbers,
                 settings.linkBytesPerSecond(),
                 registration.versionEra(),
-                registration.catalog());
+                registration.catalog(),
+                settings.labels());
     }
 
     private void send(long linkId, Message message, Delivery delivery, Output output) {

@@ -57,8 +57,7 @@ class GoldenFormatTest {
     private static final RankingDefinition DEFINITION = RankingDefinition.fromFields(
             Map.of("key", List.of("host", "path"), "where", List.of("status>=500"), "weight", "bytes", "window", "5m"));
     private static final RankingCatalog CATALOG = RankingCatalog.INITIAL.withRanking(1, "errors", DEFINITION);
-    private static final SiteStatus STATUS = new SiteStatus(
-            -3000, new TreeMap<>(Map.of(5, new EventCounts(900, 2, 1))), new TreeMap<>(Map.of("region", "eu")));
+    private static final SortedMap<String, String> LABELS = new TreeMap<>(Map.of("region", "eu"));
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
@@ -79,12 +78,12 @@ class GoldenFormatTest {
     @ValueSource(ints = {2, 3})
     void commandsAndRegistrationKeepTheirBytes(int version) throws IOException {
         List<Update> updates = List.of(
-                new Open("s1", 77, 2, 99, version, 1, CATALOG),
+                new Open("s1", 77, 2, 99, version, 1, createCatalog(version), getLabels(version)),
                 new Certify("s1", 2, 5, version, STREAM, 18, 5000, List.of(PAYLOAD), PAYLOAD),
                 new MarkLogLost("s1", 2),
                 new SetReachable("s1", true),
                 new MarkForked("s1", 2),
-                new SetStatus("s1", STATUS));
+                new SetStatus("s1", createStatus(version)));
         StringBuilder text = new StringBuilder();
         for (Command command : List.of(
                 new Batch(4, 9, new CoordinatorSettings(100, true, 4000), true, List.of(5), updates),
@@ -97,10 +96,25 @@ class GoldenFormatTest {
                     .isEqualTo(command);
             text.append(formatLine(command, bytes));
         }
-        Registration registration = new Registration(77, 2, true, 1, CATALOG);
+        Registration registration = new Registration(77, 2, true, 1, createCatalog(version), getLabels(version));
         assertThat(Registration.fromBytes(registration.toBytes())).isEqualTo(registration);
         text.append(formatLine(registration, registration.toBytes()));
         GoldenFile.assertContent(GoldenFile.getPath("golden/commands-" + version + ".txt"), text.toString());
+    }
+
+    private static RankingCatalog createCatalog(int version) {
+        return version > 2
+                ? CATALOG.withRanking(
+                        2, "eu", RankingDefinition.fromFields(Map.of("sites", LABELS)), 1_800_000_000_000L)
+                : CATALOG;
+    }
+
+    private static SortedMap<String, String> getLabels(int version) {
+        return version > 2 ? LABELS : new TreeMap<>();
+    }
+
+    private static SiteStatus createStatus(int version) {
+        return new SiteStatus(-3000, version > 2 ? 2 : 0, new TreeMap<>(Map.of(5, new EventCounts(900, 2, 1))), LABELS);
     }
 
     private static String formatLine(Object value, byte[] bytes) {
@@ -108,7 +122,7 @@ class GoldenFormatTest {
     }
 
     private static List<Message> listMessages(int version) {
-        RankingCatalog catalog = CATALOG;
+        RankingCatalog catalog = createCatalog(version);
         Schedule schedule = new Schedule(5000, 5700, 1000, 40, 1_800_000_000_000L);
         List<StreamStart> streams = Collections.nCopies(
                 catalog.entries().size(), new StreamStart(STREAM, 17, 0xCAFEF00D, Coverage.NO_WINDOW));
@@ -125,7 +139,8 @@ class GoldenFormatTest {
                         streamNumbers,
                         32_000,
                         version - 1,
-                        catalog),
+                        catalog,
+                        getLabels(version)),
                 new Resume(4, 9, 77, 2, STREAM.incarnationId(), 1234, version - 1, catalog, streams, schedule),
                 new Resumed(4, 9, true),
                 new Refusal(Refusal.Reason.OTHER_CLUSTER, 4),
@@ -142,13 +157,13 @@ class GoldenFormatTest {
                 new RankingReport(3, 1500, 0, PAYLOAD), new RankingReport(1, RankingReport.MISALIGNED_CUT, 2, PAYLOAD));
         messages.addAll(List.of(
                 new Report(true, 0, List.of(new RankingReport(0, 0, 0, PAYLOAD)), null),
-                new Report(true, 0, reports, STATUS),
+                new Report(true, 0, reports, createStatus(version)),
                 new PlanUpdate(List.of(new RankingPlan(2, PAYLOAD), new RankingPlan(0, PAYLOAD))),
                 new Refusal(Refusal.Reason.OLD_REPLICAS, 4),
                 new ForkCheck(STREAM.incarnationId(), 1234),
                 new ForkFound(),
                 new Message.CountQuery(7, 5, Key.of("/a")),
-                new Message.CountReply(7, 300, 9000, 1)));
+                new Message.CountReply(7, 300, 9000, 1, version > 2 ? 8000 : Coverage.UNKNOWN_TOTAL)));
         return messages;
     }
 }

@@ -104,7 +104,7 @@ abstract class SimulatedSite extends StorageServer {
         List<SimulatedProducer.Request> requests = producer.getPendingRequests();
         List<AppendResult> results = new ArrayList<>();
         boolean hasWeightedRanking = store.getRegistration().stream()
-                .flatMap(registration -> registration.catalog().entries().stream())
+                .flatMap(registration -> registration.getCountedRankings().entries().stream())
                 .anyMatch(entry -> entry.definition().projection().equals(Event.WEIGHTED));
         for (SimulatedProducer.Request request : requests) {
             store.append(producer.encode(request, hasWeightedRanking), result -> {

@@ -260,7 +260,7 @@ final class LogRecords {
     private void applyRegistration(ByteReader input) {
         Registration registration = History.readRegistration(input, Blocks.FORMAT_VERSION);
         state.getHistory().setRegistration(registration);
-        state.getCounts().applyCatalog(registration.catalog(), input.readVarint());
+        state.getCounts().applyCatalog(registration.getCountedRankings(), input.readVarint());
     }
 
     private void applyMergeStep(long attemptId, long sequence) {
