@@ -64,6 +64,7 @@ final class ScenarioInterpreter {
                 site.readDelayMs = Long.parseLong(arguments.get(1));
             }
             case "clock" -> setClock(site, Long.parseLong(arguments.get(0)));
+            case "disk" -> site.isDiskFull = arguments.get(0).equals("full");
             case "failover" -> cluster.failOver();
             case "rebuild" -> rebuildCluster();
             case "replicas-support" ->

@@ -227,7 +227,10 @@ final class TestCluster {
     private void handleSiteOutput(TestSite site, Output output) {
         new TaskRunner(site.protocol, site, () -> site.readClockMs(nowMs), task -> deferRead(site, task))
                 .runTasks(output);
-        assertThat(output.closes()).isEmpty();
+        assertThat(output.closes().isEmpty() || site.isDiskFull)
+                .as("%s", output.closes())
+                .isTrue();
+        output.closes().forEach(close -> disconnect(site));
         for (Output.Send send : output.sends()) {
             sent.add(new Sent(site, true, MessageCodec.decode(send.frame()), send.frame().length, nowMs));
             deliver(

@@ -37,6 +37,7 @@ final class TestSite implements SiteLog, JournalStore {
     long clockOffsetMs;
     long epochOffsetMs;
     long readDelayMs;
+    boolean isDiskFull;
     int laggingSenderCount;
 
     /** They take effect at the next start. */
@@ -103,7 +104,12 @@ final class TestSite implements SiteLog, JournalStore {
 
     void add(String key, long count) {
         if (count > 0) {
-            events.add(new Events(Key.of(key), count, readEpochMs(), getWatermark() + count, incarnationId));
+            events.add(new Events(
+                    Key.of(key),
+                    count,
+                    protocol.getEventTimeMs(readClockMs(clusterEpochMs.getAsLong() - TestCluster.START_EPOCH_MS)),
+                    getWatermark() + count,
+                    incarnationId));
         }
     }
 
@@ -150,6 +156,9 @@ final class TestSite implements SiteLog, JournalStore {
 
     @Override
     public void saveRegistrationAndSync(Registration newRegistration) {
+        if (isDiskFull) {
+            return;
+        }
         registration = newRegistration;
         adoptions
                 .keySet()

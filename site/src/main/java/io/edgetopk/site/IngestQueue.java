@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,7 +117,7 @@ final class IngestQueue implements BatchSink {
     }
 
     /** Appends the next group of batches to {@code store}, on the writer thread. Returns true if it needs a commit. */
-    boolean appendGroup(SiteStore store) {
+    boolean appendGroup(SiteStore store, LongSupplier eventTimeMs) {
         int eventCount = 0;
         while (eventCount < MAX_GROUP_EVENTS) {
             Entry entry = entries.peek();
@@ -136,7 +137,7 @@ final class IngestQueue implements BatchSink {
                 return true;
             }
             eventCount += Math.max(1, batch.getEventCount());
-            batch.setTimeMs(System.currentTimeMillis());
+            batch.setTimeMs(eventTimeMs.getAsLong());
             store.append(batch, result -> completeEntry(entry, result));
         }
         return eventCount > 0;

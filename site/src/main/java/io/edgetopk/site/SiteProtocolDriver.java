@@ -85,6 +85,10 @@ final class SiteProtocolDriver implements LinkListener {
         return Math.min(protocol.getNextDeadlineMs(), isSearching ? nowMs + RELAY_POLL_INTERVAL_MS : Long.MAX_VALUE);
     }
 
+    long getEventTimeMs() {
+        return protocol.getEventTimeMs(SiteWriter.getNowMs());
+    }
+
     Optional<String> getIngestRefusal() {
         return protocol.getIngestRefusal();
     }

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.site.ingest.IngestApi;
 import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.site.mirror.ReplicaDirectory;
+import io.edgetopk.site.storage.DiskReserve;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.FileDisk;
@@ -137,6 +138,7 @@ public final class SiteServer {
         }
         // A recovery needs no space, and deletes the unfinished files that may have filled the disk.
         replica.recover();
+        DiskReserve.releaseForStart(disk, settings.store());
         return DiskSpaceGate.waitUntilWritable(disk, queue, stopRequested::isDone);
     }
 

@@ -45,7 +45,7 @@ final class SiteWriter {
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(queue::refuseWaiting);
-            if (committer.canAppend() && queue.appendGroup(store)) {
+            if (committer.canAppend() && queue.appendGroup(store, driver::getEventTimeMs)) {
                 committer.commitGroup();
             }
             boolean hasCapacity = store.hasCapacity();

@@ -204,7 +204,7 @@ public record Certificate(
     public Certificate expire() {
         return new Certificate(
                 formatVersion,
-                coverage.expire(),
+                coverage.expire(formatVersion),
                 0,
                 0,
                 planEpoch,

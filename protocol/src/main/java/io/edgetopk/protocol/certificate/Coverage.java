@@ -8,10 +8,12 @@ import java.util.List;
  * The events that a cut or a certificate counts: those at the log positions {@code first..watermark} whose time is
  * {@code windowStartMs} or later, and those of {@code mergedLogs}.
  *
- * @param progress the weight that the ranking has ever added. It never falls, and is the time axis of the estimates.
+ * @param progress the weight that the ranking has added, which is the time axis of the estimates. That of a window
+ *     restarts at {@code total} when it would exceed {@link #MAX_PROGRESS}, and otherwise it never falls.
  * @param total the sum of all counts. It falls when the start of the window moves.
  * @param weighted true if an event can have another weight than 1
- * @param stopped true if the site counts no further event, because {@code progress} would exceed {@link #MAX_PROGRESS}
+ * @param stopped true if events are left out because {@code total} would exceed {@link #MAX_PROGRESS}: for good in a
+ *     ranking over all time, and otherwise until they have left the window
  * @param windowStartMs {@link #NO_WINDOW} for a ranking over all time
  * @param windowEndMs later than the time of every counted event, and not before the start
  */
@@ -47,7 +49,9 @@ public record Coverage(
 
     /** Returns true if the counts differ from those of {@code previous} only by new events of the site's own log. */
     public boolean isGrowthOf(Coverage previous) {
-        return previous.getExpiredUntil(this) == 0 && mergedLogs.equals(previous.mergedLogs);
+        return windowStartMs == previous.windowStartMs
+                && previous.getExpiredUntil(this) == 0
+                && mergedLogs.equals(previous.mergedLogs);
     }
 
     /** Returns the weight that has left the counts between this coverage and {@code next}. */
@@ -56,15 +60,17 @@ public record Coverage(
     }
 
     /** Returns the coverage of a window that starts after the last event. */
-    Coverage expire() {
-        return new Coverage(first, watermark, progress, 0, weighted, stopped, windowEndMs, windowEndMs, mergedLogs);
+    Coverage expire(int formatVersion) {
+        boolean staysStopped = stopped && formatVersion < 3;
+        return new Coverage(
+                first, watermark, progress, 0, weighted, staysStopped, windowEndMs, windowEndMs, mergedLogs);
     }
 
     /** Throws {@link MalformedDataException} if a value is out of range, or has gone back since {@code previous}. */
     void checkFollows(Coverage previous) {
         checkRange("watermark", watermark, previous.watermark, Certificate.MAX_WATERMARK);
         checkRange("first", first, 1, watermark + 1);
-        checkRange("progress", progress, previous.progress, MAX_PROGRESS);
+        checkRange("progress", progress, hasWindow() ? 0 : previous.progress, MAX_PROGRESS);
         checkRange("total", total, 0, progress);
         checkRange("windowStartMs", windowStartMs, previous.windowStartMs, Long.MAX_VALUE);
     }

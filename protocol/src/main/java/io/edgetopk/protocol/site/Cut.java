@@ -35,6 +35,11 @@ public interface Cut {
         return EventCounts.createComplete(getCoverage());
     }
 
+    /** Returns true if a wrong clock may have put events on the wrong side of the window's start. */
+    default boolean isMistimed() {
+        return false;
+    }
+
     /** Returns the exact count of {@code key}, or 0 if it has no event. Called for every entry in every tick. */
     long getCount(Key key);
 

@@ -2,7 +2,6 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.ranking.Window;
-import java.util.function.LongSupplier;
 
 /** A site's lower bound on the leader's clocks, and the ticks of one session. */
 final class LeaderClock {
@@ -34,7 +33,7 @@ final class LeaderClock {
         }
     }
 
-    private final LongSupplier siteEpochMs;
+    private final EventClock eventClock;
 
     /** The leader's monotonic clock minus the site's. */
     private long offsetMs;
@@ -42,11 +41,12 @@ final class LeaderClock {
     private long nextTickMs;
     private Schedule schedule;
 
-    LeaderClock(Schedule schedule, LongSupplier siteEpochMs, long nowMs) {
+    LeaderClock(Schedule schedule, EventClock eventClock, long nowMs) {
         this.schedule = schedule;
-        this.siteEpochMs = siteEpochMs;
+        this.eventClock = eventClock;
         offsetMs = schedule.leaderTimeMs() - nowMs;
         nextTickMs = schedule.nextTickMs();
+        compareWallClocks(nowMs); // The site accepts events before its first tick.
     }
 
     /** A tick that was due before the schedule's first one still takes place. */
@@ -76,8 +76,10 @@ final class LeaderClock {
     }
 
     private Tick createTick(long timeMs, long nowMs) {
-        long differenceMs = siteEpochMs.getAsLong() - (nowMs + offsetMs + schedule.epochOffsetMs());
-        long clockOffsetMs = Math.abs(differenceMs) > WALL_CLOCK_TOLERANCE_MS ? differenceMs : 0;
-        return new Tick(timeMs, schedule.tickMs(), timeMs + schedule.epochOffsetMs(), clockOffsetMs);
+        return new Tick(timeMs, schedule.tickMs(), timeMs + schedule.epochOffsetMs(), compareWallClocks(nowMs));
+    }
+
+    private long compareWallClocks(long nowMs) {
+        return eventClock.compareWithLeader(nowMs + offsetMs + schedule.epochOffsetMs(), nowMs);
     }
 }

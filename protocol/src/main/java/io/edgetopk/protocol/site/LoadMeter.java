@@ -17,8 +17,8 @@ final class LoadMeter {
 
     /** Returns the value to certify after {@code progress} in {@code tickCount} ticks. */
     long update(long certified, long progress, double tickCount) {
-        if (progress == 0) {
-            return 0;
+        if (progress <= 0) {
+            return progress == 0 ? 0 : certified; // A window's progress has restarted.
         }
         double sample = progress / Math.max(tickCount, MIN_TICK_COUNT);
         average = average == 0 ? sample : average + SMOOTHING * (sample - average);

@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,11 +63,11 @@ final class Reporter {
             SiteSettings settings,
             Resume resume,
             List<RankingStream> streams,
-            LongSupplier epochMs,
+            EventClock eventClock,
             IntSupplier laggingSenders,
             long nowMs) {
         this.laggingSenders = laggingSenders;
-        clock = new LeaderClock(resume.schedule(), epochMs, nowMs);
+        clock = new LeaderClock(resume.schedule(), eventClock, nowMs);
         timeCoder = new TickTimeCoder(resume.schedule().leaderTimeMs());
         for (RankingCatalog.Entry entry :
                 resume.catalog().selectForSite(settings.labels()).entries()) {
@@ -146,9 +145,12 @@ final class Reporter {
 
     private void handleCertificate(
             RankingReporter source, @Nullable Tick sealTick, int adoptedPlanCount, byte[] diff, long nowMs) {
-        long windowStartMs = source.getCut().orElseThrow().getCoverage().windowStartMs();
+        Cut cut = source.getCut().orElseThrow();
         boolean isAligned = sealTick == null
-                || sealTick.isAligned(source.ranking.definition().window(), windowStartMs);
+                || (!cut.isMistimed()
+                        && sealTick.isAligned(
+                                source.ranking.definition().window(),
+                                cut.getCoverage().windowStartMs()));
         finished.add(new Finished(source.index, sealTick, isAligned, adoptedPlanCount, diff));
         frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
     }

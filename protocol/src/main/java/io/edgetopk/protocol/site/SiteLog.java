@@ -4,7 +4,7 @@ package io.edgetopk.protocol.site;
 public interface SiteLog extends LogMetadata {
     /**
      * Replaces the registration, durably. A ranking that is new in its catalog counts from the next event on, and the
-     * data of one that is absent is deleted.
+     * data of one that is absent is deleted. If the disk is full, the registration stays as it was.
      */
     void saveRegistrationAndSync(Registration registration);
 
@@ -15,4 +15,7 @@ public interface SiteLog extends LogMetadata {
      * @param windowStartMs earlier events expire for good. A start below the ranking's current one is ignored.
      */
     Cut sealCut(int rankingId, long windowStartMs);
+
+    /** Makes the cuts that {@code correction} affects {@link Cut#isMistimed() mistimed}, also after a restart. */
+    default void saveClockCorrection(ClockCorrection correction) {}
 }

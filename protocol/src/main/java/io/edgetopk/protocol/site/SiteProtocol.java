@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class SiteProtocol implements LinkProtocol {
     private final SiteSettings settings;
     private final LogMetadata log;
-    private final LongSupplier epochMs;
+    private final EventClock eventClock;
 
     private final LeaderLocator locator;
     private final IngestGate gate;
@@ -60,11 +60,11 @@ public final class SiteProtocol implements LinkProtocol {
     /** Null unless the locator has a session. */
     private @Nullable Reporter reporter;
 
-    /** {@code epochMs} is the wall clock that gives events their times. Every {@code nowMs} is monotonic. */
+    /** {@code epochMs} is the site's wall clock. Every {@code nowMs} is monotonic. */
     public SiteProtocol(SiteSettings settings, LogMetadata log, LongSupplier epochMs, long nowMs) {
         this.settings = settings;
         this.log = log;
-        this.epochMs = epochMs;
+        eventClock = new EventClock(epochMs, nowMs);
 
         locator = new LeaderLocator(nowMs);
         gate = new IngestGate(settings.siteId(), log, nowMs);
@@ -142,6 +142,11 @@ public final class SiteProtocol implements LinkProtocol {
                 reporter == null ? Long.MAX_VALUE : reporter.getNextDeadlineMs());
     }
 
+    /** Returns the time of a batch that is saved now. Call it for no other purpose: see {@link EventClock}. */
+    public long getEventTimeMs(long nowMs) {
+        return eventClock.readTimeMs(nowMs);
+    }
+
     /** Returns why the site must not acknowledge events now, if there is a reason. */
     public Optional<String> getIngestRefusal() {
         return gate.getIngestRefusal();
@@ -178,6 +183,12 @@ public final class SiteProtocol implements LinkProtocol {
             reporter.takeCountReplies()
                     .forEach(reply -> send(getLeaderLinkId().orElseThrow(), reply, Delivery.URGENT, output));
         }
+        eventClock
+                .takeCorrection()
+                .ifPresent(correction -> output.tasks().add(0, StoreTask.createWrite(store -> {
+                    store.saveClockCorrection(correction);
+                    return (savedAtMs, nextOutput) -> {};
+                })));
         return output;
     }
 
@@ -230,19 +241,23 @@ public final class SiteProtocol implements LinkProtocol {
         int versionEra = Math.max(saved.versionEra(), resume.versionEra());
         Registration received = new Registration(
                 resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog(), settings.labels());
+        closeReporter();
         if (!received.equals(saved)) {
             output.tasks().add(StoreTask.createWrite(store -> {
                 store.saveRegistrationAndSync(received);
-                return (savedAtMs, nextOutput) -> {};
+                return log.getRegistration().equals(Optional.of(received))
+                        ? (savedAtMs, next) -> handleResume(linkId, resume, savedAtMs, next)
+                        : (failedAtMs, next) -> closeLink(linkId, "cannot save the registration", failedAtMs, next);
             }));
+            return;
         }
         gate.handleAnswer(null);
-        closeReporter();
         List<RankingStream> sessionStreams = adoptCatalog(counted, output);
         boolean offersDirectLinks = locator.isRelayed(linkId) && locator.isNewLeader(linkId, resume.term());
         if (diverged || rewindStreams(sessionStreams, resume)) {
             send(linkId, new Resumed(resume.term(), resume.sessionNumber(), diverged), Delivery.STREAM, output);
-            reporter = diverged ? null : new Reporter(settings, resume, sessionStreams, epochMs, laggingSenders, nowMs);
+            reporter =
+                    diverged ? null : new Reporter(settings, resume, sessionStreams, eventClock, laggingSenders, nowMs);
         } else {
             sendHellos(locator.getLinkIds(), output);
         }
@@ -311,7 +326,11 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     private void closeLink(long linkId, MalformedDataException cause, long nowMs, Output output) {
-        output.closes().add(new Output.Close(linkId, "malformed frame from the coordinator: " + cause.getMessage()));
+        closeLink(linkId, "malformed frame from the coordinator: " + cause.getMessage(), nowMs, output);
+    }
+
+    private void closeLink(long linkId, String reason, long nowMs, Output output) {
+        output.closes().add(new Output.Close(linkId, reason));
         locator.removeLink(linkId, false, nowMs);
     }
 

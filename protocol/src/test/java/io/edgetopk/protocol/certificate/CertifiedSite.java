@@ -27,7 +27,9 @@ final class CertifiedSite {
         VERSION_1,
         ALL_TIME,
         WINDOW,
-        WEIGHTED_WINDOW
+        WEIGHTED_WINDOW,
+        /** Its progress often restarts at its total. */
+        RESTARTING_WINDOW
     }
 
     private static final int PANES_PER_WINDOW = 4;
@@ -83,11 +85,14 @@ final class CertifiedSite {
         }
         pane.forEach((key, count) -> counts.merge(key, count, Long::sum));
         progress += MapCut.sumCounts(pane);
-        watermark = kind == Kind.WEIGHTED_WINDOW ? watermark + 1 + random.nextInt(100) : progress;
+        watermark = isWeighted() ? watermark + 1 + random.nextInt(100) : progress;
         panes.add(pane);
         while (hasWindow() && panes.size() > PANES_PER_WINDOW && random.nextBoolean()) {
             panes.remove().forEach((key, count) -> counts.merge(key, -count, Long::sum));
             windowStartMs += STEP_MS;
+        }
+        if (kind == Kind.RESTARTING_WINDOW && random.nextBoolean()) {
+            progress = MapCut.sumCounts(counts);
         }
     }
 
@@ -133,7 +138,11 @@ final class CertifiedSite {
     }
 
     private boolean hasWindow() {
-        return kind == Kind.WINDOW || kind == Kind.WEIGHTED_WINDOW;
+        return kind == Kind.WINDOW || isWeighted();
+    }
+
+    private boolean isWeighted() {
+        return kind == Kind.WEIGHTED_WINDOW || kind == Kind.RESTARTING_WINDOW;
     }
 
     private Coverage createCoverage() {
@@ -141,15 +150,7 @@ final class CertifiedSite {
         long windowEndMs = windowStartMs + STEP_MS * panes.size();
         return hasWindow()
                 ? new Coverage(
-                        1,
-                        watermark,
-                        progress,
-                        total,
-                        kind == Kind.WEIGHTED_WINDOW,
-                        false,
-                        windowStartMs,
-                        windowEndMs,
-                        List.of())
+                        1, watermark, progress, total, isWeighted(), false, windowStartMs, windowEndMs, List.of())
                 : Coverage.createAllTime(total);
     }
 

@@ -1,5 +1,6 @@
 package io.edgetopk.simulator.faults;
 
+import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
@@ -48,5 +49,10 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
         Cut cut = log.sealCut(rankingId, windowStartMs);
         cutHandler.accept(cut);
         return cut;
+    }
+
+    @Override
+    public void saveClockCorrection(ClockCorrection correction) {
+        log.saveClockCorrection(correction);
     }
 }

@@ -18,6 +18,9 @@ final class Replication {
     /** How much log is kept for a lagging or absent mirror. Beyond it, the mirror gets a new copy. */
     private static final long MAX_RETAINED_LOG_BYTES = 512L << 20;
 
+    /** How long frames with the keys of a deleted ranking are kept for such a mirror. */
+    private static final long PURGE_TIMEOUT_MS = 20_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final SiteStore store;
@@ -31,6 +34,8 @@ final class Replication {
     private long recentPosition;
 
     private long sampledPosition;
+    private long purgedPosition;
+    private long purgeDeadlineMs = NEVER;
     private long unconfirmedSinceMs = NEVER;
     private boolean isRecoveredLogConfirmed;
     private boolean hasUnappliedGroup;
@@ -86,6 +91,12 @@ final class Replication {
             unconfirmedSinceMs = nowMs;
         }
         hasTimedOut = unconfirmedSinceMs != NEVER && nowMs - unconfirmedSinceMs >= ACK_TIMEOUT_MS;
+        if (nowMs >= purgeDeadlineMs) {
+            purgedPosition = store.getPurgePosition();
+            purgeDeadlineMs = NEVER;
+        } else if (store.getPurgePosition() > purgedPosition) {
+            purgeDeadlineMs = Math.min(purgeDeadlineMs, nowMs + PURGE_TIMEOUT_MS);
+        }
         updateProgress();
     }
 
@@ -133,7 +144,7 @@ final class Replication {
         long retainedPosition = NEVER;
         for (MirrorPeer peer : peers) {
             peer.updateProgress(recentPosition);
-            if (peer.getNeededPosition() >= Math.max(0, endPosition - MAX_RETAINED_LOG_BYTES)) {
+            if (peer.getNeededPosition() >= Math.max(purgedPosition, endPosition - MAX_RETAINED_LOG_BYTES)) {
                 retainedPosition = Math.min(retainedPosition, peer.getNeededPosition());
             }
         }

@@ -1,7 +1,9 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.dedup.CountedOffsets;
 import io.edgetopk.site.storage.dedup.ProducerState;
 import io.edgetopk.site.storage.dedup.Sender;
@@ -35,7 +37,7 @@ final class CommitGroup implements SenderStates {
 
     // The state as it will be after this group.
     private final Map<Sender, long[]> senderStates = new HashMap<>();
-    private final Map<RankingCounts, Long> progressByRanking = new HashMap<>();
+    private final Map<RankingCounts, Long> totalsByRanking = new HashMap<>();
     private long recordCount;
     private long futureEventCount;
 
@@ -102,7 +104,7 @@ final class CommitGroup implements SenderStates {
     private void clearRecords() {
         records.clear();
         senderStates.clear();
-        progressByRanking.clear();
+        totalsByRanking.clear();
         recordCount = 0;
         futureEventCount = 0;
     }
@@ -212,19 +214,28 @@ final class CommitGroup implements SenderStates {
         return new AppendResult.Saved(first, getEndWatermark(), false, repeatedCount, batch.getTimeMs());
     }
 
-    /** Returns the rankings that count the batch, and stops those that it would take past the limit. */
+    /**
+     * Returns the rankings that count the batch. If it would take a total past the limit, a ranking over all time stops,
+     * and a window is incomplete until the batch's time has left it.
+     */
     private List<RankingCounts> selectRankings(EventBatch batch, int[] newRecords) {
         List<RankingCounts> selected = new ArrayList<>();
         for (RankingCounts ranking : state.getCounts().getRankings()) {
-            long progress = progressByRanking.getOrDefault(ranking, ranking.getProgress());
-            if (!ranking.isStopped() && progress <= Coverage.MAX_PROGRESS) {
-                progress += BatchEncoder.sumWeights(batch, newRecords, ranking);
-                progressByRanking.put(ranking, progress);
-                if (progress <= Coverage.MAX_PROGRESS) {
-                    selected.add(ranking);
-                } else {
-                    LogRecords.writeRankingStop(records, ranking.getNumber());
-                }
+            Window window = ranking.getDefinition().window();
+            long total = totalsByRanking.getOrDefault(ranking, ranking.getTotal());
+            if (window.isAllTime() && (ranking.isStopped() || total > Coverage.MAX_PROGRESS)) {
+                continue;
+            }
+            total += BatchEncoder.sumWeights(batch, newRecords, ranking);
+            if (total <= Coverage.MAX_PROGRESS && !ranking.isStopped()) {
+                totalsByRanking.put(ranking, total);
+                selected.add(ranking);
+            } else if (window.isAllTime()) {
+                totalsByRanking.put(ranking, total);
+                LogRecords.writeRankingStop(records, ranking.getNumber());
+            } else {
+                var overflow = new WindowDamage(0, 0, window.getPaneEndMs(batch.getTimeMs()));
+                LogRecords.writeWindowDamage(records, ranking.getNumber(), overflow);
             }
         }
         return selected;

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
@@ -25,6 +26,9 @@ final class DurableSiteStore implements SiteStore {
     private static final AppendResult.Refused OVERLOADED = new AppendResult.Refused(
             AppendResult.Reason.OVERLOADED, "the site is at its memory limit while cold keys move to disk");
 
+    /** A block of the file system, and one of its directory. */
+    private static final int EMPTY_RUN_BYTES = 8192;
+
     private enum Phase {
         APPENDING,
         WRITTEN,
@@ -38,6 +42,7 @@ final class DurableSiteStore implements SiteStore {
     private final WriteAheadLog log;
     private final CommitGroup group;
     private final SpillPolicy spillPolicy;
+    private final DiskReserve reserve;
     private final ByteWriter frame = new ByteWriter();
     private Phase phase = Phase.APPENDING;
     /** The ids from this one on have no {@code KEYS} record yet. */
@@ -50,7 +55,7 @@ final class DurableSiteStore implements SiteStore {
     private long spillCount;
     private long futureEventCount;
 
-    private DurableSiteStore(LoggedState logged, StoreSettings settings) {
+    private DurableSiteStore(LoggedState logged, StoreSettings settings) throws IOException {
         this.settings = settings;
         this.logged = logged;
         state = logged.getState();
@@ -58,6 +63,7 @@ final class DurableSiteStore implements SiteStore {
         log = logged.getLog();
         group = new CommitGroup(state);
         spillPolicy = new SpillPolicy(settings, counts);
+        reserve = new DiskReserve(logged.getDirectory().getDisk(), settings);
         projections = ActiveProjections.collectFrom(counts.getRankings());
         markKeysLogged();
     }
@@ -76,6 +82,7 @@ final class DurableSiteStore implements SiteStore {
             store.close();
             throw new IOException("cannot start a new incarnation: " + DISK_FULL.message());
         }
+        store.reserve.restore();
         return store;
     }
 
@@ -97,7 +104,9 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public Optional<String> getWriteRefusal() {
-        return writeFailed || (isDiskFull() && isAtMemoryLimit()) ? Optional.of(DISK_FULL.message()) : Optional.empty();
+        return writeFailed || reserve.isInUse() || (isDiskFull() && isAtMemoryLimit())
+                ? Optional.of(DISK_FULL.message())
+                : Optional.empty();
     }
 
     @Override
@@ -204,12 +213,29 @@ final class DurableSiteStore implements SiteStore {
         checkNoUnwrittenBatch();
         List<RankingCounts> previous = List.copyOf(counts.getRankings());
         if (!trySaveRecord(output -> LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1))) {
-            throw new UncheckedIOException(new IOException("cannot save the registration: " + DISK_FULL.message()));
+            return;
         }
         projections = ActiveProjections.collectFrom(counts.getRankings());
         if (!counts.getRankings().containsAll(previous)) {
             spillPolicy.handleRankingDeleted();
         }
+    }
+
+    @Override
+    public void saveClockCorrection(ClockCorrection correction) {
+        checkNoUnwrittenBatch();
+        for (RankingCounts ranking : counts.getRankings()) {
+            ranking.findDamage(correction).ifPresent(damage -> {
+                if (!trySaveRecord(output -> LogRecords.writeWindowDamage(output, ranking.getNumber(), damage))) {
+                    ranking.addDamage(damage); // The next snapshot saves it.
+                }
+            });
+        }
+    }
+
+    @Override
+    public long getPurgePosition() {
+        return logged.getSnapshotter().getPurgePosition();
     }
 
     @Override
@@ -265,7 +291,7 @@ final class DurableSiteStore implements SiteStore {
 
     private boolean refuseIfUnavailable(Consumer<AppendResult> callback) {
         // While writes fail, a batch could only add keys that have to be logged later.
-        if (writeFailed && !tryWriteFrame(new ByteWriter())) {
+        if (reserve.isInUse() || (writeFailed && !tryWriteFrame(new ByteWriter()))) {
             group.addResult(DISK_FULL, callback);
         } else if (isAtMemoryLimit()) {
             group.addResult(isDiskFull() ? DISK_FULL : OVERLOADED, callback);
@@ -280,13 +306,17 @@ final class DurableSiteStore implements SiteStore {
         try {
             logged.collectTasks();
             if (withRetries) {
+                if (isDiskFull()) {
+                    freeDiskSpace();
+                }
                 logged.retryTasks();
+                reserve.restore();
             }
             if (phase == Phase.APPENDING && group.isEmpty()) {
-                if (writeFailed && withRetries) {
+                if (writeFailed && withRetries && !reserve.isInUse()) {
                     tryWriteFrame(new ByteWriter());
                 }
-                if (!writeFailed) {
+                if (!writeFailed || withRetries) {
                     startSnapshotIfDue();
                 }
             }
@@ -295,17 +325,31 @@ final class DurableSiteStore implements SiteStore {
         }
     }
 
+    /** Emptying a run, and the snapshot that drops a ranking, each write before they free anything. */
+    private void freeDiskSpace() throws IOException {
+        if (counts.hasObsoleteRuns()) {
+            reserve.releaseUntilUsable(EMPTY_RUN_BYTES);
+        }
+        logged.getSnapshotter().discardObsoleteRuns();
+        reserve.releaseUntilUsable(logged.getSnapshotter().getAwaitedBytes());
+    }
+
+    /** A spill needs no logged keys but those that have counts, and drops the others. */
     private void startSnapshotIfDue() throws IOException {
         Snapshotter snapshotter = logged.getSnapshotter();
-        if (snapshotter.isPending()) {
+        if (snapshotter.isBusy()) {
             return;
         }
         int[] retainedIds = spillPolicy.pollSpill().orElse(null);
-        if (retainedIds != null && trySaveRecord(output -> LogRecords.writeSpill(output, retainedIds))) {
+        if (retainedIds == null) {
+            if (loggedKeyCount == counts.getDictionary().getKeyCount() && !spillPolicy.isPlanning()) {
+                snapshotter.startSnapshotIfDue();
+            }
+        } else if (trySaveRecord(output -> LogRecords.writeSpill(output, retainedIds))) {
             markKeysLogged();
             spillCount++;
-        } else if (!writeFailed && !spillPolicy.isPlanning()) {
-            snapshotter.startSnapshotIfDue();
+        } else {
+            spillPolicy.handleSpillFailed();
         }
     }
 
@@ -337,9 +381,11 @@ final class DurableSiteStore implements SiteStore {
     private boolean trySaveRecord(Consumer<ByteWriter> recordWriter) {
         var record = new ByteWriter();
         recordWriter.accept(record);
-        if (!tryAppendFrame(output -> output.writeBytes(record.getBytes(), 0, record.getSize()))) {
-            writeFailed = true;
-            return false;
+        while (!tryAppendFrame(output -> output.writeBytes(record.getBytes(), 0, record.getSize()))) {
+            if (!reserve.releaseStep()) {
+                writeFailed = true;
+                return false;
+            }
         }
         log.sync();
         applyRecords(record);
@@ -368,7 +414,7 @@ final class DurableSiteStore implements SiteStore {
     }
 
     private boolean isDiskFull() {
-        return writeFailed || logged.getSnapshotter().isWaitingForSpace();
+        return writeFailed || reserve.isInUse() || logged.getSnapshotter().isWaitingForSpace();
     }
 
     private void checkPhase(Phase expected) {

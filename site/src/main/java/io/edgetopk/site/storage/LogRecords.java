@@ -8,6 +8,7 @@ import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.RankingTotals;
+import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.dedup.CountedOffsets;
 import io.edgetopk.site.storage.dedup.ProducerState;
 import io.edgetopk.site.storage.dedup.Sender;
@@ -54,6 +55,7 @@ final class LogRecords {
     private static final int RANKING_STOP = 16;
     private static final int MERGE_STEP = 17;
     private static final int MERGE_COMMIT = 18;
+    private static final int WINDOW_DAMAGE = 19;
 
     // Only release 0.1.0 writes these.
     private static final int V1_EVENTS = 2;
@@ -159,21 +161,27 @@ final class LogRecords {
         output.writeVarint(rankingNumber);
     }
 
+    static void writeWindowDamage(ByteWriter output, int rankingNumber, WindowDamage damage) {
+        output.writeVarint(WINDOW_DAMAGE);
+        output.writeVarint(rankingNumber);
+        damage.writeTo(output);
+    }
+
     static void writeMergeStep(ByteWriter output, long attemptId, long sequence) {
         output.writeVarint(MERGE_STEP);
         output.writeLong(attemptId);
         output.writeVarint(sequence);
     }
 
-    /** Makes the counts in {@code pane} count, in the rankings that {@code logsByNumber} names. */
+    /** Makes the staged counts count, in the rankings that {@code logsByNumber} names. */
     static void writeMergeCommit(
             ByteWriter output,
             List<MergeStep.Log> logs,
-            long pane,
+            long attemptNumber,
             Map<Integer, List<Coverage.MergedLog>> logsByNumber) {
         output.writeVarint(MERGE_COMMIT);
         MergeState.writeLogs(output, logs);
-        output.writeVarint(pane);
+        output.writeVarint(attemptNumber);
         output.writeVarint(logsByNumber.size());
         logsByNumber.forEach((number, coveredLogs) -> {
             output.writeVarint(number);
@@ -210,6 +218,7 @@ final class LogRecords {
                 case RANKING_STOP ->
                     Optional.ofNullable(counts.findByNumber(input.readVarintAsInt()))
                             .ifPresent(ranking -> ranking.stopAt(state.getWatermark()));
+                case WINDOW_DAMAGE -> applyWindowDamage(input);
                 case MERGE_STEP -> applyMergeStep(input.readLong(), input.readVarint());
                 case MERGE_COMMIT -> applyMergeCommit(input);
                 case SPILL ->
@@ -263,21 +272,29 @@ final class LogRecords {
         state.getCounts().applyCatalog(registration.getCountedRankings(), input.readVarint());
     }
 
+    private void applyWindowDamage(ByteReader input) {
+        RankingCounts ranking = state.getCounts().findByNumber(input.readVarintAsInt());
+        WindowDamage damage = WindowDamage.readFrom(input);
+        if (ranking != null) {
+            ranking.addDamage(damage);
+        }
+    }
+
     private void applyMergeStep(long attemptId, long sequence) {
         state.getMerges().addStep(attemptId, sequence);
         if (sequence == 0) {
-            state.getCounts().getRankings().forEach(RankingCounts::discardStagedPane);
+            state.getCounts().getRankings().forEach(RankingCounts::discardStagedPanes);
         }
     }
 
     private void applyMergeCommit(ByteReader input) {
         state.getMerges().readLogs(input);
-        long pane = input.readVarint();
+        input.readVarint(); // The attempt is the only one with staged panes.
         for (int count = input.readVarintAsInt(); count > 0; count--) {
             RankingCounts ranking = state.getCounts().findByNumber(input.readVarintAsInt());
             List<Coverage.MergedLog> logs = RankingTotals.readMergedLogs(input);
             if (ranking != null) {
-                ranking.commitStagedPane(pane, logs);
+                ranking.commitStagedPanes(logs);
             }
         }
     }

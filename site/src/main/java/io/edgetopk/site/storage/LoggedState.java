@@ -123,7 +123,11 @@ final class LoggedState implements ReplicaStore {
 
     /** Starts the background work that has failed, or has been waiting for disk space. */
     void retryTasks() throws IOException {
+        if (snapshotter.isWaitingForSpace()) {
+            snapshotter.discardObsoleteRuns();
+        }
         snapshotter.startTaskIfSpace();
+        snapshotter.deleteObsoleteSegments();
         mergeRuns(true);
     }
 

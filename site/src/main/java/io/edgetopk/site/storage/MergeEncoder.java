@@ -2,8 +2,10 @@ package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.table.KeyColumn;
 import io.edgetopk.site.storage.table.KeyDictionary;
@@ -14,9 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Checks a {@link MergeStep} against the state, and turns it into log records. It must be alone in its group. */
 final class MergeEncoder {
+    private static final String RETRY_ADVICE = ": run the merge again once the site is no longer stale";
+
     private final StoreState state;
     private final ByteWriter output;
 
@@ -25,10 +30,13 @@ final class MergeEncoder {
         this.output = output;
     }
 
-    /** A result that is a duplicate means that the log has been merged before. */
+    /** A result that is a duplicate means that every ranking has had the log merged before. */
     AppendResult writeStep(MergeStep step) {
         MergeState merges = state.getMerges();
-        if (merges.getMergedLogs().containsAll(step.logs())) {
+        if (merges.getMergedLogs().containsAll(step.logs())
+                && findRankingConflict(step).isEmpty()
+                && step.windowStartsMs().keySet().stream()
+                        .allMatch(id -> findTarget(step, id).isEmpty())) {
             return createResult(true);
         }
         long nextSequence = merges.getNextSequence(step.attemptId());
@@ -37,22 +45,27 @@ final class MergeEncoder {
         }
         Optional<String> conflict = step.sequence() > nextSequence
                 ? Optional.of("another merge into this site has started: run one at a time")
-                : findLogConflict(step).or(() -> findCountConflict(step));
+                : findLogConflict(step).or(() -> findRankingConflict(step)).or(() -> findCountConflict(step));
         if (conflict.isPresent()) {
             return new AppendResult.Refused(AppendResult.Reason.MERGE_CONFLICT, conflict.get());
         }
         LogRecords.writeMergeStep(output, step.attemptId(), step.sequence());
-        long pane = merges.getPane(step.sequence());
+        long attemptNumber = merges.getAttemptNumber(step.sequence());
         MergeStep.Chunk chunk = step.counts();
         if (chunk != null) {
-            findRanking(chunk.rankingId()).ifPresent(ranking -> writeChunk(ranking, chunk, pane));
+            findTarget(step, chunk.rankingId()).ifPresent(ranking -> writeChunk(ranking, chunk, attemptNumber));
         }
         if (step.commit() != null) {
             Map<Integer, List<Coverage.MergedLog>> logsByNumber = new LinkedHashMap<>();
-            step.commit()
-                    .forEach(total -> findRanking(total.rankingId())
-                            .ifPresent(ranking -> logsByNumber.put(ranking.getNumber(), total.logs())));
-            LogRecords.writeMergeCommit(output, step.logs(), pane, logsByNumber);
+            for (MergeStep.RankingTotal total : step.commit()) {
+                findTarget(step, total.rankingId()).ifPresent(ranking -> {
+                    logsByNumber.put(ranking.getNumber(), total.logs());
+                    if (!total.damage().equals(WindowDamage.NONE)) {
+                        LogRecords.writeWindowDamage(output, ranking.getNumber(), total.damage());
+                    }
+                });
+            }
+            LogRecords.writeMergeCommit(output, step.logs(), attemptNumber, logsByNumber);
         }
         return createResult(false);
     }
@@ -63,6 +76,11 @@ final class MergeEncoder {
             return Optional.of("the directory belongs to another cluster than this site");
         } else if (registration.versionEra() == 0) {
             return Optional.of("the coordinators must be upgraded first: format version 1 cannot state a merge");
+        } else if (state.getMerges().getAttemptNumber(step.sequence()) > RankingCounts.MAX_MERGE_ATTEMPT) {
+            return Optional.of(
+                    "this site has had " + RankingCounts.MAX_MERGE_ATTEMPT + " merge attempts: use another site");
+        } else if (state.getMerges().getMergedLogs().containsAll(step.logs())) {
+            return Optional.empty(); // Release 0.2.0 merged only some of the rankings.
         }
         Set<Long> countedLogIds = new HashSet<>(Set.of(state.getLogId()));
         state.getMerges().getMergedLogs().forEach(log -> countedLogIds.add(log.logId()));
@@ -73,34 +91,58 @@ final class MergeEncoder {
                         + HexFormat.of().toHexDigits(log.logId()));
     }
 
-    private Optional<String> findCountConflict(MergeStep step) {
-        long pane = state.getMerges().getPane(step.sequence());
-        MergeStep.Chunk chunk = step.counts();
-        if (chunk != null
-                && findRanking(chunk.rankingId())
-                        .filter(ranking -> exceedsLimit(ranking, pane, chunk.counts()))
-                        .isPresent()) {
-            return Optional.of("the counts would take a ranking past the limit of its total");
-        }
-        for (MergeStep.RankingTotal total : step.commit() == null ? List.<MergeStep.RankingTotal>of() : step.commit()) {
-            RankingCounts ranking = findRanking(total.rankingId()).orElse(null);
-            if (ranking != null && (ranking.getPaneTotal(pane) != total.total() || exceedsLimit(ranking, pane))) {
-                return Optional.of("the site has received total=" + ranking.getPaneTotal(pane)
-                        + " of a ranking, expected " + total.total() + " within the limit: run the merge again");
+    /** A ranking that this site lacks is left out only if a later catalog has deleted it, or it is for other labels. */
+    private Optional<String> findRankingConflict(MergeStep step) {
+        RankingCatalog catalog =
+                state.getHistory().getRegistration().map(Registration::catalog).orElse(RankingCatalog.INITIAL);
+        for (Map.Entry<Integer, Long> start : step.windowStartsMs().entrySet()) {
+            if (!catalog.containsId(start.getKey()) && catalog.version() <= step.catalogVersion()) {
+                return Optional.of("this site has not adopted every ranking of the directory" + RETRY_ADVICE);
+            } else if (findTarget(step, start.getKey())
+                    .filter(ranking -> ranking.getWindowStartMs() < start.getValue())
+                    .isPresent()) {
+                return Optional.of("a window of this site starts before that of the directory" + RETRY_ADVICE);
             }
         }
         return Optional.empty();
     }
 
-    private static boolean exceedsLimit(RankingCounts ranking, long pane, long... addedCounts) {
-        long progress = ranking.getProgress() + ranking.getPaneTotal(pane);
-        for (int index = 0; index < addedCounts.length && progress <= Coverage.MAX_PROGRESS; index++) {
-            progress += addedCounts[index];
+    private Optional<String> findCountConflict(MergeStep step) {
+        MergeStep.Chunk chunk = step.counts();
+        if (chunk != null
+                && findTarget(step, chunk.rankingId())
+                        .filter(ranking -> exceedsLimit(ranking, chunk.counts()))
+                        .isPresent()) {
+            return Optional.of("the counts would take a ranking past the limit of its total");
         }
-        return progress > Coverage.MAX_PROGRESS;
+        long attemptNumber = state.getMerges().getAttemptNumber(step.sequence());
+        for (MergeStep.RankingTotal total : step.commit() == null ? List.<MergeStep.RankingTotal>of() : step.commit()) {
+            RankingCounts ranking = findTarget(step, total.rankingId()).orElse(null);
+            if (ranking != null && (!hasStaged(ranking, total, attemptNumber) || exceedsLimit(ranking))) {
+                return Optional.of("the counts of a ranking have not all arrived within the limit of its total:"
+                        + " run the merge again");
+            }
+        }
+        return Optional.empty();
     }
 
-    private void writeChunk(RankingCounts ranking, MergeStep.Chunk chunk, long pane) {
+    /** Panes that have expired during the merge are not compared. */
+    private static boolean hasStaged(RankingCounts ranking, MergeStep.RankingTotal total, long attemptNumber) {
+        var expected = new TreeMap<Long, Long>();
+        total.paneTotals()
+                .forEach((pane, sum) -> expected.merge(ranking.getMergePane(pane, attemptNumber), sum, Long::sum));
+        return ranking.getStagedTotals().equals(expected.tailMap(ranking.getWindowStartMs()));
+    }
+
+    private static boolean exceedsLimit(RankingCounts ranking, long... addedCounts) {
+        long total = ranking.getStagedTotals().values().stream().reduce(ranking.getTotal(), Long::sum);
+        for (int index = 0; index < addedCounts.length && total <= Coverage.MAX_PROGRESS; index++) {
+            total += addedCounts[index];
+        }
+        return total > Coverage.MAX_PROGRESS;
+    }
+
+    private void writeChunk(RankingCounts ranking, MergeStep.Chunk chunk, long attemptNumber) {
         var bytes = new ByteWriter();
         chunk.keys().forEach(key -> bytes.writeBytes(key, 0, key.length));
         var keys = new KeyColumn();
@@ -109,7 +151,7 @@ final class MergeEncoder {
         for (int index = 0, offset = 0; index < chunk.keys().size(); index++) {
             keys.addKey(offset, chunk.keys().get(index).length);
             offset += keys.getLength(index);
-            events.addEvent(index, chunk.counts()[index], pane);
+            events.addEvent(index, chunk.counts()[index], ranking.getMergePane(chunk.panes()[index], attemptNumber));
         }
         int[] ids = new int[keys.getSize()];
         KeyDictionary dictionary = state.getCounts().getDictionary();
@@ -118,11 +160,14 @@ final class MergeEncoder {
         LogRecords.writeRankingEvents(output, ranking.getNumber(), EventCounts.ZERO, events, ids.length);
     }
 
-    /** A window needs no merge, because the retired site's events leave it. */
-    private Optional<RankingCounts> findRanking(int rankingId) {
+    /** Returns nothing if the ranking is deleted, has stopped for good, or has one of the step's logs already. */
+    private Optional<RankingCounts> findTarget(MergeStep step, int rankingId) {
         return state.getCounts()
                 .findById(rankingId)
-                .filter(ranking -> ranking.getDefinition().window().isAllTime() && !ranking.isStopped());
+                .filter(ranking -> !(ranking.isStopped()
+                        && ranking.getDefinition().window().isAllTime()))
+                .filter(ranking -> ranking.getMergedLogs().stream()
+                        .noneMatch(merged -> step.logs().stream().anyMatch(log -> log.logId() == merged.logId())));
     }
 
     private AppendResult createResult(boolean wasMerged) {

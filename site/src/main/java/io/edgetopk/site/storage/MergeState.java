@@ -12,8 +12,8 @@ final class MergeState {
     private long attemptId;
     private long nextSequence;
 
-    /** The pane in which the latest attempt stages its counts. Each attempt has a new one. */
-    private long pane;
+    /** The number of the latest attempt, which names the panes in which it stages its counts. */
+    private long attemptNumber;
 
     List<MergeStep.Log> getMergedLogs() {
         return watermarksByLogId.entrySet().stream()
@@ -26,13 +26,13 @@ final class MergeState {
         return stepAttemptId == attemptId ? nextSequence : 0;
     }
 
-    /** Returns the pane of the step with {@code sequence}, which is the next one. */
-    long getPane(long sequence) {
-        return sequence == 0 ? pane + 1 : pane;
+    /** Returns the number of the attempt of the step with {@code sequence}, which is the next one. */
+    long getAttemptNumber(long sequence) {
+        return sequence == 0 ? attemptNumber + 1 : attemptNumber;
     }
 
     void addStep(long stepAttemptId, long sequence) {
-        pane = getPane(sequence);
+        attemptNumber = getAttemptNumber(sequence);
         attemptId = stepAttemptId;
         nextSequence = sequence + 1;
     }
@@ -55,14 +55,14 @@ final class MergeState {
     void writeTo(ByteWriter output) {
         output.writeLong(attemptId);
         output.writeVarint(nextSequence);
-        output.writeVarint(pane);
+        output.writeVarint(attemptNumber);
         writeLogs(output, getMergedLogs());
     }
 
     void readFrom(ByteReader input) {
         attemptId = input.readLong();
         nextSequence = input.readVarint();
-        pane = input.readVarint();
+        attemptNumber = input.readVarint();
         readLogs(input);
     }
 }

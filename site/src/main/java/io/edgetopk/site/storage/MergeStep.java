@@ -1,9 +1,13 @@
 package io.edgetopk.site.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.site.storage.count.WindowDamage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param attemptId random
  * @param sequence 0 for the attempt's first step, and then one more for each
+ * @param catalogVersion that of the retired log
+ * @param windowStartsMs by the id of each ranking that the attempt sends; 0 if it has no start
  * @param logs the retired log, and then those that were merged into it
  * @param counts the counts to stage, if any
  * @param commit in the last step, what the attempt has sent for each ranking
@@ -20,6 +26,8 @@ public record MergeStep(
         long attemptId,
         long sequence,
         long clusterId,
+        int catalogVersion,
+        Map<Integer, Long> windowStartsMs,
         List<Log> logs,
         @Nullable Chunk counts,
         @Nullable List<RankingTotal> commit) {
@@ -30,22 +38,30 @@ public record MergeStep(
     public record Log(long logId, long watermark) {}
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    public record Chunk(int rankingId, List<byte[]> keys, long[] counts) {
+    public record Chunk(int rankingId, List<byte[]> keys, long[] panes, long[] counts) {
         public Chunk {
             keys = List.copyOf(keys);
             if (keys.size() != counts.length
+                    || keys.size() != panes.length
+                    || !Arrays.stream(panes).allMatch(MergeStep::isValidPane)
                     || keys.size() > MAX_KEY_COUNT
                     || keys.stream().anyMatch(key -> key.length < 1 || key.length > Key.MAX_LENGTH)
                     || Arrays.stream(counts).anyMatch(count -> count < 1 || count > Coverage.MAX_PROGRESS)) {
-                throw new IllegalArgumentException(
-                        "counts must have at most " + MAX_KEY_COUNT + " valid keys, and a positive count for each");
+                throw new IllegalArgumentException("counts must have at most " + MAX_KEY_COUNT
+                        + " valid keys, and a pane and a positive count for each");
             }
         }
     }
 
-    /** The sum of a ranking's counts, and the events that they cover. */
-    public record RankingTotal(int rankingId, long total, List<Coverage.MergedLog> logs) {
+    /** The sum of a ranking's counts in each pane, and the events that they cover. */
+    public record RankingTotal(
+            int rankingId, Map<Long, Long> paneTotals, WindowDamage damage, List<Coverage.MergedLog> logs) {
         public RankingTotal {
+            paneTotals = Map.copyOf(paneTotals);
+            requireNonNull(damage, "damage");
+            if (!paneTotals.keySet().stream().allMatch(MergeStep::isValidPane)) {
+                throw new IllegalArgumentException("paneTotals must have times since the epoch as its keys");
+            }
             logs = List.copyOf(logs);
             if (logs.isEmpty() || logs.stream().anyMatch(log -> log.first() < 1 || log.watermark() < log.first() - 1)) {
                 throw new IllegalArgumentException("logs=" + logs + " must be ranges of positions, and not empty");
@@ -54,11 +70,17 @@ public record MergeStep(
     }
 
     public MergeStep {
+        windowStartsMs = Map.copyOf(windowStartsMs);
         logs = List.copyOf(logs);
         commit = commit == null ? null : List.copyOf(commit);
         if (logs.isEmpty() || sequence < 0 || (commit != null && (counts != null || sequence == 0))) {
             throw new IllegalArgumentException(
                     "a step needs logs and a sequence, and a commit must be a later step of its own");
         }
+    }
+
+    /** Beyond this, the arithmetic of a calendar could overflow. */
+    private static boolean isValidPane(long pane) {
+        return pane >= 0 && pane < 1L << 48;
     }
 }

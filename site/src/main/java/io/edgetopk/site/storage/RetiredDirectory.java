@@ -3,6 +3,7 @@ package io.edgetopk.site.storage;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.table.PageMemory;
@@ -11,8 +12,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The data directory of a stopped site, as the source of a merge. */
@@ -31,12 +35,12 @@ public final class RetiredDirectory implements Closeable {
 
     private final Disk disk;
     private final LoggedState logged;
-    private final long clusterId;
+    private final Registration registration;
 
-    private RetiredDirectory(Disk disk, LoggedState logged, long clusterId) {
+    private RetiredDirectory(Disk disk, LoggedState logged, Registration registration) {
         this.disk = disk;
         this.logged = logged;
-        this.clusterId = clusterId;
+        this.registration = registration;
     }
 
     /**
@@ -57,7 +61,7 @@ public final class RetiredDirectory implements Closeable {
             throw new IOException(
                     "no coordinator counts the log in " + disk + ": it never registered, or is an old copy");
         }
-        return new RetiredDirectory(disk, logged, registration.get().clusterId());
+        return new RetiredDirectory(disk, logged, registration.get());
     }
 
     /** Returns the site into which the counts on {@code disk} have been merged, if any. */
@@ -73,7 +77,7 @@ public final class RetiredDirectory implements Closeable {
     }
 
     /**
-     * Adds the counts of every ranking over all time to the site {@code siteId}, and marks the directory as merged.
+     * Adds the counts of every ranking to the site {@code siteId}, and marks the directory as merged.
      *
      * @return false if that site had them already
      * @throws IOException if they have gone to another site, or a step fails. The call can then be repeated.
@@ -90,10 +94,8 @@ public final class RetiredDirectory implements Closeable {
             return false;
         }
         List<MergeStep.RankingTotal> totals = new ArrayList<>();
-        for (RankingCounts ranking : logged.getState().getCounts().getRankings()) {
-            if (ranking.getDefinition().window().isAllTime() && !ranking.isStopped()) {
-                totals.add(attempt.sendRanking(ranking));
-            }
+        for (RankingCounts ranking : listRankings()) {
+            totals.add(attempt.sendRanking(ranking));
         }
         writeMarker(siteId);
         return !attempt.sendStep(null, totals);
@@ -102,6 +104,13 @@ public final class RetiredDirectory implements Closeable {
     @Override
     public void close() throws IOException {
         logged.close();
+    }
+
+    /** A ranking that has stopped lacks events, and its certificate must go on saying so. */
+    private List<RankingCounts> listRankings() {
+        return logged.getState().getCounts().getRankings().stream()
+                .filter(ranking -> !ranking.isStopped())
+                .toList();
     }
 
     private void writeMarker(String siteId) throws IOException {
@@ -114,6 +123,7 @@ public final class RetiredDirectory implements Closeable {
         private final long attemptId;
         private final List<MergeStep.Log> logs = new ArrayList<>();
         private final List<byte[]> keys = new ArrayList<>();
+        private final LongArrayList panes = new LongArrayList();
         private final LongArrayList counts = new LongArrayList();
         private int keyBytes;
         private long nextSequence;
@@ -127,13 +137,26 @@ public final class RetiredDirectory implements Closeable {
 
         boolean sendStep(MergeStep.@Nullable Chunk chunk, @Nullable List<MergeStep.RankingTotal> commit)
                 throws IOException {
-            return receiver.saveStep(new MergeStep(attemptId, nextSequence++, clusterId, logs, chunk, commit));
+            Map<Integer, Long> startsMs = listRankings().stream()
+                    .collect(Collectors.toMap(RankingCounts::getRankingId, RankingCounts::getWindowStartMs));
+            return receiver.saveStep(new MergeStep(
+                    attemptId,
+                    nextSequence++,
+                    registration.clusterId(),
+                    registration.catalog().version(),
+                    startsMs,
+                    logs,
+                    chunk,
+                    commit));
         }
 
         MergeStep.RankingTotal sendRanking(RankingCounts ranking) throws IOException {
             Coverage coverage = ranking.sealCut(getWatermark()).getCoverage();
-            ranking.visitCounts((key, count) -> {
+            Map<Long, Long> paneTotals = new TreeMap<>();
+            ranking.visitCounts((key, pane, count) -> {
+                paneTotals.merge(pane, count, Long::sum);
                 keys.add(key);
+                panes.add(pane);
                 counts.add(count);
                 keyBytes += key.length;
                 if (keys.size() == MergeStep.MAX_KEY_COUNT || keyBytes >= MAX_KEY_BYTES_PER_STEP) {
@@ -141,15 +164,20 @@ public final class RetiredDirectory implements Closeable {
                 }
             });
             sendChunk(ranking);
+            if (paneTotals.values().stream().reduce(0L, Long::sum) != coverage.total()) {
+                throw new CorruptDataException("the counts in " + disk + " do not have total=" + coverage.total());
+            }
             List<Coverage.MergedLog> coveredLogs = new ArrayList<>(coverage.mergedLogs());
             coveredLogs.add(
                     new Coverage.MergedLog(logged.getState().getLogId(), coverage.first(), coverage.watermark()));
-            return new MergeStep.RankingTotal(ranking.getRankingId(), coverage.total(), coveredLogs);
+            return new MergeStep.RankingTotal(ranking.getRankingId(), paneTotals, ranking.getDamage(), coveredLogs);
         }
 
         private void sendChunk(RankingCounts ranking) throws IOException {
-            sendStep(new MergeStep.Chunk(ranking.getRankingId(), keys, counts.toLongArray()), null);
+            sendStep(
+                    new MergeStep.Chunk(ranking.getRankingId(), keys, panes.toLongArray(), counts.toLongArray()), null);
             keys.clear();
+            panes.clear();
             counts.clear();
             keyBytes = 0;
         }

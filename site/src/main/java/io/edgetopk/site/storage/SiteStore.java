@@ -97,6 +97,9 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
     /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
     void retainFrames(long position);
 
+    /** Returns the position before which frames can have keys of a deleted ranking, and should not be retained. */
+    long getPurgePosition();
+
     /** Seals a cut of the built-in ranking. */
     default Cut sealCut() {
         return sealCut(RankingCatalog.BUILT_IN_ID, Coverage.NO_WINDOW);

@@ -36,7 +36,7 @@ final class Snapshot {
     private final String senderRunName;
     private final long senderSpillCount;
     private final CountSnapshot counts;
-    private final long estimatedBytes;
+    private final long senderBytes;
     private long fileBytes;
 
     /** Every key of {@code state} must be in the log, and every frame up to {@code position} must be applied. */
@@ -53,8 +53,8 @@ final class Snapshot {
         senders = state.getSenders().partitionSenders(maxSenderBytes);
         senderRunName = senderRuns.getNextSpillName();
         senderSpillCount = senderRuns.getSpillCount() + (senders.evicted().isEmpty() ? 0 : 1);
-        counts = state.getCounts().captureSnapshot();
-        estimatedBytes = counts.estimateBytes() + state.getSenders().getUsedBytes();
+        counts = state.getCounts().captureSnapshot(formatVersion);
+        senderBytes = state.getSenders().getUsedBytes();
     }
 
     static String getFileName(long position) {
@@ -87,8 +87,8 @@ final class Snapshot {
         return position;
     }
 
-    long getEstimatedBytes() {
-        return estimatedBytes;
+    long estimateBytes() {
+        return counts.estimateBytes() + senderBytes;
     }
 
     /** Returns the size of the snapshot's own file, once it is written. */

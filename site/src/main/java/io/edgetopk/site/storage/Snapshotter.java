@@ -26,6 +26,7 @@ final class Snapshotter {
     private long capturedKeyBytes;
 
     private long snapshotCount;
+    private long purgePosition;
     /** Captured and not saved yet. Without a task, it waits for disk space. */
     private @Nullable Snapshot pending;
 
@@ -48,8 +49,26 @@ final class Snapshotter {
         return snapshotCount;
     }
 
-    boolean isPending() {
-        return pending != null;
+    /** See {@link SiteStore#getPurgePosition}. */
+    long getPurgePosition() {
+        return purgePosition;
+    }
+
+    /** Returns true if a spill must wait. It replaces a snapshot without a spill that only waits for space. */
+    boolean isBusy() {
+        return task != null || getSpillProgress().isPresent();
+    }
+
+    /** Returns the usable disk space that the pending snapshot waits for, or 0. */
+    long getAwaitedBytes() {
+        return pending == null || task != null ? 0 : StoreDirectory.addHeadroom(pending.estimateBytes());
+    }
+
+    /** Frees what needs no snapshot to be freed. */
+    void discardObsoleteRuns() throws IOException {
+        if (task == null) {
+            state.getCounts().discardObsoleteRuns();
+        }
     }
 
     /** See {@link Snapshot#getSpillProgress}. */
@@ -92,12 +111,13 @@ final class Snapshotter {
         if (pending.getSpillProgress().isPresent() || state.getCounts().hasDeletedRankings()) {
             log.tryStartSegment(); // The last segment can hold expired and deleted keys.
         }
+        purgePosition = state.getCounts().hasDeletedRankings() ? log.getEndPosition() : purgePosition;
         capturedKeyBytes = getKeyBytes();
         startTaskIfSpace();
     }
 
     void startTaskIfSpace() throws IOException {
-        if (pending != null && task == null && directory.hasSpaceFor(pending.getEstimatedBytes())) {
+        if (pending != null && task == null && directory.hasSpaceFor(pending.estimateBytes())) {
             startTask(pending);
         }
     }
@@ -119,14 +139,19 @@ final class Snapshotter {
         return true;
     }
 
-    /** Waits for the pending snapshot. Returns false if it cannot be written. */
+    /** Waits for the pending snapshot. Returns false if a spill must still wait. */
     boolean finishPending() throws IOException {
         startTaskIfSpace();
         if (task != null) {
             task.waitUntilDone();
             collectTask();
         }
-        return pending == null;
+        return !isBusy();
+    }
+
+    /** Deletes the segments that the saved snapshot replaces, once they are no longer retained for a mirror. */
+    void deleteObsoleteSegments() {
+        directory.deleteInBackground(log.removeSegmentsBefore(savedPosition));
     }
 
     private void startTask(Snapshot snapshot) {

@@ -41,6 +41,13 @@ final class SpillPolicy {
     /** Makes the keys of a deleted ranking leave with the next spill, however few they are. */
     void handleRankingDeleted() {
         hasDeletedRanking = true;
+        planTask = null; // It may retain them.
+    }
+
+    /** Makes the plan of a spill that could not be logged be made again. */
+    void handleSpillFailed() {
+        hasDeletedRanking = counts.hasDeletedRankings();
+        droppedEntryCount = counts.getDictionary().getKeyCount();
     }
 
     boolean isPlanning() {

@@ -32,6 +32,11 @@ public record StoreSettings(long tableBytes, int maxKeysInMemory, long minSnapsh
         return new StoreSettings(tableBytes, MAX_KEYS_IN_MEMORY, 16L << 20, 8L << 20);
     }
 
+    /** Returns the size of the {@link DiskReserve}: 1 MiB in production, and less beside smaller log segments. */
+    int getReserveBytes() {
+        return (int) Math.min(1 << 20, minSnapshotLogBytes / 16);
+    }
+
     private static void checkRange(String name, long value, long min, long max) {
         if (value < min || value > max) {
             throw new IllegalArgumentException(name + "=" + value + " must be in " + min + ".." + max);

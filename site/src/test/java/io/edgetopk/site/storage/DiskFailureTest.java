@@ -5,13 +5,67 @@ import static io.edgetopk.site.storage.StoreFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.Registration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class DiskFailureTest {
+    private static final long START_MS = 1_800_000_000_000L;
+    private static final RankingDefinition ALL_CLIENTS = StoreFixture.createDefinition(StoreModel.CLIENT, Window.ALL);
+    private static final RankingDefinition RECENT_KEYS =
+            StoreFixture.createDefinition(RecordProjection.KEY, new Window.Sliding(60_000, 2000));
+
+    /** The cases have their keys in the log alone, in a spill that waits for space, and in runs. */
+    @ParameterizedTest
+    @CsvSource({"1000000,true", "1000000,false", "12000,true", "12000,false", "1500,true", "1500,false"})
+    void deletionOrExpiryFreesAFullDisk(int maxKeysInMemory, boolean deletes) throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(maxKeysInMemory, 16 << 20, 1 << 20));
+        fixture.saveRankings(ALL_CLIENTS, RECENT_KEYS);
+        fixture.disk.setCapacityBytes(3 << 20);
+        int batchCount = 0;
+        while (commitNewKeys(fixture, batchCount, START_MS) instanceof AppendResult.Saved) {
+            batchCount++;
+            fixture.finishTasks();
+        }
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+
+        if (deletes) {
+            fixture.saveRankings(ALL_CLIENTS);
+        } else {
+            fixture.store.sealCut(1, START_MS + 2000);
+        }
+        for (int round = 0; round < 4; round++) {
+            checkRecovery(fixture, 100L * batchCount);
+            fixture.finishTasks();
+        }
+
+        assertThat(fixture.disk.getUsedBytes()).isLessThan(1400 << 10);
+        assertThat(fixture.store.getWriteRefusal()).isEmpty();
+        assertThat(commitNewKeys(fixture, batchCount, START_MS + 2000)).isInstanceOf(AppendResult.Saved.class);
+        checkRecovery(fixture, 100L * (batchCount + 1));
+    }
+
+    @Test
+    void registrationThatCannotBeWrittenIsNotAdopted() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1, 1 << 20));
+        fixture.disk.setCapacityBytes(0);
+        fixture.saveRankings(ALL_CLIENTS);
+        assertThat(fixture.store.getRegistration()).isEmpty();
+
+        fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+        fixture.saveRankings(ALL_CLIENTS);
+        assertThat(fixture.store.getRegistration().map(Registration::catalog)).isPresent();
+    }
+
     @Test
     void fullDiskRefusesUntilSpaceReturns() throws IOException {
         var fixture = new StoreFixture(DEFAULT_SETTINGS);
@@ -71,5 +125,22 @@ final class DiskFailureTest {
         assertThatThrownBy(fixture.store::apply).isInstanceOf(IllegalStateException.class);
         assertThat(results).isEmpty();
         assertThat(fixture.store.sealCut().getWatermark()).isZero();
+    }
+
+    private static AppendResult commitNewKeys(StoreFixture fixture, int batchIndex, long timeMs) {
+        List<StoreModel.Event> events = createKeys(batchIndex + "/".repeat(100), 100).stream()
+                .map(key -> new StoreModel.Event(key, "client", 1, timeMs))
+                .toList();
+        return fixture.commitGroup(new StoreModel.Request(events, null, 0, null, 0).toBatch(timeMs))
+                .get(0);
+    }
+
+    private static void checkRecovery(StoreFixture fixture, long expectedCount) throws IOException {
+        var copy = new StoreFixture(fixture.settings);
+        var disk = fixture.disk.copy();
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        copy.open(disk);
+        copy.finishTasks();
+        assertThat(copy.store.sealCut().getCount(Key.of("client"))).isEqualTo(expectedCount);
     }
 }

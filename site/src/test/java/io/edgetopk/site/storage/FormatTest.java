@@ -10,7 +10,9 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.disk.Blocks;
+import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
@@ -129,6 +131,28 @@ final class FormatTest {
         }
     }
 
+    @Test
+    void windowThatVersion2StoppedForGoodRecovers() throws Exception {
+        var fixture = new StoreFixture(SETTINGS);
+        var logged =
+                (LoggedState) ReplicaStore.open(loadDirectory("format-2"), SETTINGS, new PageMemory(), Runnable::run);
+        var stop = new ByteWriter();
+        LogRecords.writeRankingStop(stop, 1);
+        logged.applyFrame(stop.toReader());
+        fixture.store = SiteStore.promote(logged, StoreFixture.DEFAULT_SETTINGS, fixture.random);
+        for (long timeMs : new long[] {START_MS + 60_000, START_MS + 62_000}) {
+            var event = new StoreModel.Event("a", null, 7, timeMs);
+            fixture.commitGroup(new StoreModel.Request(List.of(event), null, 0, null, 0).toBatch(timeMs));
+        }
+
+        assertThat(fixture.store.sealCut(1, START_MS + 60_000).getCoverage().stopped())
+                .isTrue();
+        Cut cut = fixture.store.sealCut(1, START_MS + 62_000);
+        assertThat(cut.getCoverage().stopped()).isFalse();
+        assertThat(cut.getWatermark()).isEqualTo(fixture.store.getWatermark());
+        assertThat(cut.getCount(Key.of("a"))).isEqualTo(7);
+    }
+
     /** Another zlib can write other bytes, so only reading is pinned. */
     @Test
     void compressedRunIsRead() throws IOException {
@@ -176,15 +200,18 @@ final class FormatTest {
                 fixture.finishTasks();
             }
         }
+        fixture.disk.deleteFile(DiskReserve.FILE_NAME);
         return fixture;
     }
 
     private static void mergeLog(StoreFixture fixture) {
         List<MergeStep.Log> logs = List.of(new MergeStep.Log(77, 20));
-        var chunk = new MergeStep.Chunk(0, List.of("/hot-0".getBytes(UTF_8), new byte[] {'x'}), new long[] {17, 1});
-        var total = new MergeStep.RankingTotal(0, 18, List.of(new Coverage.MergedLog(77, 3, 20)));
-        fixture.commitMergeStep(new MergeStep(5, 0, 1, logs, chunk, null));
-        fixture.commitMergeStep(new MergeStep(5, 1, 1, logs, null, List.of(total)));
+        var chunk = new MergeStep.Chunk(
+                0, List.of("/hot-0".getBytes(UTF_8), new byte[] {'x'}), new long[2], new long[] {17, 1});
+        var total = new MergeStep.RankingTotal(
+                0, Map.of(0L, 18L), WindowDamage.NONE, List.of(new Coverage.MergedLog(77, 3, 20)));
+        fixture.commitMergeStep(new MergeStep(5, 0, 1, 1, Map.of(0, 0L), logs, chunk, null));
+        fixture.commitMergeStep(new MergeStep(5, 1, 1, 1, Map.of(0, 0L), logs, null, List.of(total)));
     }
 
     private static void checkVersion1Content(StoreFixture fixture, int batchCount, boolean hasSparseSource) {

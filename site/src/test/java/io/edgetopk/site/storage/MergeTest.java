@@ -8,6 +8,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
@@ -23,6 +24,8 @@ final class MergeTest {
     private static final RankingDefinition ALL_KEYS = StoreFixture.createDefinition(RecordProjection.KEY, Window.ALL);
     private static final RankingDefinition RECENT_KEYS =
             StoreFixture.createDefinition(RecordProjection.KEY, new Window.Sliding(60_000, 2000));
+
+    private static final long START_MS = 1_800_000_000_000L;
 
     /** Long enough that a few hundred keys need several steps. */
     private static final String PADDING = "/".repeat(4000);
@@ -66,7 +69,8 @@ final class MergeTest {
             }
             assertThat(site.store.sealCut().getCoverage().mergedLogs())
                     .containsExactly(new Coverage.MergedLog(retired.store.getLogId(), 1, 600));
-            assertThat(site.store.sealCut(1, 0).getCoverage().mergedLogs()).isEmpty();
+            assertThat(site.store.sealCut(1, 0).getCoverage().mergedLogs())
+                    .isEqualTo(site.store.sealCut().getCoverage().mergedLogs());
         }
     }
 
@@ -124,6 +128,82 @@ final class MergeTest {
         assertThat(RetiredDirectory.findReceiver(retired.disk)).isEmpty();
     }
 
+    @Test
+    void mergedEventsLeaveAWindowAtTheirOwnTimesThroughTwoMerges() throws IOException {
+        List<StoreFixture> sites = List.of(createSite(1), createSite(2), createSite(3));
+        for (int step = 0; step < 5; step++) {
+            for (StoreFixture site : sites) {
+                site.commitAt(START_MS + 2000L * step, StoreFixture.createKeys("k", 400));
+                site.finishTasks();
+            }
+        }
+        sites.get(0).store.saveClockCorrection(new ClockCorrection(START_MS + 9000, START_MS + 5000, START_MS + 7000));
+        sites.get(1).store.sealCut(1, START_MS + 2000);
+        merge(sites.get(0), "s2", sites.get(1));
+        StoreFixture last = sites.get(2);
+        assertThatThrownBy(() -> merge(sites.get(1), "s3", last)).hasMessageContaining("starts before");
+        last.store.sealCut(1, START_MS + 2000);
+        merge(sites.get(1), "s3", last);
+
+        for (int step = 1; step <= 5; step++) {
+            Cut cut = last.store.sealCut(1, START_MS + 2000L * step);
+            assertThat(cut.getCount(Key.of("k399"))).isEqualTo(3L * (5 - step));
+            assertThat(cut.getCoverage().total()).isEqualTo(400L * 3 * (5 - step));
+            assertThat(cut.getCoverage().mergedLogs()).hasSize(2);
+            assertThat(cut.isMistimed()).isEqualTo(step == 3);
+            last.commitAt(START_MS, StoreFixture.createKeys("old" + step, 400));
+            last.finishTasks();
+            last.restartAfterPowerLoss();
+        }
+    }
+
+    @Test
+    void panesMayExpireDuringTheMerge() throws IOException {
+        StoreFixture retired = createSite(1);
+        retired.commitAt(START_MS, List.of("a"));
+        retired.commitAt(START_MS + 2000, List.of("a", "a"));
+        StoreFixture site = createSite(2);
+        try (RetiredDirectory directory = RetiredDirectory.open(retired.disk)) {
+            directory.mergeInto(
+                    "s2",
+                    step -> {
+                        site.store.sealCut(1, step.commit() == null ? 0 : START_MS + 2000);
+                        return ((AppendResult.Saved) site.commitMergeStep(step)).duplicate();
+                    },
+                    site.random);
+        }
+        assertThat(site.store.sealCut(1, 0).getCount(Key.of("a"))).isEqualTo(2);
+    }
+
+    @Test
+    void waitsForARankingThatIsNotAdoptedYetAndLeavesOutADeletedOne() throws IOException {
+        StoreFixture retired = createSite(1);
+        retired.saveCatalog(2, ALL_KEYS, RECENT_KEYS, ALL_KEYS);
+        retired.commitKeys("a");
+        StoreFixture site = createSite(2);
+        assertThatThrownBy(() -> merge(retired, "s2", site)).hasMessageContaining("has not adopted");
+        assertThat(RetiredDirectory.findReceiver(retired.disk)).isEmpty();
+
+        site.saveCatalog(3, ALL_KEYS, null, ALL_KEYS);
+        assertThat(merge(retired, "s2", site)).isTrue();
+        assertThat(site.store.sealCut(2, 0).getCount(Key.of("a"))).isEqualTo(1);
+        assertThat(merge(retired, "s2", site)).isFalse();
+    }
+
+    @Test
+    void repeatedMergeAddsOnlyTheRankingsThatAnEarlierOneLeftOut() throws IOException {
+        StoreFixture retired = createSite(1);
+        retired.commitKeys("a");
+        StoreFixture site = createSite(2);
+        site.saveCatalog(2, ALL_KEYS);
+        merge(retired, "s2", site);
+        site.saveCatalog(3, ALL_KEYS, RECENT_KEYS);
+
+        assertThat(merge(retired, "s2", site)).isTrue();
+        assertThat(site.getCount("a")).isEqualTo(1);
+        assertThat(site.store.sealCut(1, 0).getCount(Key.of("a"))).isEqualTo(1);
+    }
+
     private static StoreFixture createSite(long seed) throws IOException {
         var fixture = new StoreFixture(StoreFixture.createSettings(150, 1 << 20, 1 << 20), seed);
         fixture.saveRankings(ALL_KEYS, RECENT_KEYS);
@@ -152,7 +232,7 @@ final class MergeTest {
                     .doubles(20)
                     .mapToObj(x -> (int) (x * x * 400) + PADDING)
                     .toList();
-            site.commitKeys(keys);
+            site.commitAt(START_MS + 100L * done, keys);
             site.finishTasks();
             keys.forEach(key -> counts.merge(Key.of(key), 1L, Long::sum));
         }
@@ -160,13 +240,17 @@ final class MergeTest {
 
     /** The cut must have all of {@code retiredCounts} if it names the log, and none otherwise. */
     private static void checkCounts(StoreFixture site, Map<Key, Long> ownCounts, Map<Key, Long> retiredCounts) {
-        Cut cut = site.store.sealCut();
-        Map<Key, Long> expected = new HashMap<>(ownCounts);
-        if (!cut.getCoverage().mergedLogs().isEmpty()) {
-            retiredCounts.forEach((key, count) -> expected.merge(key, count, Long::sum));
+        for (int rankingId = 0; rankingId < 2; rankingId++) {
+            Cut cut = site.store.sealCut(rankingId, Coverage.NO_WINDOW);
+            Map<Key, Long> expected = new HashMap<>(ownCounts);
+            if (!cut.getCoverage().mergedLogs().isEmpty()) {
+                retiredCounts.forEach((key, count) -> expected.merge(key, count, Long::sum));
+            }
+            assertThat(cut.getCoverage().total())
+                    .isEqualTo(expected.values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum());
+            StoreModel.checkLargest(cut, expected, 0, 1000, Long.MAX_VALUE);
         }
-        assertThat(cut.getCoverage().total())
-                .isEqualTo(expected.values().stream().mapToLong(Long::longValue).sum());
-        StoreModel.checkLargest(cut, expected, 0, 1000, Long.MAX_VALUE);
     }
 }

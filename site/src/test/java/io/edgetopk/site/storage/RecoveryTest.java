@@ -189,7 +189,7 @@ final class RecoveryTest {
 
     private static List<String> listDataFiles(MemoryDisk disk) {
         return disk.listFiles().stream()
-                .filter(name -> !name.equals(CommitMark.FILE_NAME))
+                .filter(name -> !name.equals(CommitMark.FILE_NAME) && !name.equals(DiskReserve.FILE_NAME))
                 .toList();
     }
 

@@ -135,11 +135,21 @@ public final class StoreFixture {
 
     /** Replaces the catalog with one that has {@code definitions}, under the ids 0, 1... A null leaves its id out. */
     void saveRankings(RankingDefinition... definitions) {
+        saveCatalog(1, definitions);
+    }
+
+    void saveCatalog(int version, RankingDefinition... definitions) {
         List<RankingCatalog.Entry> entries = IntStream.range(0, definitions.length)
                 .filter(id -> definitions[id] != null)
                 .mapToObj(id -> new RankingCatalog.Entry(id, "r" + id, definitions[id]))
                 .toList();
-        store.saveRegistrationAndSync(new Registration(1, 1, false, 1, new RankingCatalog(1, entries, false)));
+        store.saveRegistrationAndSync(new Registration(1, 1, false, 1, new RankingCatalog(version, entries, false)));
+    }
+
+    AppendResult commitAt(long timeMs, List<String> keys) {
+        EventBatch batch = createBatch(keys);
+        batch.setTimeMs(timeMs);
+        return commitGroup(batch).get(0);
     }
 
     static RankingDefinition createDefinition(RecordProjection projection, Window window) {

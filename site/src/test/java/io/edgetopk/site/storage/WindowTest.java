@@ -10,6 +10,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.table.PageMemory;
@@ -135,14 +136,96 @@ final class WindowTest {
         assertThat(fixture.getCount("a")).isEqualTo(5);
     }
 
+    @Test
+    void windowByBytesRunsFor30YearsAt100Gigabits() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.DEFAULT_SETTINGS);
+        fixture.saveRankings(null, createDefinition(StoreModel.BYTES, MINUTE));
+        long monthMs = 30 * 86_400_000L;
+        long bytesPerMonth = 12_500_000L * monthMs;
+        for (long nowMs = START_MS; nowMs < START_MS + 365 * monthMs; nowMs += monthMs) {
+            commitBytes(fixture, nowMs, bytesPerMonth);
+            Cut cut = fixture.store.sealCut(1, MINUTE.getStartMs(nowMs));
+
+            assertThat(cut.getCoverage().stopped()).isFalse();
+            assertThat(cut.getCoverage().progress()).isBetween(bytesPerMonth, Coverage.MAX_PROGRESS);
+            assertThat(cut.getCount(Key.of("a"))).isEqualTo(bytesPerMonth);
+        }
+    }
+
+    @Test
+    void windowRecoversOnceTheBatchThatPassedItsLimitHasLeftIt() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1, 1 << 20));
+        fixture.saveRankings(null, createDefinition(StoreModel.BYTES, MINUTE));
+        commitBytes(fixture, START_MS, Coverage.MAX_PROGRESS - 100);
+        commitBytes(fixture, START_MS + 2000, 101);
+        commitBytes(fixture, START_MS + 4000, 9);
+        fixture.finishTasks();
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.store.sealCut(1, START_MS + 2000).getCoverage().stopped())
+                .isTrue();
+        commitBytes(fixture, START_MS + 6000, 500);
+        Cut cut = fixture.store.sealCut(1, START_MS + 4000);
+        assertThat(cut.getCoverage().stopped()).isFalse();
+        assertThat(cut.getCoverage().first()).isEqualTo(1);
+        assertThat(cut.getCount(Key.of("a"))).isEqualTo(509);
+    }
+
+    @Test
+    void windowIsMistimedWhileItsStartDividesTheWrongTimes() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1, 1 << 20));
+        fixture.saveRankings(ALL_KEYS, createDefinition(RecordProjection.KEY, MINUTE));
+        commitAt(fixture, START_MS + 10_000, List.of("early"));
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS + 5000, START_MS, START_MS + 10_000));
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.store.sealCut(1, START_MS).isMistimed()).isFalse();
+        assertThat(fixture.store.sealCut(1, START_MS + 2000).isMistimed()).isTrue();
+        assertThat(fixture.store.sealCut().isMistimed()).isFalse();
+        fixture.finishTasks();
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.store.sealCut(1, START_MS + 10_000).isMistimed()).isTrue();
+        assertThat(fixture.store.sealCut(1, START_MS + 12_000).isMistimed()).isFalse();
+    }
+
+    @Test
+    void futureTimesOfAnEarlierProcessAreFoundAtTheFirstAgreement() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.DEFAULT_SETTINGS);
+        fixture.saveRankings(null, createDefinition(RecordProjection.KEY, MINUTE));
+        commitAt(fixture, START_MS + 3_600_000, List.of("early"));
+        fixture.restartAfterPowerLoss();
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
+
+        assertThat(fixture.store.sealCut(1, START_MS).isMistimed()).isTrue();
+        assertThat(fixture.store.sealCut(1, START_MS + 3_600_000).isMistimed()).isTrue();
+        assertThat(fixture.store.sealCut(1, START_MS + 3_602_000).isMistimed()).isFalse();
+    }
+
+    @Test
+    void deletedKeysLeaveWithTheFramesThatWereRetainedForAMirror() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.DEFAULT_SETTINGS);
+        fixture.store.retainFrames(0);
+        fixture.commitKeys("secret");
+        fixture.saveRankings();
+        fixture.finishTasks();
+        assertThat(readFiles(fixture.disk)).contains("secret");
+
+        fixture.store.retainFrames(fixture.store.getPurgePosition());
+        fixture.finishTasks();
+        assertThat(readFiles(fixture.disk)).doesNotContain("secret");
+    }
+
     private static EventBatch createBatch(List<StoreModel.Event> events) {
         return new StoreModel.Request(events, null, 0, null, 0).toBatch(START_MS);
     }
 
     private static void commitAt(StoreFixture fixture, long timeMs, List<String> keys) {
-        EventBatch batch = StoreFixture.createBatch(keys);
-        batch.setTimeMs(timeMs);
-        assertThat(fixture.commitGroup(batch).get(0)).isInstanceOf(AppendResult.Saved.class);
+        assertThat(fixture.commitAt(timeMs, keys)).isInstanceOf(AppendResult.Saved.class);
+    }
+
+    private static void commitBytes(StoreFixture fixture, long timeMs, long bytes) {
+        var event = new StoreModel.Event("a", null, bytes, timeMs);
+        fixture.commitGroup(new StoreModel.Request(List.of(event), null, 0, null, 0).toBatch(timeMs));
     }
 
     private static String readFiles(MemoryDisk disk) throws IOException {

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage.count;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,12 @@ final class ColdCount {
             sum += parts.getLong(index) >= firstPane ? parts.getLong(index + 1) : 0;
         }
         return sum;
+    }
+
+    void visitPanes(byte[] key, RankingCounts.CountVisitor visitor) throws IOException {
+        for (int index = 0; index < parts.size(); index += VALUES_PER_PANE) {
+            visitor.visitCount(key, parts.getLong(index), parts.getLong(index + 1));
+        }
     }
 
     int getHeapBytes() {

@@ -51,7 +51,8 @@ public final class CountSnapshot {
             int nextNumber,
             Collection<RankingCounts> liveRankings,
             Counts.@Nullable Spill spill,
-            List<RankingCounts> deletedRankings) {
+            List<RankingCounts> deletedRankings,
+            int formatVersion) {
         keys = dictionary.openCursor(0);
         keyBytes = dictionary.getKeyBytes();
         this.nextNumber = nextNumber;
@@ -61,7 +62,7 @@ public final class CountSnapshot {
             var header = new ByteWriter();
             header.writeVarint(ranking.getNumber());
             header.writeVarint(ranking.getRankingId());
-            ranking.getTotals().writeTo(header);
+            ranking.getTotals().writeTo(header, formatVersion);
             RunSet runs = ranking.getRuns();
             long firstSpill = runs.findFirstNeededSpill(ranking.getWindowStartMs());
             rankings.add(new Captured(ranking, header, firstSpill, runs.getSpillCount(), ranking.listParts()));
@@ -74,8 +75,10 @@ public final class CountSnapshot {
         counts.setNextNumber(reader.getInput().readVarintAsInt());
         for (int rankingCount = reader.getInput().readVarintAsInt(); rankingCount > 0; rankingCount--) {
             ByteReader input = reader.getInput();
-            RankingCounts ranking =
-                    counts.addRanking(input.readVarintAsInt(), input.readVarintAsInt(), RankingTotals.readFrom(input));
+            RankingCounts ranking = counts.addRanking(
+                    input.readVarintAsInt(),
+                    input.readVarintAsInt(),
+                    RankingTotals.readFrom(input, reader.getFormatVersion()));
             ranking.getRuns().openRuns(input.readVarint(), input.readVarint());
             for (int deltaCount = input.readVarintAsInt(); deltaCount > 0; deltaCount--) {
                 long pane = reader.getInput().readVarint();

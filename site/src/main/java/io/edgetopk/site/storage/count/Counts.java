@@ -92,7 +92,7 @@ public final class Counts implements Closeable {
 
     /** Returns the runs of all rankings, including deleted ones that the saved snapshot may name. */
     public List<Run> listRuns() {
-        return Stream.concat(getRankings().stream(), deletedRankings.stream())
+        return streamAllRankings()
                 .flatMap(ranking -> ranking.getRuns().getRuns().stream())
                 .toList();
     }
@@ -126,6 +126,13 @@ public final class Counts implements Closeable {
 
     public boolean hasDeletedRankings() {
         return !deletedRankings.isEmpty();
+    }
+
+    /** Returns true if {@link #discardObsoleteRuns} would empty a run. */
+    public boolean hasObsoleteRuns() {
+        return streamAllRankings()
+                .anyMatch(ranking -> ranking.getRuns().getRuns().stream()
+                        .anyMatch(run -> run.hasOnlyEntriesBefore(ranking.getFirstNeededPane())));
     }
 
     /** Returns the size of the runs that have expired, and that the next snapshot will delete. */
@@ -178,8 +185,8 @@ public final class Counts implements Closeable {
     }
 
     /** Captures the counts, and the spill if one has just been started. */
-    public CountSnapshot captureSnapshot() {
-        return new CountSnapshot(dictionary, nextNumber, getRankings(), spill, deletedRankings);
+    public CountSnapshot captureSnapshot(int formatVersion) {
+        return new CountSnapshot(dictionary, nextNumber, getRankings(), spill, deletedRankings, formatVersion);
     }
 
     /** Frees the memory and deletes the files that {@code saved} has made unnecessary. */
@@ -194,6 +201,19 @@ public final class Counts implements Closeable {
             spill = null;
         }
         deletedRankings.removeAll(saved.deleteObsoleteRuns());
+    }
+
+    /**
+     * Frees the disk space of deleted rankings and expired runs without a snapshot, and leaves them out of a spill that
+     * waits for space. No snapshot may be running. The log has the records that make a recovery discard them too.
+     */
+    public void discardObsoleteRuns() throws IOException {
+        for (RankingCounts ranking : streamAllRankings().toList()) {
+            ranking.getRuns().emptyRunsBefore(ranking.getFirstNeededPane());
+        }
+        if (spill != null) {
+            spill.rankings().forEach(RankingSpill::discardObsoleteParts);
+        }
     }
 
     /** Installs finished merges of deltas, and starts those that are due. */
@@ -231,5 +251,9 @@ public final class Counts implements Closeable {
 
     void setNextNumber(int number) {
         nextNumber = number;
+    }
+
+    private Stream<RankingCounts> streamAllRankings() {
+        return Stream.concat(getRankings().stream(), deletedRankings.stream());
     }
 }

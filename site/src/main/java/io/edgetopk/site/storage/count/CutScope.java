@@ -2,18 +2,22 @@ package io.edgetopk.site.storage.count;
 
 import io.edgetopk.site.storage.table.Delta;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which counts of a ranking a cut includes. Cuts with equal scopes have equal counts.
  *
- * <p>A pane is named by its start time. A ranking over all time has pane 0, and one more for each merged directory.
+ * <p>A pane is named by its start time, which is a whole second, and 0 in a ranking over all time. The counts that a
+ * merge adds to it are a pane of their own, named by that time plus the number of the attempt.
  *
- * @param allTimePanes the included panes of a ranking over all time, or null for a window
+ * @param mergedPanes those of the merges that are committed
  */
-record CutScope(long watermark, long firstPane, @Nullable Set<Long> allTimePanes) {
+record CutScope(long watermark, long firstPane, Set<Long> mergedPanes) {
     boolean includesPane(long pane) {
-        return allTimePanes == null ? pane >= firstPane : allTimePanes.contains(pane);
+        return pane >= firstPane && (!isFromMerge(pane) || mergedPanes.contains(pane));
+    }
+
+    static boolean isFromMerge(long pane) {
+        return pane % (RankingCounts.MAX_MERGE_ATTEMPT + 1) != 0;
     }
 
     boolean includesDelta(long pane, Delta delta) {

@@ -3,6 +3,7 @@ package io.edgetopk.site.storage.count;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.StoreDirectory;
@@ -19,6 +20,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +36,11 @@ public final class RankingCounts {
 
     public static final String RUN_PREFIX = "ranking-";
 
+    /** The attempts to merge a directory are numbered from 1 to this. See {@link CutScope}. */
+    public static final int MAX_MERGE_ATTEMPT = 999;
+
     public interface CountVisitor {
-        void visitCount(byte[] key, long count) throws IOException;
+        void visitCount(byte[] key, long pane, long count) throws IOException;
     }
 
     private record DeltaMerge(TableCounts table, List<TableCounts.Part> inputs, BackgroundTask<List<Delta>> task) {}
@@ -88,8 +94,25 @@ public final class RankingCounts {
         return totals.getDefinition();
     }
 
-    public long getProgress() {
-        return totals.getProgress();
+    /** Returns the sum of the counts that have not expired. */
+    public long getTotal() {
+        return totals.getTotal();
+    }
+
+    public List<Coverage.MergedLog> getMergedLogs() {
+        return totals.getMergedLogs();
+    }
+
+    public WindowDamage getDamage() {
+        return totals.getDamage();
+    }
+
+    public Optional<WindowDamage> findDamage(ClockCorrection correction) {
+        return totals.findDamage(correction);
+    }
+
+    public void addDamage(WindowDamage damage) {
+        totals.addDamage(damage);
     }
 
     /** Returns the time before which events are too old, or 0. */
@@ -150,35 +173,58 @@ public final class RankingCounts {
             scope = next;
             cutProgress = totals.getProgress();
         }
-        return new StoreCut(reader, next, totals.createCoverage(next), totals.getEventCounts());
+        return new StoreCut(
+                reader,
+                next,
+                totals.createCoverage(next),
+                totals.getEventCounts(),
+                getDamage().isMistimedAt(next.firstPane()));
     }
 
-    /** Visits every key of the latest cut, on the calling thread. */
+    /** Visits every count that the next cut would have. A key can be visited several times in one pane. */
     public void visitCounts(CountVisitor visitor) throws IOException {
-        reader.readLatestCut(view -> {
-            RunCursor entries = view.openCursor(Integer.MIN_VALUE, Integer.MAX_VALUE);
-            for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
-                if (entry.values()[0] > 0) {
-                    visitor.visitCount(entry.key(), entry.values()[0]);
+        flushBuffer();
+        CountVisitor filter = (key, pane, count) -> {
+            if (totals.isCounted(pane)) {
+                visitor.visitCount(key, pane, count);
+            }
+        };
+        for (TableCounts counts : listTables()) {
+            for (TableCounts.Part part : counts.listParts(Long.MAX_VALUE)) {
+                Delta.Cursor sums = new DeltaMerger().mergeDeltas(part.deltas()).openCursor();
+                for (; sums.getId() != Delta.Cursor.END; sums.advance()) {
+                    filter.visitCount(counts.getDictionary().getKey(sums.getId()), part.pane(), sums.getAmount());
                 }
             }
-            return view;
-        });
+        }
+        RunCursor entries = runs.openCursor(runs.getRuns());
+        for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
+            ColdCount.fromValues(entry.values()).visitPanes(entry.key(), filter);
+        }
     }
 
-    public long getPaneTotal(long pane) {
-        return totals.getPaneTotal(pane);
+    /** Returns the pane in which a merge stages the counts that another log has in {@code sourcePane}. */
+    public long getMergePane(long sourcePane, long attemptNumber) {
+        return Math.max(0, getDefinition().window().getPaneStartMs(sourcePane)) + attemptNumber;
+    }
+
+    /** Returns the total of each pane that a merge has staged. */
+    public SortedMap<Long, Long> getStagedTotals() {
+        return totals.getStagedTotals();
     }
 
     /** Drops the counts of a merge that was not committed. Those in runs go when these are merged. */
-    public synchronized void discardStagedPane() {
+    public synchronized void discardStagedPanes() {
         flushBuffer();
-        totals.discardStagedPane().ifPresent(pane -> removePanes(pane, pane + 1));
+        for (long pane : getStagedTotals().keySet()) {
+            totals.discardPane(pane);
+            removePanes(pane, pane + 1);
+        }
     }
 
-    /** Makes later cuts include {@code pane}, which has the counts of {@code logs}. */
-    public void commitStagedPane(long pane, List<Coverage.MergedLog> logs) {
-        totals.commitStagedPane(pane, logs);
+    /** Makes later cuts include the staged panes, which have the counts of {@code logs}. */
+    public void commitStagedPanes(List<Coverage.MergedLog> logs) {
+        totals.commitStagedPanes(logs);
         hasUnlistedGrowth = true;
     }
 
@@ -266,6 +312,11 @@ public final class RankingCounts {
                 }));
             }
         }
+    }
+
+    /** Returns the first pane that is still needed, which none is once the ranking is deleted. */
+    long getFirstNeededPane() {
+        return closed ? Long.MAX_VALUE : getWindowStartMs();
     }
 
     /** Frees the memory, as soon as no reader uses it. The runs stay open. */

@@ -35,12 +35,17 @@ final class RankingSpill {
     RankingSpill(RankingCounts ranking, String runName, List<TableCounts.Part> parts, long cutWatermark) {
         this.ranking = ranking;
         this.runName = runName;
-        this.parts = parts;
+        this.parts = new ArrayList<>(parts);
         this.cutWatermark = cutWatermark;
     }
 
     RankingCounts getRanking() {
         return ranking;
+    }
+
+    /** Leaves out what has expired or been deleted since the table was frozen. {@link #writeRun} must not be running. */
+    void discardObsoleteParts() {
+        parts.removeIf(part -> part.pane() < ranking.getFirstNeededPane());
     }
 
     /** Returns an upper bound on the entries of the run. */
@@ -77,6 +82,7 @@ final class RankingSpill {
             throws IOException {
         var counts = new CountsById(keys.getKeyCount(), retainedIds, visitedCount);
         if (counts.newestPane < 0) {
+            maxSpilledCount = 0;
             visitedCount.addAndGet(keys.getKeyCount());
         } else {
             var entries = new HashOrderCursor(keys, Integer.MIN_VALUE, Integer.MAX_VALUE, counts);

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.run.RunSet;
@@ -12,8 +13,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
@@ -26,12 +30,17 @@ public final class RankingTotals {
     private final RankingDefinition definition;
     private final long first;
     private final NavigableMap<Long, Long> paneTotals = new TreeMap<>();
-    /** The panes that count in a ranking over all time. Any other holds what a merge has staged. */
-    private final Set<Long> allTimePanes = new TreeSet<>(Set.of(0L));
+    /** The panes of committed merges. Those of another are staged. See {@link CutScope}. */
+    private final NavigableSet<Long> mergedPanes = new TreeSet<>();
 
     private final List<Coverage.MergedLog> mergedLogs = new ArrayList<>();
     private EventCounts eventCounts = EventCounts.ZERO;
+    private WindowDamage damage = WindowDamage.NONE;
     private long progress;
+
+    /** The sum of the panes that are not staged. */
+    private long total;
+
     private long firstPane;
     private OptionalLong stoppedWatermark = OptionalLong.empty();
 
@@ -40,7 +49,7 @@ public final class RankingTotals {
         this.first = first;
     }
 
-    static RankingTotals readFrom(ByteReader input) {
+    static RankingTotals readFrom(ByteReader input, int formatVersion) {
         var totals = new RankingTotals(RankingDefinition.fromBytes(input.readByteArray()), input.readVarint());
         totals.eventCounts = new EventCounts(input.readVarint(), input.readVarint(), input.readVarint());
         totals.progress = input.readVarint();
@@ -49,8 +58,10 @@ public final class RankingTotals {
         for (int count = input.readVarintAsInt(); count > 0; count--) {
             totals.paneTotals.put(input.readVarint(), input.readVarint());
         }
-        Arrays.stream(input.readVarintArray()).forEach(totals.allTimePanes::add);
+        Arrays.stream(input.readVarintArray()).forEach(totals.mergedPanes::add);
         totals.mergedLogs.addAll(readMergedLogs(input));
+        totals.damage = formatVersion < 3 ? WindowDamage.NONE : WindowDamage.readFrom(input);
+        totals.total = totals.sumCountedPanes(totals.paneTotals);
         return totals;
     }
 
@@ -71,7 +82,7 @@ public final class RankingTotals {
         }
     }
 
-    void writeTo(ByteWriter output) {
+    void writeTo(ByteWriter output, int formatVersion) {
         output.writeByteArray(definition.toBytes());
         output.writeVarint(first);
         output.writeVarint(eventCounts.counted());
@@ -81,12 +92,15 @@ public final class RankingTotals {
         output.writeVarint(firstPane);
         output.writeVarintArray(stoppedWatermark.stream().toArray());
         output.writeVarint(paneTotals.size());
-        paneTotals.forEach((pane, total) -> {
+        paneTotals.forEach((pane, paneTotal) -> {
             output.writeVarint(pane);
-            output.writeVarint(total);
+            output.writeVarint(paneTotal);
         });
-        output.writeVarintArray(allTimePanes.stream().mapToLong(Long::longValue).toArray());
+        output.writeVarintArray(mergedPanes.stream().mapToLong(Long::longValue).toArray());
         writeMergedLogs(output, mergedLogs);
+        if (formatVersion >= 3) {
+            damage.writeTo(output);
+        }
     }
 
     RankingDefinition getDefinition() {
@@ -99,6 +113,18 @@ public final class RankingTotals {
 
     long getProgress() {
         return progress;
+    }
+
+    long getTotal() {
+        return total;
+    }
+
+    WindowDamage getDamage() {
+        return damage;
+    }
+
+    List<Coverage.MergedLog> getMergedLogs() {
+        return List.copyOf(mergedLogs);
     }
 
     long getFirstPane() {
@@ -114,10 +140,34 @@ public final class RankingTotals {
     }
 
     void addWeight(long pane, long weight) {
-        progress += isStaged(pane) ? 0 : weight;
         if (pane >= firstPane) {
             paneTotals.merge(pane, weight, Long::sum);
         }
+        if (!isStaged(pane)) {
+            addProgress(weight, pane >= firstPane ? weight : 0);
+        }
+    }
+
+    void addDamage(WindowDamage added) {
+        damage = damage.add(added, firstPane);
+        if (added.overflowEndMs() > 0) {
+            stoppedWatermark = OptionalLong.empty(); // Format version 2 stopped a window for good.
+        }
+    }
+
+    /** Returns what {@code correction} shows of this ranking. A pane in the future is the trace of an earlier process. */
+    Optional<WindowDamage> findDamage(ClockCorrection correction) {
+        if (definition.window().isAllTime() || correction.untilMs() < 0) {
+            return Optional.empty();
+        }
+        long newestPane = paneTotals.isEmpty() ? 0 : definition.window().getPaneStartMs(paneTotals.lastKey());
+        if (newestPane
+                > Math.max(correction.latestTimeMs(), Math.max(correction.untilMs(), damage.mistimedUntilMs()))) {
+            return Optional.of(new WindowDamage(0, newestPane, 0));
+        }
+        return correction.untilMs() == 0 || eventCounts.equals(EventCounts.ZERO)
+                ? Optional.empty()
+                : Optional.of(new WindowDamage(Math.max(0, correction.fromMs()), correction.untilMs(), 0));
     }
 
     /** Returns 0 for a pane that has no count, has expired or was discarded. */
@@ -125,22 +175,35 @@ public final class RankingTotals {
         return paneTotals.getOrDefault(pane, 0L);
     }
 
-    /** Returns the pane that was discarded, if any. */
-    OptionalLong discardStagedPane() {
-        return paneTotals.isEmpty() || !isStaged(paneTotals.lastKey())
-                ? OptionalLong.empty()
-                : OptionalLong.of(paneTotals.pollLastEntry().getKey());
+    /** Returns the total of each pane that a merge has staged. */
+    SortedMap<Long, Long> getStagedTotals() {
+        SortedMap<Long, Long> staged = new TreeMap<>(paneTotals);
+        staged.keySet().removeIf(pane -> !isStaged(pane));
+        return staged;
     }
 
-    void commitStagedPane(long pane, List<Coverage.MergedLog> logs) {
-        allTimePanes.add(pane);
-        progress += getPaneTotal(pane);
+    void discardPane(long pane) {
+        paneTotals.remove(pane);
+    }
+
+    void commitStagedPanes(List<Coverage.MergedLog> logs) {
+        getStagedTotals().forEach((pane, paneTotal) -> {
+            mergedPanes.add(pane);
+            addProgress(paneTotal, paneTotal);
+        });
         mergedLogs.addAll(logs);
     }
 
     void expirePanes(long nextFirstPane) {
         firstPane = nextFirstPane;
+        total -= sumCountedPanes(paneTotals.headMap(firstPane));
         paneTotals.headMap(firstPane).clear();
+        mergedPanes.headSet(firstPane).clear();
+    }
+
+    /** Returns false for a pane that has no count, has expired or is staged. */
+    boolean isCounted(long pane) {
+        return paneTotals.containsKey(pane) && !isStaged(pane);
     }
 
     void stopAt(long watermark) {
@@ -148,20 +211,14 @@ public final class RankingTotals {
     }
 
     CutScope createScope(long logWatermark) {
-        return new CutScope(
-                stoppedWatermark.orElse(logWatermark),
-                firstPane,
-                definition.window().isAllTime() ? Set.copyOf(allTimePanes) : null);
+        return new CutScope(stoppedWatermark.orElse(logWatermark), firstPane, Set.copyOf(mergedPanes));
     }
 
     Coverage createCoverage(CutScope scope) {
         Window window = definition.window();
-        long total = paneTotals.entrySet().stream()
-                .filter(pane -> scope.includesPane(pane.getKey()))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
         long startMs = window.isAllTime() ? Coverage.NO_WINDOW : firstPane;
         long endMs = window.isAllTime() || paneTotals.isEmpty() ? startMs : window.getPaneEndMs(paneTotals.lastKey());
+        boolean hasOverflow = damage.hasOverflowAt(firstPane);
         return new Coverage(
                 // A ranking can be adopted after a group that still waits for a mirror. Both ranges are then empty.
                 Math.min(first, scope.watermark() + 1),
@@ -169,19 +226,17 @@ public final class RankingTotals {
                 progress,
                 total,
                 definition.projection().weightField() != null,
-                isStopped(),
+                isStopped() || hasOverflow,
                 startMs,
-                endMs,
+                hasOverflow ? Math.max(endMs, damage.overflowEndMs()) : endMs,
                 List.copyOf(mergedLogs));
     }
 
     /** Returns which counts a merge of runs must keep. */
     RunSet.Retention createRetention() {
-        long start = firstPane;
-        LongPredicate isNeeded =
-                definition.window().isAllTime() ? Set.copyOf(paneTotals.keySet())::contains : pane -> pane >= start;
+        LongPredicate isNeeded = Set.copyOf(paneTotals.keySet())::contains;
         return new RunSet.Retention(
-                start,
+                firstPane,
                 definition.window() instanceof Window.Sliding sliding
                         ? sliding.durationMs() / MERGE_SPANS_PER_WINDOW
                         : 0,
@@ -189,6 +244,19 @@ public final class RankingTotals {
     }
 
     private boolean isStaged(long pane) {
-        return pane != 0 && definition.window().isAllTime() && !allTimePanes.contains(pane);
+        return CutScope.isFromMerge(pane) && !mergedPanes.contains(pane);
+    }
+
+    private long sumCountedPanes(Map<Long, Long> panes) {
+        return panes.entrySet().stream()
+                .filter(pane -> !isStaged(pane.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
+    /** The progress restarts at its limit, so that only the total limits a window. */
+    private void addProgress(long weight, long unexpiredWeight) {
+        total += unexpiredWeight;
+        progress = progress + weight > Coverage.MAX_PROGRESS ? total : progress + weight;
     }
 }

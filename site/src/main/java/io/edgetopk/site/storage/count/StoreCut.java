@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** A ranking's cut. Its queries run on the caller's thread, and fail once the ranking has other counts. */
-record StoreCut(CountReader reader, CutScope scope, Coverage coverage, EventCounts eventCounts) implements Cut {
+record StoreCut(CountReader reader, CutScope scope, Coverage coverage, EventCounts eventCounts, boolean isMistimed)
+        implements Cut {
     @Override
     public long getWatermark() {
         return coverage.watermark();

@@ -68,7 +68,11 @@ public final class StoreDirectory implements Closeable {
 
     /** Returns true if a file of {@code bytes} would leave some space for the log. */
     public boolean hasSpaceFor(long bytes) throws IOException {
-        return disk.getUsableBytes() >= bytes + bytes / 8;
+        return disk.getUsableBytes() >= addHeadroom(bytes);
+    }
+
+    public static long addHeadroom(long fileBytes) {
+        return fileBytes + fileBytes / 8;
     }
 
     /** Aborts a background task after {@link #close()}. */

@@ -82,6 +82,11 @@ public final class Run {
         return newestPane;
     }
 
+    /** Returns true if the run has entries, and all their panes are before {@code pane}. */
+    public boolean hasOnlyEntriesBefore(long pane) {
+        return entryCount > 0 && newestPane < pane;
+    }
+
     /** Returns the number of the first spill that the run holds. */
     public long getFirstSpill() {
         return parseFirstSpill(name);

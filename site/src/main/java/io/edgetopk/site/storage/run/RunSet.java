@@ -127,6 +127,31 @@ public final class RunSet implements Closeable {
         replaceRuns(runs.stream().filter(run -> run.getEndSpill() <= firstSpill).toList(), List.of());
     }
 
+    /** Replaces each run whose panes are all before {@code firstPane} with an empty one, which a snapshot may still name. */
+    public void emptyRunsBefore(long firstPane) throws IOException {
+        collectMerge();
+        for (Run run : merge == null ? runs : List.<Run>of()) {
+            if (run.hasOnlyEntriesBefore(firstPane)) {
+                try {
+                    RunWriter.writeAndSync(directory, run.getName(), () -> null, 0, 0, /* compresses= */ false);
+                } catch (IOException e) {
+                    LOGGER.debug("cannot empty {}, will retry", run.getName(), e);
+                    return;
+                }
+                swapRuns(List.of(run), List.of(Run.open(directory.getDisk(), run.getName())));
+            }
+        }
+    }
+
+    /** Returns the entries of {@code oldestFirst}, with the values of each key combined. */
+    public RunCursor openCursor(List<Run> oldestFirst) throws IOException {
+        return new MergingCursor(
+                oldestFirst.stream()
+                        .map(run -> run.openCursor(Integer.MIN_VALUE, Integer.MAX_VALUE))
+                        .toList(),
+                combiner);
+    }
+
     /** Combines the values of {@code key} in {@code oldestFirst}. Returns null if no run has it. */
     public long @Nullable [] findValues(List<Run> oldestFirst, int hash, byte[] key) throws IOException {
         long[] combined = null;
@@ -227,11 +252,7 @@ public final class RunSet implements Closeable {
                 && inputBytes >= MIN_COMPRESSED_BYTES
                 && directory.getFormatVersion() != Blocks.FIRST_FORMAT_VERSION;
         merge = new Merge(inputs, directory.startTask(() -> {
-            var merged = new MergingCursor(
-                    inputs.stream()
-                            .map(run -> run.openCursor(Integer.MIN_VALUE, Integer.MAX_VALUE))
-                            .toList(),
-                    combiner);
+            RunCursor merged = openCursor(inputs);
             RunWriter.writeAndSync(
                     directory, name, () -> readNextNeeded(merged, retention), inputBytes, newestPane, compresses);
             return name;
@@ -257,14 +278,18 @@ public final class RunSet implements Closeable {
     }
 
     private void replaceRuns(List<Run> removed, List<Run> added) throws IOException {
+        // Closing the last descriptor of a deleted file can take seconds, so the files are closed first.
+        swapRuns(removed, added);
+        directory.deleteInBackground(removed.stream().map(Run::getName).toList());
+    }
+
+    private void swapRuns(List<Run> removed, List<Run> added) throws IOException {
         synchronized (this) {
             runs = Stream.concat(runs.stream().filter(run -> !removed.contains(run)), added.stream())
                     .sorted(Comparator.comparingLong(Run::getFirstSpill))
                     .toList();
         }
-        // Closing the last descriptor of a deleted file can take seconds, so the files are closed first.
         releaseRuns(removed);
-        directory.deleteInBackground(removed.stream().map(Run::getName).toList());
     }
 
     private String formatName(long firstSpill, long endSpill) {

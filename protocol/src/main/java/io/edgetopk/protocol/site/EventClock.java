@@ -1,0 +1,76 @@
+package io.edgetopk.protocol.site;
+
+import static io.edgetopk.protocol.site.LeaderClock.WALL_CLOCK_TOLERANCE_MS;
+
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time that a site gives to events: its monotonic clock plus an offset. The offset follows the site's wall clock only
+ * while that agrees with the leader's, so a step of either alone changes no event's time.
+ */
+final class EventClock {
+    /** A delayed schedule makes the leader's clock seem behind, but a link times out long before this. */
+    private static final long MAX_SCHEDULE_DELAY_MS = 60_000;
+
+    private final LongSupplier siteEpochMs;
+    private long offsetMs;
+    private boolean hasAgreed;
+    private @Nullable ClockCorrection correction;
+
+    // The monotonic time and the offset of each reading since the last agreement.
+    private LongSummaryStatistics usedTimesMs = new LongSummaryStatistics();
+    private LongSummaryStatistics usedOffsetsMs = new LongSummaryStatistics();
+
+    EventClock(LongSupplier siteEpochMs, long nowMs) {
+        this.siteEpochMs = siteEpochMs;
+        offsetMs = siteEpochMs.getAsLong() - nowMs;
+    }
+
+    long readTimeMs(long nowMs) {
+        usedTimesMs.accept(nowMs);
+        usedOffsetsMs.accept(offsetMs);
+        return nowMs + offsetMs;
+    }
+
+    /** Takes a lower bound on the leader's wall clock. Returns the site's minus that, or 0 if they agree. */
+    long compareWithLeader(long leaderEpochMs, long nowMs) {
+        long epochMs = siteEpochMs.getAsLong();
+        long differenceMs = epochMs - leaderEpochMs;
+        if (Math.abs(differenceMs) <= WALL_CLOCK_TOLERANCE_MS) {
+            adoptAgreedTime(epochMs, nowMs);
+            return 0;
+        } else if (!hasAgreed) {
+            // Nothing shows which clock is wrong, and the leader's is the one that all other sites check.
+            boolean mayBeDelay = differenceMs > 0 && differenceMs <= MAX_SCHEDULE_DELAY_MS;
+            offsetMs = (mayBeDelay ? epochMs : leaderEpochMs) - nowMs;
+        }
+        return differenceMs;
+    }
+
+    /** Returns what the log must learn before the next cut: the first agreement, and each that found wrong times. */
+    Optional<ClockCorrection> takeCorrection() {
+        Optional<ClockCorrection> taken = Optional.ofNullable(correction);
+        correction = null;
+        return taken;
+    }
+
+    private void adoptAgreedTime(long epochMs, long nowMs) {
+        offsetMs = epochMs - nowMs;
+        long latestTimeMs = epochMs + 2 * WALL_CLOCK_TOLERANCE_MS;
+        usedOffsetsMs.accept(offsetMs);
+        if (usedOffsetsMs.getMax() - usedOffsetsMs.getMin() > WALL_CLOCK_TOLERANCE_MS) {
+            correction = new ClockCorrection(
+                    latestTimeMs,
+                    usedTimesMs.getMin() + usedOffsetsMs.getMin(),
+                    usedTimesMs.getMax() + usedOffsetsMs.getMax());
+        } else if (!hasAgreed) {
+            correction = new ClockCorrection(latestTimeMs, 0, 0);
+        }
+        hasAgreed = true;
+        usedTimesMs = new LongSummaryStatistics();
+        usedOffsetsMs = new LongSummaryStatistics();
+    }
+}
