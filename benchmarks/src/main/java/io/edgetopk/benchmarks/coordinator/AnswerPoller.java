@@ -1,12 +1,14 @@
 package io.edgetopk.benchmarks.coordinator;
 
-import io.edgetopk.benchmarks.wan.AnswerMonitor;
-import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
+import io.edgetopk.benchmarks.wan.AnswerChecker;
+import io.edgetopk.benchmarks.wan.DelayRecorder;
+import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,10 +22,11 @@ final class AnswerPoller implements AutoCloseable {
     private static final int POLL_INTERVAL_MS = 50;
 
     /** Guards the fields below, and the model's cuts. */
-    private final CountChangeModel traffic;
+    private final Traffic traffic;
 
     private final SiteFleet fleet;
-    private final AnswerMonitor monitor;
+    private final AnswerChecker checker;
+    private final DelayRecorder delays;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(ReplicaProcess.COUNT);
     private volatile long highestVersion;
     private volatile @Nullable RuntimeException violation;
@@ -31,11 +34,13 @@ final class AnswerPoller implements AutoCloseable {
     private long freshEventCount;
     private double lastFreshSeconds = Double.NaN;
     private double maxGapSeconds;
+    private int delayStartSecond;
 
-    AnswerPoller(CountChangeModel traffic, SiteFleet fleet, List<ReplicaProcess> replicas) throws IOException {
+    AnswerPoller(Traffic traffic, SiteFleet fleet, List<ReplicaProcess> replicas) throws IOException {
         this.traffic = traffic;
         this.fleet = fleet;
-        monitor = fleet.createMonitor();
+        checker = new AnswerChecker(traffic, RankingDefinition.DEFAULT_NAME);
+        delays = new DelayRecorder(traffic.getSites().size(), 0);
         for (ReplicaProcess replica : replicas) {
             var reader = new TopKReader(List.of(replica.getUrl()), replica.createClientOptions(Duration.ZERO));
             var unused = threads.scheduleWithFixedDelay(
@@ -62,15 +67,15 @@ final class AnswerPoller implements AutoCloseable {
 
     void startDelayMeasurement() {
         synchronized (traffic) {
-            monitor.startMeasurement(fleet.getNowSeconds());
+            delayStartSecond = (int) Math.ceil(fleet.getNowSeconds());
         }
     }
 
     /** Returns the longest time from an event to its first answer, since {@link #startDelayMeasurement}. */
     double getMaxDelaySeconds() {
         synchronized (traffic) {
-            return monitor.finishDelays(traffic.getSpec().siteCount, fleet.getNowSeconds())
-                    .maxSeconds();
+            delays.addOverdueEvents(fleet.getNowSeconds());
+            return delays.getMaxSeconds(delayStartSecond, Integer.MAX_VALUE);
         }
     }
 
@@ -117,14 +122,15 @@ final class AnswerPoller implements AutoCloseable {
                     && answer.sites().stream()
                                     .filter(site -> site.watermark() > 0)
                                     .count()
-                            == traffic.getSpec().siteCount;
+                            == traffic.getSites().size();
             // The model has events before its sites register and keeps few cuts, so it cannot judge the start.
             if (!isFresh && checkedCount == 0) {
                 return;
             }
             double provedSeconds = fleet.getNowSeconds()
                     - (System.currentTimeMillis() - answer.asOf().toEpochMilli()) / 1e3;
-            monitor.check(convertAnswer(answer), provedSeconds, nowSeconds);
+            checker.check(convertAnswer(answer), provedSeconds);
+            checker.recordDelays(delays, nowSeconds);
             checkedCount++;
             long eventCount =
                     answer.sites().stream().mapToLong(TopK.Site::watermark).sum();
@@ -138,7 +144,7 @@ final class AnswerPoller implements AutoCloseable {
         }
     }
 
-    /** Converts the fields that the monitor checks. */
+    /** Converts the fields that the checker reads. */
     private static Answer convertAnswer(TopK answer) {
         List<Answer.RankedKey> ranking = answer.ranking().stream()
                 .map(entry -> new Answer.RankedKey(Key.of(entry.key()), entry.countMin(), entry.countMax()))

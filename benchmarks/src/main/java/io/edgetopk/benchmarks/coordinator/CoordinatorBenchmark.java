@@ -4,13 +4,15 @@ import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.benchmarks.readload.ReadLoad;
 import io.edgetopk.benchmarks.readload.ReadLoadReport;
 import io.edgetopk.benchmarks.readload.ReadLoadSettings;
-import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
+import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.CoordinatorStatus;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
+import io.edgetopk.workload.stream.WorkloadKind;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -34,7 +37,8 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         description = "Measure the coordinator's cost, its reads and its failover, on drifting regional traffic.")
 public final class CoordinatorBenchmark implements Callable<Integer> {
-    private static final double DRIFT_SIGMA = 0.5;
+    private static final int AGE_SECONDS = 3_600;
+    private static final int FLASH_CROWD_AGE_SECONDS = 600;
     private static final int FAULT_MS = 5_000;
     private static final int START_TIMEOUT_SECONDS = 300;
 
@@ -113,7 +117,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             authority.issueCertificate(new NodeIdentity(NodeRole.COORDINATOR, id), tlsDirectory.resolve(id));
             replicas.add(new ReplicaProcess(launcher, directory, index, basePort, token));
         }
-        CountChangeModel traffic = createTraffic();
+        Traffic traffic = createTraffic();
         replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
         try (var fleet = new SiteFleet(traffic);
@@ -132,15 +136,13 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private CountChangeModel createTraffic() {
+    private Traffic createTraffic() {
         var spec = new TrafficSpec();
         spec.siteCount = siteCount;
-        spec.driftSigma = DRIFT_SIGMA;
-        if (hasFlashCrowd) {
-            spec.extraKeys = TrafficSpec.ExtraKeys.FLASH_CROWD;
-            spec.extraKeysStartSeconds = 0;
-        }
-        return new CountChangeModel(spec, seed);
+        spec.kind = hasFlashCrowd ? WorkloadKind.MIXED : WorkloadKind.DRIFTING;
+        spec.ageSeconds = hasFlashCrowd ? FLASH_CROWD_AGE_SECONDS : AGE_SECONDS;
+        var definition = RankingDefinition.createDefault(spec.k, false);
+        return new Traffic(spec, seed, System.currentTimeMillis(), Map.of(RankingDefinition.DEFAULT_NAME, definition));
     }
 
     private void measurePhase(Phase phase, AnswerPoller poller)

@@ -1,8 +1,7 @@
 package io.edgetopk.benchmarks.coordinator;
 
-import io.edgetopk.benchmarks.wan.AnswerMonitor;
-import io.edgetopk.benchmarks.wan.ModelledLog;
-import io.edgetopk.benchmarks.wan.traffic.CountChangeModel;
+import io.edgetopk.benchmarks.wan.traffic.ModelledLog;
+import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.protocol.site.SiteSettings;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.link.LinkClient;
@@ -16,9 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,31 +26,23 @@ final class SiteFleet implements AutoCloseable {
     private static final int LINK_BYTES_PER_SECOND = 32_000;
     private static final int TIMER_INTERVAL_MS = 2;
 
-    private final CountChangeModel traffic;
-    private final long startMs = ModelledSite.getNowMs();
+    private final Traffic traffic;
     private final List<EventLoops> threads = Stream.generate(() -> new EventLoops("sites", 1))
             .limit(THREAD_COUNT)
             .toList();
     private final List<ModelledLog> logs = new ArrayList<>();
-    private final Map<String, Integer> siteIndexes = new HashMap<>();
     private final LinkCounters counters = new LinkCounters();
 
-    SiteFleet(CountChangeModel traffic) {
+    SiteFleet(Traffic traffic) {
         this.traffic = traffic;
-        for (int index = 0; index < traffic.getSpec().siteCount; index++) {
-            logs.add(new ModelledLog(traffic, index, this::getNowSeconds));
-            siteIndexes.put(getSiteId(index), index);
+        for (int index = 0; index < traffic.getSites().size(); index++) {
+            logs.add(new ModelledLog(traffic, index, System::currentTimeMillis));
         }
     }
 
     /** Returns the time of the traffic model. */
     double getNowSeconds() {
-        return (ModelledSite.getNowMs() - startMs) / 1e3;
-    }
-
-    /** The caller synchronizes on the traffic while it checks an answer. */
-    AnswerMonitor createMonitor() {
-        return new AnswerMonitor(traffic, logs, siteIndexes);
+        return traffic.toRunSeconds(System.currentTimeMillis());
     }
 
     /** Issues every certificate first, so that all sites connect at once. */
@@ -68,7 +57,7 @@ final class SiteFleet implements AutoCloseable {
             loop.execute(() -> {
                 List<ModelledSite> sites = new ArrayList<>();
                 for (int index = firstIndex; index < logs.size(); index += THREAD_COUNT) {
-                    var settings = new SiteSettings(getSiteId(index), LINK_BYTES_PER_SECOND);
+                    var settings = new SiteSettings(Traffic.getSiteId(index), LINK_BYTES_PER_SECOND);
                     var site = new ModelledSite(settings, logs.get(index));
                     sites.add(site);
                     for (ReplicaProcess replica : replicas) {
@@ -87,7 +76,7 @@ final class SiteFleet implements AutoCloseable {
     }
 
     private LinkClient createClient(CertificateAuthority authority, Path tlsDirectory, int index) {
-        var identity = new NodeIdentity(NodeRole.SITE, getSiteId(index));
+        var identity = new NodeIdentity(NodeRole.SITE, Traffic.getSiteId(index));
         Path directory = tlsDirectory.resolve(identity.id());
         try {
             authority.issueCertificate(identity, directory);
@@ -96,9 +85,5 @@ final class SiteFleet implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static String getSiteId(int index) {
-        return "s" + (index + 1);
     }
 }

@@ -1,7 +1,5 @@
 package io.edgetopk.benchmarks.wan;
 
-import java.util.Arrays;
-
 /** The distribution of the delays of events that arrive at a constant rate, so that weight is measured in seconds. */
 final class DelayHistogram {
     private static final double BUCKET_SECONDS = 0.005;
@@ -24,12 +22,6 @@ final class DelayHistogram {
             weights[bucket] += toSeconds - fromSeconds;
             fromSeconds = toSeconds;
         }
-    }
-
-    void addAll(DelayHistogram other) {
-        maxSeconds = Math.max(maxSeconds, other.maxSeconds);
-        totalWeight += other.totalWeight;
-        Arrays.setAll(weights, bucket -> weights[bucket] + other.weights[bucket]);
     }
 
     double getMaxSeconds() {

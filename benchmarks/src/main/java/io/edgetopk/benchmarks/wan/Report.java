@@ -1,160 +1,130 @@
 package io.edgetopk.benchmarks.wan;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Formats results as Markdown tables. Messages and bytes are per site, in both directions. */
 final class Report {
+    private static final String COST_COLUMNS = "IP B/s|up B/s|down B/s|msg/s|rounds/s|plans/s|entries|leader cores";
+
+    /** With more rankings than this, the table of intervals has one delay for all. */
+    private static final int MAX_DELAY_COLUMNS = 8;
+
     private Report() {}
 
-    static String format(List<ScenarioResult> results) {
-        var costs = new Table("scenario|seed|tick ms|msg/tick|wire B/tick|up B/tick|down B/tick|msg/s|wire B/s"
-                + "|peak minute B/s|rounds|plans|entries max|entries end|watched end");
-        var delays = new Table(
-                "scenario|seed|delay max s|delay p99 s|reachable max s|prefix max s|prefix keys|ticks proved|longest block s"
-                        + "|leader cores|answers checked|searches truncated");
-        var baselines = new Table("scenario|seed|baseline|msg/tick|wire B/tick|wire B/s|peak minute B/s"
-                + "|messages / edgetopk|bytes / edgetopk");
-        var best = new Table("scenario|seed|best baseline|its wire B/s|edgetopk wire B/s|ratio");
-        var paths = new Table("scenario|seed|packets/s|datagrams/s|payload B/s|UDP B/s|TCP B/s|delay p99.9 s");
-        for (ScenarioResult result : results) {
-            addPathRow(paths, result);
-            addBestBaselineRow(best, result);
-            addCostRow(costs, result);
-            addDelayRow(delays, result);
-            result.baselines().forEach((name, cost) -> addBaselineRow(baselines, result, name, cost));
-        }
-        return costs.format() + paths.format() + delays.format() + baselines.format() + best.format();
-    }
-
-    private static void addCostRow(Table table, ScenarioResult result) {
-        ProtocolResult protocol = result.protocol();
-        Cost cost = protocol.cost();
-        double tickSeconds = protocol.tickSeconds();
-        table.addRow(String.format(
-                Locale.ROOT,
-                "%s|%d|%.0f|%.3f|%.1f|%.1f|%.1f|%.3f|%.1f|%.0f|%d|%d|%d|%d|%d",
-                result.name(),
-                result.seed(),
-                tickSeconds * 1_000,
-                cost.messages() * tickSeconds,
-                cost.wireBytes() * tickSeconds,
-                cost.upPayloadBytes() * tickSeconds,
-                cost.downPayloadBytes() * tickSeconds,
-                cost.messages(),
-                cost.wireBytes(),
-                cost.peakMinuteWireBytes(),
-                protocol.roundCount(),
-                protocol.planCount(),
-                protocol.maxTrackedEntries(),
-                protocol.finalTrackedEntries(),
-                protocol.finalWatchedKeys()));
-    }
-
-    private static void addPathRow(Table table, ScenarioResult result) {
-        Cost cost = result.protocol().cost();
-        ProtocolResult.Packets packets = result.protocol().packets();
-        table.addRow(String.format(
-                Locale.ROOT,
-                "%s|%d|%.3f|%.3f|%.1f|%.1f|%.1f|%.2f",
-                result.name(),
-                result.seed(),
-                packets.count(),
-                packets.datagramCount(),
-                cost.upPayloadBytes() + cost.downPayloadBytes(),
-                packets.datagramBytes(),
-                cost.wireBytes() - packets.datagramBytes(),
-                result.protocol().delay().p999Seconds()));
-    }
-
-    private static void addDelayRow(Table table, ScenarioResult result) {
-        ProtocolResult protocol = result.protocol();
-        double reachableSeconds = protocol.reachableDelay().maxSeconds();
-        table.addRow(String.format(
-                Locale.ROOT,
-                "%s|%d|%.2f|%.2f|%s|%.2f|%.1f|%.1f%%|%.1f|%.3f|%d|%.1f%%",
-                result.name(),
-                result.seed(),
-                protocol.delay().maxSeconds(),
-                protocol.delay().p99Seconds(),
-                reachableSeconds == 0 ? "-" : String.format(Locale.ROOT, "%.2f", reachableSeconds),
-                protocol.prefixDelay().maxSeconds(),
-                protocol.meanPrefixLength(),
-                100 * protocol.provedShare(),
-                protocol.longestBlockSeconds(),
-                protocol.leaderCores(),
-                protocol.checkedAnswerCount(),
-                100 * protocol.truncatedSearchShare()));
-    }
-
-    private static void addBaselineRow(Table table, ScenarioResult result, String name, Cost cost) {
-        ProtocolResult protocol = result.protocol();
-        table.addRow(String.format(
-                Locale.ROOT,
-                "%s|%d|%s|%.3f|%.0f|%.0f|%.0f|%.2f|%.2f",
-                result.name(),
-                result.seed(),
-                name,
-                cost.messages() * protocol.tickSeconds(),
-                cost.wireBytes() * protocol.tickSeconds(),
-                cost.wireBytes(),
-                cost.peakMinuteWireBytes(),
-                cost.messages() / protocol.cost().messages(),
-                cost.wireBytes() / protocol.cost().wireBytes()));
-    }
-
-    private static void addBestBaselineRow(Table table, ScenarioResult result) {
-        double productBytes = result.protocol().cost().wireBytes();
-        result.baselines().entrySet().stream()
-                .min(Comparator.comparingDouble(baseline -> baseline.getValue().wireBytes()))
-                .ifPresent(best -> table.addRow(String.format(
-                        Locale.ROOT,
-                        "%s|%d|%s|%.1f|%.1f|%.2f",
-                        result.name(),
-                        result.seed(),
-                        best.getKey(),
-                        best.getValue().wireBytes(),
-                        productBytes,
-                        best.getValue().wireBytes() / productBytes)));
-    }
-
-    /** A table with aligned columns. Rows are given with {@code |} between their cells. */
-    private static final class Table {
-        private final List<List<String>> rows = new ArrayList<>();
-
-        Table(String header) {
-            addRow(header);
-        }
-
-        void addRow(String cells) {
-            rows.add(List.of(cells.split("\\|", -1)));
-        }
-
-        /** Returns nothing for a table that has only its header. */
-        String format() {
-            if (rows.size() == 1) {
-                return "";
+    /** @param intervalSeconds the length of the rows of a run's own table, or 0 for no such table */
+    static String format(List<RunResult> results, int intervalSeconds) {
+        var text = new StringBuilder();
+        var summary = new Table(
+                "Summary, after the warm-up",
+                "scenario|seed|sites|seconds|" + COST_COLUMNS
+                        + "|tick ms|packets/s|TCP B/s|kB in all|delay s|current s");
+        for (RunResult result : results) {
+            if (intervalSeconds > 0) {
+                text.append(formatIntervals(result, intervalSeconds));
             }
-            int[] widths = IntStream.range(0, rows.get(0).size())
-                    .map(column -> rows.stream()
-                            .mapToInt(row -> row.get(column).length())
-                            .max()
-                            .orElseThrow())
-                    .toArray();
-            var lines = new ArrayList<>(rows);
-            lines.add(1, IntStream.of(widths).mapToObj("-"::repeat).toList());
-            return lines.stream().map(row -> formatRow(row, widths)).collect(Collectors.joining("", "\n", ""));
+            text.append(formatRankings(result));
+            addSummaryRow(summary, result);
         }
+        return text + summary.format();
+    }
 
-        private static String formatRow(List<String> row, int[] widths) {
-            return IntStream.range(0, widths.length)
-                    .mapToObj(
-                            column -> String.format((column == 0 ? "%-" : "%") + widths[column] + "s", row.get(column)))
-                    .collect(Collectors.joining(" | ", "| ", " |\n"));
+    private static void addSummaryRow(Table table, RunResult result) {
+        Scenario scenario = result.scenario();
+        int from = scenario.warmUpSeconds;
+        int to = scenario.getEndSecond();
+        table.addRow(
+                "%s|%d|%d|%d-%d|%s|%.0f|%.2f|%.1f|%.1f|%.2f|%.2f",
+                scenario.name,
+                result.seed(),
+                scenario.traffic.siteCount,
+                from,
+                to,
+                formatCosts(result, from, to),
+                1000 * (to - from) / result.getMeasuredTotals().get(Totals.TICKS),
+                result.getSiteRate(Totals.PACKETS),
+                result.getSiteRate(Totals.IP_BYTES) - result.getSiteRate(Totals.UDP_BYTES),
+                result.getSiteRate(Totals.IP_BYTES) * (to - from) / 1000,
+                findMax(result, ranking -> ranking.delays().getMaxSeconds(from, to)),
+                findMax(result, ranking -> ranking.currentDelays().getMaxSeconds(from, to)));
+    }
+
+    private static String formatIntervals(RunResult result, int intervalSeconds) {
+        List<RankingMonitor.Result> columns =
+                result.rankings().size() > MAX_DELAY_COLUMNS ? List.of() : result.rankings();
+        var table = new Table(
+                getTitle(result) + "intervals, with the longest delay in seconds of each ranking",
+                "seconds|" + COST_COLUMNS + "|any"
+                        + columns.stream().map(ranking -> "|" + ranking.name()).collect(Collectors.joining()));
+        for (int second = 0; second < result.scenario().getEndSecond(); second += intervalSeconds) {
+            int from = second;
+            int to = Math.min(result.scenario().getEndSecond(), from + intervalSeconds);
+            table.addRow(
+                    "%d-%d|%s|%.2f%s",
+                    from,
+                    to,
+                    formatCosts(result, from, to),
+                    findMax(result, ranking -> ranking.delays().getMaxSeconds(from, to)),
+                    columns.stream()
+                            .map(ranking -> String.format(
+                                    Locale.ROOT, "|%.2f", ranking.delays().getMaxSeconds(from, to)))
+                            .collect(Collectors.joining()));
         }
+        return table.format();
+    }
+
+    private static String formatRankings(RunResult result) {
+        var table = new Table(
+                getTitle(result) + "rankings, after the warm-up",
+                "ranking|first proof s|delay s|p99.9 s|late seconds|current s|prefix s|blocked|reasons"
+                        + "|called unreachable|answers checked|searches truncated");
+        int from = result.scenario().warmUpSeconds;
+        int to = result.scenario().getEndSecond();
+        for (RankingMonitor.Result ranking : result.rankings()) {
+            table.addRow(
+                    "%s|%.2f|%.2f|%.2f|%d|%.2f|%.2f|%.1f%%|%s|%d|%d|%.1f%%",
+                    ranking.name(),
+                    ranking.firstProofSeconds(),
+                    ranking.delays().getMaxSeconds(from, to),
+                    ranking.delays().getQuantileSeconds(0.999),
+                    ranking.delays().countLateSeconds(from),
+                    ranking.currentDelays().getMaxSeconds(from, to),
+                    ranking.prefixDelays().getMaxSeconds(from, to),
+                    100 * ranking.blockedShare(),
+                    ranking.blockedReasons().stream()
+                            .map(reason -> reason.name().toLowerCase(Locale.ROOT))
+                            .collect(Collectors.joining(" ")),
+                    ranking.unreachableSiteCount(),
+                    ranking.checkedAnswerCount(),
+                    100 * ranking.truncatedSearchShare());
+        }
+        return table.format();
+    }
+
+    private static String formatCosts(RunResult result, int fromSecond, int toSecond) {
+        Totals totals = result.getTotals(fromSecond, toSecond);
+        double seconds = toSecond - fromSecond;
+        double siteSeconds = seconds * result.scenario().getConnectedSiteCount();
+        return String.format(
+                Locale.ROOT,
+                "%.1f|%.1f|%.1f|%.2f|%.3f|%.3f|%.0f|%.3f",
+                totals.get(Totals.IP_BYTES) / siteSeconds,
+                totals.get(Totals.UP_BYTES) / siteSeconds,
+                totals.get(Totals.DOWN_BYTES) / siteSeconds,
+                totals.get(Totals.MESSAGES) / siteSeconds,
+                totals.get(Totals.ROUNDS) / seconds,
+                totals.get(Totals.PLANS) / seconds,
+                totals.get(Totals.ENTRY_SECONDS) / seconds,
+                totals.get(Totals.BUSY_SECONDS) / seconds);
+    }
+
+    private static double findMax(RunResult result, ToDoubleFunction<RankingMonitor.Result> figure) {
+        return result.rankings().stream().mapToDouble(figure).max().orElse(0);
+    }
+
+    static String getTitle(RunResult result) {
+        return result.scenario().name + ", seed " + result.seed() + ": ";
     }
 }

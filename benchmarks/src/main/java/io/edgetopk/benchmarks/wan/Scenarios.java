@@ -1,140 +1,174 @@
 package io.edgetopk.benchmarks.wan;
 
-import io.edgetopk.benchmarks.wan.traffic.TrafficSpec.ExtraKeys;
+import io.edgetopk.benchmarks.wan.Scenario.Action;
+import io.edgetopk.benchmarks.wan.Scenario.Ranking;
 import io.edgetopk.simulator.network.DatagramFaults;
+import io.edgetopk.workload.stream.WorkloadKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The named scenarios. Each is a list of changes to the defaults of {@link Scenario}, and belongs to one group. */
 @SuppressWarnings("UnnecessaryLambda") // The constants are data, which the table below combines.
 final class Scenarios {
     private record Definition(String group, String name, List<Consumer<Scenario>> changes) {}
 
-    private static final Consumer<Scenario> IDENTICAL = s -> {
-        s.traffic.regionSigma = 0;
-        s.traffic.siteSigma = 0;
-        s.traffic.siteSizeSigma = 0;
-        s.traffic.loadSigma = 0;
-    };
-    private static final Consumer<Scenario> YOUNG = s -> s.traffic.initialAgeSeconds = 0;
+    /** The rankings that a traffic team runs. */
+    private static final List<Ranking> SIX_RANKINGS = List.of(
+            new Ranking("default", "", 0),
+            new Ranking("hot", "window=5m", 0),
+            new Ranking("hour", "window=1h", 0),
+            new Ranking("heavy", "weight=bytes window=1h", 0),
+            new Ranking("clients", "key=client window=5m", 0),
+            new Ranking("errors", "key=path where=status>=500 window=5m", 0));
 
-    /** While counts are small, sites search far below their eventual borders, so more keys are modelled. */
-    private static final Consumer<Scenario> FROM_EMPTY =
-            YOUNG.andThen(measure(0, 120)).andThen(s -> s.traffic.modelledKeyCount = 20_000);
+    /** 40% of the sites at 80 ms, 48% at 180 ms and 12% at 300 ms, and 1% loss each way. */
+    private static final Consumer<Scenario> REAL_LINKS = lose(0.01, 0)
+            .andThen(s -> s.roundTripsMs = List.of(
+                    80, 300, 180, 80, 180, 180, 80, 180, 80, 300, 180, 80, 180, 80, 180, 180, 80, 300, 180, 80, 180, 80,
+                    180, 80, 180));
 
-    private static final Consumer<Scenario> DRIFTING = s -> s.traffic.driftSigma = 0.5;
-    private static final Consumer<Scenario> FLASH_CROWD = addKeys(ExtraKeys.FLASH_CROWD);
-    private static final Consumer<Scenario> SLOW_LINKS = s -> s.minRoundTripMs = s.maxRoundTripMs = 300;
-    private static final Consumer<Scenario> MIXED_LINKS = s -> s.maxRoundTripMs = 300;
+    /** {@code load --workload cdn}, from empty. */
+    private static final Consumer<Scenario> CDN_KEYS =
+            REAL_LINKS.andThen(send(WorkloadKind.CDN, 0)).andThen(s -> s.traffic.singleUseShare = 0.1);
 
-    private static final Consumer<Scenario> BY_BYTES = s -> s.traffic.objectSizeSigma = 1;
-    private static final Consumer<Scenario> VIDEO_ONLY = YOUNG.andThen(s -> {
-        s.traffic.catalogueSize = s.traffic.modelledKeyCount = 1;
-        s.traffic.videoShare = 1;
-        s.traffic.segmentsPerSecond = 5;
-    });
+    private static final Consumer<Scenario> RECORDS = s -> s.traffic.hasRecords = true;
+    private static final Consumer<Scenario> CDN = CDN_KEYS.andThen(RECORDS).andThen(scale(400, 60_000));
+    private static final Consumer<Scenario> SIX = rank(SIX_RANKINGS);
+
+    /** Windows of 5 minutes are full from the start, and the plans have settled when the measurement starts. */
+    private static final Consumer<Scenario> SETTLED = age(300).andThen(measure(60, 180));
+
+    private static final Consumer<Scenario> SIX_SETTLED = CDN.andThen(SIX).andThen(SETTLED);
+
+    private static final Consumer<Scenario> REGIONAL = send(WorkloadKind.REGIONAL, 3_600);
+    private static final Consumer<Scenario> DRIFTING = send(WorkloadKind.DRIFTING, 3_600);
+    private static final Consumer<Scenario> VIDEO = send(WorkloadKind.VIDEO, 0);
+
+    /** The crowd appears when the measurement starts and the counts are 10 minutes old. */
+    private static final Consumer<Scenario> FLASH_CROWD =
+            send(WorkloadKind.FLASH_CROWD, 480).andThen(s -> s.traffic.flashStartSeconds = 120);
+
+    private static final Consumer<Scenario> OLD_SEGMENTS = REAL_LINKS
+            .andThen(send(WorkloadKind.REPLAY, 0))
+            .andThen(RECORDS)
+            .andThen(rank(SIX_RANKINGS.subList(0, 2)))
+            .andThen(s -> s.traffic.segmentsPerSecond = 30);
+
+    private static final Consumer<Scenario> SLOW_LINKS = s -> s.roundTripsMs = List.of(300);
 
     private static final List<Definition> DEFINITIONS = List.of(
-            define("core", "identical", IDENTICAL),
-            define("core", "regional"),
-            define("core", "regional-young", YOUNG),
+            define("cdn", "six", SIX_SETTLED),
+            define("cdn", "six-from-empty", CDN, createFive(30), measure(360, 120)),
+            define("cdn", "six-15m", CDN, createFive(30), measure(150, 900)),
+            define("cdn", "six-old", CDN, SIX, age(3_600), measure(60, 180)),
+            define("cdn", "create-five", CDN, createFive(30), measure(30, 120)),
+            define("cdn", "one", CDN_KEYS, measure(120, 60)),
+            define("cdn", "from-empty", CDN_KEYS, measure(0, 30)),
+            define("failures", "one-replica-down", CDN_KEYS, measure(120, 60), act(60, ProtocolRun::killFollower)),
+            define("failures", "leader-killed", SIX_SETTLED, killLeader(false)),
+            define("failures", "leader-power-loss", SIX_SETTLED, killLeader(true)),
+            define("failures", "sites-power-loss", SIX_SETTLED, measure(40, 60), act(45, ProtocolRun::restartSites)),
+            define("isolation", "flood-4", flood(4)),
+            define("isolation", "flood-8", flood(8)),
+            define("isolation", "create-delete-50", CDN, scale(20, 60_000), measure(30, 60), createAndDelete(50)),
+            define("isolation", "flat-clients", CDN, scale(20, 60_000), measure(60, 120), s -> {
+                s.rankings.add(SIX_RANKINGS.get(4));
+                s.traffic.flatClientCount = 20_000;
+                s.maxTrackedEntries = 600_000;
+            }),
+            define("isolation", "old-segments", OLD_SEGMENTS, scale(18, 60_000), measure(2_100, 300)),
+            define("sharing", "one-window", CDN, age(3_600), measure(60, 180), rankWindows("1m")),
+            define("sharing", "four-windows", CDN, age(3_600), measure(60, 180), rankWindows("1m", "2m", "10m", "1h")),
+            define("sharing", "rankings-32", CDN, age(3_600), measure(60, 120), rank(create32Rankings())),
+            define(
+                    "content",
+                    "live-channels",
+                    send(WorkloadKind.CHANNELS, 0),
+                    scale(50, 20_000),
+                    measure(30, 180),
+                    s -> {
+                        s.traffic.segmentsPerSecond = 30;
+                    }),
+            define("content", "failing-paths", send(WorkloadKind.CDN, 300), RECORDS, scale(6, 60_000), s -> {
+                rank(SIX_RANKINGS.subList(5, 6)).accept(s);
+                s.traffic.singleUseShare = 0.1;
+            }),
+            define("content", "video", VIDEO, measure(120, 1_800)),
+            define("core", "zipf", send(WorkloadKind.ZIPF, 3_600)),
+            define("core", "regional", REGIONAL),
+            define("core", "regional-young", REGIONAL, age(0)),
             define("core", "drifting", DRIFTING),
             define("core", "flash-crowd", FLASH_CROWD),
-            define("links", "regional-300ms", SLOW_LINKS),
+            define("windows", "window-1m-drifting", DRIFTING, rankWindows("1m")),
+            define("windows", "window-5m-drifting", DRIFTING, rankWindows("5m")),
+            define("windows", "window-1h-drifting", DRIFTING, rankWindows("1h")),
+            define("windows", "bytes-1h-drifting", DRIFTING, RECORDS, rank(SIX_RANKINGS.subList(3, 4))),
+            define("windows", "window-1m", REGIONAL, rankWindows("1m")),
+            define("windows", "window-5m", REGIONAL, rankWindows("5m")),
+            define("windows", "window-1h", REGIONAL, rankWindows("1h")),
+            define("windows", "bytes-1h", REGIONAL, RECORDS, rank(SIX_RANKINGS.subList(3, 4))),
+            define("lost", "flash-crowd-lost-0", FLASH_CROWD, loseSites(0, 100)),
+            define("lost", "flash-crowd-lost-1", FLASH_CROWD, loseSites(1, 100)),
+            define("lost", "flash-crowd-lost-8", FLASH_CROWD, loseSites(8, 100)),
+            define("lost", "flash-crowd-lost-40", FLASH_CROWD, loseSites(40, 100)),
+            define("lost", "video-lost-0", VIDEO, loseSites(0, 600)),
+            define("lost", "video-lost-1", VIDEO, loseSites(1, 600)),
+            define("lost", "video-lost-8", VIDEO, loseSites(8, 600)),
+            define("lost", "video-lost-40", VIDEO, loseSites(40, 600)),
+            define("lost", "drifting-lost-8", DRIFTING, loseSites(8, 100)),
+            define("lost", "drifting-lost-40", DRIFTING, loseSites(40, 100)),
+            define("lost", "six-lost-1", SIX_SETTLED, loseSites(1, 40)),
+            define("links", "regional-300ms", REGIONAL, SLOW_LINKS),
             define("links", "drifting-300ms", DRIFTING, SLOW_LINKS),
-            define("links", "flash-crowd-300ms", FLASH_CROWD, SLOW_LINKS),
-            define("links", "drifting-80-300ms", DRIFTING, MIXED_LINKS),
-            define("links", "drifting-few-600ms", DRIFTING, s -> s.distantSiteCount = 4),
+            define(
+                    "links",
+                    "drifting-few-600ms",
+                    DRIFTING,
+                    s -> s.roundTripsMs = Stream.concat(Stream.of(600), Collections.nCopies(99, 80).stream())
+                            .toList()),
             define("loss", "drifting-loss", DRIFTING, lose(0.01, 0)),
             define("loss", "drifting-300ms-loss", DRIFTING, SLOW_LINKS, lose(0.01, 0)),
-            define("loss", "flash-crowd-loss", FLASH_CROWD, lose(0.01, 0)),
             define("loss", "flash-crowd-300ms-loss", FLASH_CROWD, SLOW_LINKS, lose(0.01, 0)),
-            define("loss", "drifting-loss-5", DRIFTING, lose(0.05, 0)),
             define("loss", "drifting-300ms-loss-5", DRIFTING, SLOW_LINKS, lose(0.05, 0)),
-            define("loss", "flash-crowd-loss-5", FLASH_CROWD, lose(0.05, 0)),
             define("loss", "flash-crowd-300ms-loss-5", FLASH_CROWD, SLOW_LINKS, lose(0.05, 0)),
             define("paths", "drifting-bursts-100ms", DRIFTING, lose(0.01, 100)),
             define("paths", "drifting-bursts-500ms", DRIFTING, lose(0.01, 500)),
-            define(
-                    "paths",
-                    "drifting-600ms-loss",
-                    DRIFTING,
-                    lose(0.01, 0),
-                    s -> s.minRoundTripMs = s.maxRoundTripMs = 600),
+            define("paths", "drifting-600ms-loss", DRIFTING, lose(0.01, 0), s -> s.roundTripsMs = List.of(600)),
             define("paths", "drifting-reordered", DRIFTING, s -> {
                 s.datagramFaults = new DatagramFaults(false, false, 0.05, 0.05, 100_000);
                 s.addressChangeSeconds = 120;
             }),
-            define("paths", "regional-udp-blocked", s -> s.datagramFaults = DatagramFaults.BLOCKED),
-            define("full-scale", "minutes-1-5", YOUNG, MIXED_LINKS, measure(60, 240)),
-            define("full-scale", "minutes-5-10", YOUNG, DRIFTING, MIXED_LINKS, measure(300, 300)),
-            define("full-scale", "minutes-12-15", DRIFTING, FLASH_CROWD, MIXED_LINKS, measure(240, 180), s -> {
-                s.traffic.meanEventsPerSecond = 320_000;
+            define("paths", "regional-udp-blocked", REGIONAL, s -> s.datagramFaults = DatagramFaults.BLOCKED),
+            define("shapes", "zipf-0.6", REGIONAL, s -> {
+                s.traffic.zipfExponent = 0.6;
+                s.traffic.modelledObjectCount = 12_000;
             }),
-            define("lost", "lost-8", DRIFTING, s -> s.lostSiteCount = 8),
-            define("lost", "lost-40", DRIFTING, s -> s.lostSiteCount = 40),
-            define("lost", "lost-8-young", DRIFTING, YOUNG, s -> s.lostSiteCount = 8),
-            define("lost", "lost-1-flash-crowd", FLASH_CROWD, s -> s.lostSiteCount = 1),
-            define("shapes", "from-empty", FROM_EMPTY),
-            define("shapes", "from-empty-80-300ms", FROM_EMPTY, MIXED_LINKS),
-            define("shapes", "from-empty-staggered", FROM_EMPTY, s -> s.traffic.startSpreadSeconds = 5),
-            define("shapes", "zipf-0.6", s -> s.traffic.zipfExponent = 0.6, s -> s.traffic.modelledKeyCount = 12_000),
-            define("shapes", "zipf-1.2", s -> s.traffic.zipfExponent = 1.2),
-            define("shapes", "k-10", s -> s.traffic.k = 10),
-            define("shapes", "k-1000", s -> s.traffic.k = 1_000, s -> s.traffic.modelledKeyCount = 25_000),
-            define("shapes", "long-keys", DRIFTING, s -> s.traffic.keyLength = 200),
-            define("shapes", "long-keys-flash-crowd", FLASH_CROWD, s -> s.traffic.keyLength = 200),
-            define("shapes", "single-site-keys", s -> s.traffic.extraKeys = ExtraKeys.SINGLE_SITE),
-            define("shapes", "evenly-spread-keys", s -> {
-                s.traffic.extraKeys = ExtraKeys.EVENLY_SPREAD;
-                s.traffic.regionSigma = 2;
+            define("shapes", "zipf-1.2", REGIONAL, s -> s.traffic.zipfExponent = 1.2),
+            define("shapes", "k-10", REGIONAL, s -> s.traffic.k = 10),
+            define("shapes", "k-1000", REGIONAL, s -> {
+                s.traffic.k = 1_000;
+                s.traffic.modelledObjectCount = 15_360;
             }),
-            define("shapes", "live-segments", addKeys(ExtraKeys.LIVE_SEGMENTS)),
-            define("shapes", "flash-crowd-ends", FLASH_CROWD, measure(120, 1_500), s -> {
-                s.traffic.extraKeysDurationSeconds = 60;
+            define("shapes", "long-keys", DRIFTING, s -> s.traffic.keyBytes = 200),
+            define("shapes", "exact-counts", REGIONAL, s -> s.exactCounts = true),
+            define("shapes", "flat-2000", flatten(2_000)),
+            define("shapes", "flat-16000", flatten(16_000), s -> s.traffic.siteCount = 40),
+            define("shapes", "single-use-keys", send(WorkloadKind.ZIPF, 0), scale(3, 20_000), measure(0, 60), s -> {
+                s.traffic.keyCount = 50;
+                s.traffic.singleUseShare = 0.9;
             }),
-            define("shapes", "exact-counts", s -> s.exactCounts = true),
-            define("flat", "flat-2000", flatten(2_000)),
-            define("flat", "flat-20000", flatten(20_000), s -> s.traffic.siteCount = 40),
-            define("flat", "flat-state-limit", flatten(20_000), s -> {
-                s.traffic.siteCount = 40;
-                s.maxTrackedEntries = 400_000;
+            define("large", "six-4000", SIX_SETTLED, scale(4_000, 60_000), measure(40, 40), s -> {
+                s.traffic.modelledObjectCount = 3_000;
+                s.maxTrackedEntries = 16_000_000;
             }),
-            define("content", "video-equal", VIDEO_ONLY, measure(120, 1_800)),
-            define("content", "video-spread", VIDEO_ONLY, measure(120, 1_800), s -> s.traffic.audienceSpread = 3),
-            define("content", "video-lost-1", VIDEO_ONLY, measure(1_500, 300), s -> {
-                s.traffic.siteCount = 20;
-                s.lostSiteCount = 1;
-            }),
-            define("content", "live-channels", YOUNG, DRIFTING, measure(30, 180), scale(50, 20_000), s -> {
-                s.traffic.videoShare = 0.5;
-                s.traffic.segmentsPerSecond = 30;
-                s.traffic.audienceSpread = 100;
-                s.traffic.regionalChannelShare = 0.8;
-            }),
-            define("content", "one-site-keys", IDENTICAL, FROM_EMPTY, measure(0, 30), scale(20, 20_000), s -> {
-                s.traffic.extraKeys = ExtraKeys.JUST_BELOW_RANK_K;
-            }),
-            define("content", "ties-60000", addSingleUseKeys(1, 60_000, 1), measure(0, 30)),
-            define("content", "ties-600000", addSingleUseKeys(1, 600_000, 1), measure(0, 30)),
-            define("content", "ties-3-sites", addSingleUseKeys(3, 60_000, 1), measure(0, 60)),
-            define("content", "flood", addSingleUseKeys(3, 18_000, 60), measure(0, 60)),
-            define("windows", "window-1m", slide(60, 2)),
-            define("windows", "window-5m", slide(300, 10)),
-            define("windows", "window-1h", slide(3_600, 120)),
-            define("windows", "window-1m-drifting", DRIFTING, slide(60, 2)),
-            define("windows", "window-5m-drifting", DRIFTING, slide(300, 10)),
-            define("windows", "window-1h-drifting", DRIFTING, slide(3_600, 120)),
-            define("windows", "bytes-1h", BY_BYTES, slide(3_600, 120)),
-            define("windows", "bytes-1h-drifting", BY_BYTES, DRIFTING, slide(3_600, 120)),
-            define("large", "video-24h", VIDEO_ONLY, s -> s.traffic.siteCount = 3, measure(120, 86_400)),
-            define("large", "sites-4000", s -> s.traffic.siteCount = 4_000, measure(120, 180)),
-            define("large", "sites-4000-young", YOUNG, MIXED_LINKS, measure(30, 60), s -> {
-                s.traffic.siteCount = 4_000;
-                s.traffic.meanEventsPerSecond = 2_000;
-            }),
-            define("large", "drifting-24h", DRIFTING, s -> s.traffic.siteCount = 40, measure(120, 86_400)));
+            define("large", "old-segments-400", OLD_SEGMENTS, scale(400, 60_000), measure(300, 300)),
+            define("large", "video-24h", VIDEO, scale(3, 200_000), measure(120, 86_400)),
+            define("large", "drifting-24h", DRIFTING, scale(40, 200_000), measure(120, 86_400)));
 
     private Scenarios() {}
 
@@ -165,10 +199,18 @@ final class Scenarios {
         return new Definition(group, name, List.of(changes));
     }
 
-    private static Consumer<Scenario> lose(double lossRate, int burstMs) {
+    private static Consumer<Scenario> send(WorkloadKind kind, int ageSeconds) {
+        return age(ageSeconds).andThen(s -> s.traffic.kind = kind);
+    }
+
+    private static Consumer<Scenario> age(int seconds) {
+        return s -> s.traffic.ageSeconds = seconds;
+    }
+
+    private static Consumer<Scenario> scale(int siteCount, int eventsPerSecond) {
         return s -> {
-            s.lossRate = lossRate;
-            s.lossBurstMs = burstMs;
+            s.traffic.siteCount = siteCount;
+            s.traffic.eventsPerSecond = eventsPerSecond;
         };
     }
 
@@ -179,44 +221,86 @@ final class Scenarios {
         };
     }
 
-    /** The keys appear when the measurement starts and the counts are 10 minutes old. */
-    private static Consumer<Scenario> addKeys(ExtraKeys keys) {
+    private static Consumer<Scenario> lose(double lossRate, int burstMs) {
         return s -> {
-            s.traffic.extraKeys = keys;
-            s.traffic.initialAgeSeconds = 480;
+            s.lossRate = lossRate;
+            s.lossBurstMs = burstMs;
         };
     }
 
-    private static Consumer<Scenario> scale(int siteCount, int eventsPerSecond) {
+    /** The measurement starts 20 s after the loss, and lasts 3 minutes. */
+    private static Consumer<Scenario> loseSites(int siteCount, int seconds) {
+        return measure(seconds + 20, 180).andThen(s -> {
+            s.lostSiteCount = siteCount;
+            s.siteLossSeconds = seconds;
+        });
+    }
+
+    private static Consumer<Scenario> act(double seconds, Consumer<ProtocolRun> effect) {
+        return s -> s.actions.add(new Action(seconds, effect));
+    }
+
+    private static Consumer<Scenario> killLeader(boolean powerLoss) {
+        return measure(40, 30)
+                .andThen(act(45, run -> run.killLeader(powerLoss)))
+                .andThen(s -> s.hasActiveFollowers = true);
+    }
+
+    private static Consumer<Scenario> rank(List<Ranking> rankings) {
         return s -> {
-            s.traffic.siteCount = siteCount;
-            s.traffic.meanEventsPerSecond = eventsPerSecond;
+            s.rankings.clear();
+            s.rankings.addAll(rankings);
         };
     }
 
-    /** The window is full from the start. */
-    private static Consumer<Scenario> slide(int windowSeconds, int stepSeconds) {
-        return s -> {
-            s.traffic.initialAgeSeconds = s.traffic.windowSeconds = windowSeconds;
-            s.traffic.stepSeconds = stepSeconds;
-        };
+    private static Consumer<Scenario> rankWindows(String... windows) {
+        return rank(Stream.of(windows)
+                .map(window -> new Ranking(window, "window=" + window, 0))
+                .toList());
     }
 
-    /** Only 50 other keys exist, so the single-use keys tie at rank k. */
-    private static Consumer<Scenario> addSingleUseKeys(int siteCount, int keysPerSecond, int seconds) {
-        return YOUNG.andThen(scale(siteCount, 2_000)).andThen(s -> {
-            s.traffic.catalogueSize = s.traffic.modelledKeyCount = 50;
-            s.traffic.singleUseKeysPerSecond = keysPerSecond;
-            s.traffic.singleUseSeconds = seconds;
+    private static Consumer<Scenario> createFive(int seconds) {
+        return s -> SIX_RANKINGS.stream()
+                .skip(1)
+                .forEach(ranking -> s.rankings.add(new Ranking(ranking.name(), ranking.fields(), seconds)));
+    }
+
+    /** Eight windows over each of four projections. */
+    private static List<Ranking> create32Rankings() {
+        return Stream.of(
+                        Map.entry("paths", ""),
+                        Map.entry("bytes", "weight=bytes"),
+                        Map.entry("clients", "key=client"),
+                        Map.entry("missing", "key=path where=status=404"))
+                .flatMap(projection -> Stream.of("1m", "2m", "5m", "10m", "15m", "30m", "1h", "all")
+                        .map(window -> new Ranking(
+                                projection.getKey() + "-" + window, projection.getValue() + " window=" + window, 0)))
+                .toList();
+    }
+
+    /** Beside {@code default}, rankings in which every event has a new key. */
+    private static Consumer<Scenario> flood(int rankingCount) {
+        return CDN.andThen(scale(2, 5_000))
+                .andThen(measure(30, 60))
+                .andThen(s -> IntStream.rangeClosed(1, rankingCount)
+                        .forEach(index ->
+                                s.rankings.add(new Ranking("flood" + index, "key=request_id,field" + index, 30))));
+    }
+
+    /** Each ranking exists for as long as a command takes to start, and the next follows as quickly. */
+    private static Consumer<Scenario> createAndDelete(int rankingCount) {
+        return s -> IntStream.range(0, rankingCount).forEach(index -> {
+            double seconds = s.warmUpSeconds + 0.6 * index;
+            s.actions.add(new Action(seconds, run -> run.createRanking("trial" + index, "window=5m")));
+            s.actions.add(new Action(seconds + 0.3, run -> run.deleteRanking("trial" + index)));
         });
     }
 
     /** Every key is equally popular everywhere, and there is no tail. */
     private static Consumer<Scenario> flatten(int keyCount) {
-        return IDENTICAL.andThen(YOUNG).andThen(measure(60, 120)).andThen(s -> {
-            s.traffic.zipfExponent = 0;
-            s.traffic.catalogueSize = keyCount;
-            s.traffic.modelledKeyCount = keyCount;
+        return send(WorkloadKind.FLAT, 0).andThen(measure(60, 120)).andThen(s -> {
+            s.traffic.keyCount = keyCount;
+            s.traffic.modelledObjectCount = keyCount;
         });
     }
 }

@@ -3,13 +3,9 @@ package io.edgetopk.benchmarks.wan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
@@ -18,25 +14,11 @@ final class WanBenchmarkTest {
     private final StringWriter output = new StringWriter();
 
     @ParameterizedTest
-    @ValueSource(strings = {"regional-young", "flash-crowd", "live-segments", "lost-8", "flat-2000"})
-    void protocolAndBaselinesAnswerExactly(String scenario, @TempDir Path directory) throws IOException {
-        Path chart = directory.resolve("cost.svg");
-        int exitCode =
-                execute(scenario, "--sites", "16", "--seconds", "45", "--baselines", "--chart", chart.toString());
+    @ValueSource(strings = {"create-five", "flash-crowd", "leader-killed", "flood-4"})
+    void protocolAnswersExactly(String scenario) {
+        int exitCode = execute(scenario, "--sites", "3", "--warm-up", "40", "--seconds", "10", "--interval", "25");
         assertThat(exitCode).as(output.toString()).isZero();
-        assertThat(output.toString()).contains("wire B/tick", "textbook offsets");
-        assertThat(Files.readString(chart)).contains(scenario, "TPUT", "edgetopk");
-    }
-
-    @Test
-    void stableTrafficIsFreshAndCostsLittleMoreThanTheKeepalive() {
-        Scenario scenario = Scenarios.select("regional").get(0);
-        scenario.traffic.siteCount = 16;
-        scenario.durationSeconds = 60;
-        ProtocolResult result = new ProtocolRun(scenario, 1, line -> {}).run();
-        assertThat(result.delay().maxSeconds()).isBetween(result.tickSeconds(), 2.0);
-        assertThat(result.provedShare()).isGreaterThan(0.97);
-        assertThat(result.cost().wireBytes() * result.tickSeconds()).isBetween(50.0, 90.0);
+        assertThat(output.toString()).contains("IP B/s", "25-50", "default");
     }
 
     @Test

@@ -87,11 +87,6 @@ public final class CoordinatorNode extends Node {
         return getDriver().protocol;
     }
 
-    /** Returns the real time that the latest process has spent in the protocol class. */
-    public long getBusyNanos() {
-        return getDriver().getBusyNanos();
-    }
-
     CoordinatorDriver getDriver() {
         return Objects.requireNonNull(driver, "the coordinator was never started");
     }

@@ -22,7 +22,6 @@ abstract class NodeDriver<P extends LinkProtocol> {
     private final DeadlineTimer timer;
     private final Map<Long, SimulatedLink> links = new HashMap<>();
     private long lastLinkId;
-    private long busyNanos;
 
     NodeDriver(P protocol, Host host, SimulatedProcess process, ClusterObserver observer) {
         this.protocol = protocol;
@@ -40,17 +39,17 @@ abstract class NodeDriver<P extends LinkProtocol> {
         return output;
     }
 
-    /** Returns the real time spent inside the protocol class. It never influences the simulation. */
-    final long getBusyNanos() {
-        return busyNanos;
-    }
-
     /** Calls {@code handler} with the monotonic clock, carries out its output and re-arms the timer. */
     final void callProtocol(LongFunction<Output> handler) {
         long startNanos = System.nanoTime();
         Output output = runTasks(handler.apply(process.getClock().getMonotonicMs()));
         long deadlineMs = protocol.getNextDeadlineMs();
-        busyNanos += System.nanoTime() - startNanos;
+        process.compute(
+                observer.getComputationUs(host, output, System.nanoTime() - startNanos),
+                () -> performOutput(output, deadlineMs));
+    }
+
+    private void performOutput(Output output, long deadlineMs) {
         for (Output.Send send : output.sends()) {
             if (send.frame().length > MAX_FRAME_BYTES) {
                 throw new IllegalStateException(

@@ -13,6 +13,8 @@ public final class SimulatedProcess {
     };
     private boolean paused;
     private boolean killed;
+    private long idleAtUs;
+    private int pendingComputationCount;
 
     public SimulatedProcess(Scheduler scheduler, Clock clock) {
         this.scheduler = scheduler;
@@ -41,9 +43,31 @@ public final class SimulatedProcess {
         return !killed && !paused;
     }
 
-    /** Runs {@code task} now, or on resumption if the process is paused. */
+    /** Returns when the computations so far end, which is now if there is none. */
+    public long getIdleAtUs() {
+        return Math.max(idleAtUs, scheduler.getNowUs());
+    }
+
+    /** Computes for {@code durationUs} after any earlier computation, and then runs {@code task}. Other tasks wait. */
+    public void compute(long durationUs, Runnable task) {
+        if (durationUs == 0 && pendingComputationCount == 0) {
+            task.run();
+            return;
+        }
+        pendingComputationCount++;
+        idleAtUs = getIdleAtUs() + durationUs;
+        scheduler.scheduleAt(idleAtUs, () -> {
+            if (!killed) {
+                task.run();
+            }
+            pendingComputationCount--;
+            runBacklog();
+        });
+    }
+
+    /** Runs {@code task} now, or later if the process is paused or computing. */
     public void execute(Runnable task) {
-        if (isRunning()) {
+        if (isRunning() && pendingComputationCount == 0) {
             try {
                 task.run();
             } catch (RuntimeException e) {
@@ -72,7 +96,11 @@ public final class SimulatedProcess {
 
     public void resume() {
         paused = false;
-        while (isRunning() && !backlog.isEmpty()) {
+        runBacklog();
+    }
+
+    private void runBacklog() {
+        while (isRunning() && pendingComputationCount == 0 && !backlog.isEmpty()) {
             execute(backlog.remove());
         }
     }

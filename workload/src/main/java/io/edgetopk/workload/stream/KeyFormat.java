@@ -69,6 +69,12 @@ public final class KeyFormat {
         return suffixOffset + SUFFIX_LENGTH + 1;
     }
 
+    /** Returns the key that {@link #writeSingleUseLine} writes. */
+    public String getSingleUseKey(long serialNumber) {
+        byte[] buffer = new byte[getMaxWriteLength()];
+        return new String(buffer, 0, writeSingleUseLine(serialNumber, buffer, 0) - 1, StandardCharsets.UTF_8);
+    }
+
     public String getKey(int keyId) {
         byte[] buffer = new byte[getMaxWriteLength()];
         return new String(buffer, 0, writeLine(keyId, buffer, 0) - 1, StandardCharsets.UTF_8);

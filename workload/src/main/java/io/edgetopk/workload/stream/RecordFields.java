@@ -15,7 +15,9 @@ public final class RecordFields {
 
     public static final long MAX_BYTES = OBJECT_SIZES[OBJECT_SIZES.length - 1];
 
-    private static final int ERROR_BYTES = 153;
+    /** The size of a response that is neither complete nor partial. */
+    public static final int ERROR_BYTES = 153;
+
     private static final int CLIENT_BITS = Integer.numberOfTrailingZeros(CLIENT_COUNT);
 
     /** Per 1,000 responses, cumulative: 5 server errors, 20 missing objects and 100 partial responses. */
@@ -37,6 +39,32 @@ public final class RecordFields {
         return base + random.getInt(4 * position + 1, base);
     }
 
+    /** Returns the probability with which {@link #getClient} returns {@code client}, which is positive. */
+    public static double getClientShare(int client) {
+        return 1.0 / CLIENT_BITS / Integer.highestOneBit(client);
+    }
+
+    /** Returns the statuses that occur. */
+    public static int[] getStatuses() {
+        return STATUSES.clone();
+    }
+
+    /** Returns the probability of the status at {@code index} of {@link #getStatuses()}. */
+    public static double getStatusShare(int index) {
+        int lowerLimit = index == 0 ? 0 : STATUS_LIMITS[index - 1];
+        return (double) (STATUS_LIMITS[index] - lowerLimit) / STATUS_LIMITS[STATUS_LIMITS.length - 1];
+    }
+
+    /** Returns the equally likely sizes of an object, in ascending order. */
+    public static long[] getObjectSizes() {
+        return OBJECT_SIZES.clone();
+    }
+
+    /** Returns the size of an object, which is the same at all sites. */
+    public long getObjectSize(long objectId) {
+        return OBJECT_SIZES[objectSizes.getInt(objectId, OBJECT_SIZES.length)];
+    }
+
     public static String formatClient(int client) {
         return "10." + (client >>> 16) + "." + ((client >>> 8) & 0xff) + "." + (client & 0xff);
     }
@@ -52,8 +80,7 @@ public final class RecordFields {
 
     /** Returns the size of the response, which is that of the object unless it is partial or an error. */
     public long getBytes(int keyId, long position) {
-        long objectId = keyId == SiteStream.SINGLE_USE ? -position - 1 : keyId;
-        long size = OBJECT_SIZES[objectSizes.getInt(objectId, OBJECT_SIZES.length)];
+        long size = getObjectSize(keyId == SiteStream.SINGLE_USE ? -position - 1 : keyId);
         return switch (getStatus(position)) {
             case 200 -> size;
             case 206 -> 1 + random.getInt(4 * position + 3, Math.toIntExact(size));

@@ -4,7 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** The number of events of one site in each second of stream time, and how many of them are the flash crowd's. */
-final class SiteSchedule {
+public final class SiteSchedule {
+    private static final int MS_PER_SECOND = 1000;
     private static final double LOAD_NOISE_SIGMA = 0.05;
 
     /** Above the crowd's global share, so that a site can make up for rounding and noise. */
@@ -13,6 +14,7 @@ final class SiteSchedule {
     private final Workload workload;
     private final double siteShare;
     private final RandomSequence loadNoise;
+    private final RandomSequence burstRotations;
 
     /** The number of events before each second. */
     private final LongArrayList startPositions = LongArrayList.of(0);
@@ -20,10 +22,49 @@ final class SiteSchedule {
     /** The number of the flash crowd's events before each second. */
     private final LongArrayList crowdStartPositions = LongArrayList.of(0);
 
-    SiteSchedule(Workload workload, int siteIndex, RandomSequence loadNoise) {
+    SiteSchedule(Workload workload, int siteIndex, RandomSequence random) {
         this.workload = workload;
         this.siteShare = workload.getSiteShare(siteIndex);
-        this.loadNoise = loadNoise;
+        loadNoise = random.derive("load noise");
+        burstRotations = random.derive("burst rotation");
+    }
+
+    /** Returns the number of events that are due within {@code timeMs} of the start of the stream. */
+    public long getPositionAt(long timeMs) {
+        int second = Math.toIntExact(timeMs / MS_PER_SECOND);
+        long start = getStartPosition(second);
+        return start + (getStartPosition(second + 1) - start) * (timeMs % MS_PER_SECOND) / MS_PER_SECOND;
+    }
+
+    /** Returns how many of the events before {@code position} are the flash crowd's. */
+    public long getCrowdPosition(long position) {
+        int second = findSecond(position);
+        long crowdStart = getCrowdStartPosition(second);
+        long crowdEnd = getCrowdStartPosition(second + 1);
+        if (crowdEnd == crowdStart) {
+            return crowdStart;
+        }
+        long offset = position - getStartPosition(second);
+        long spacing = getBurstSpacing(second);
+        int crowdSize = workload.getCrowdSize();
+        return Math.min(crowdEnd, crowdStart + offset / spacing * crowdSize + Math.min(crowdSize, offset % spacing));
+    }
+
+    /** Returns which of the flash crowd's keys, from 0, its event at {@code crowdPosition} has. */
+    public int getCrowdKeyIndex(long crowdPosition) {
+        int crowdSize = workload.getCrowdSize();
+        return (int) ((crowdPosition + burstRotations.getInt(crowdPosition / crowdSize, crowdSize)) % crowdSize);
+    }
+
+    /** Returns the number of the flash crowd's bursts in {@code second}. The last may be incomplete. */
+    long getBurstCount(int second) {
+        long crowdEventCount = getCrowdStartPosition(second + 1) - getCrowdStartPosition(second);
+        return (crowdEventCount + workload.getCrowdSize() - 1) / workload.getCrowdSize();
+    }
+
+    /** Returns the distance between the first positions of two bursts, in a {@code second} that has any. */
+    long getBurstSpacing(int second) {
+        return (getStartPosition(second + 1) - getStartPosition(second)) / getBurstCount(second);
     }
 
     long getStartPosition(int second) {

@@ -20,7 +20,6 @@ public final class SiteStream {
     private final Workload workload;
     private final SiteSchedule schedule;
     private final RandomSequence keySamples;
-    private final RandomSequence burstRotations;
     private final RandomSequence contentSamples;
     private final int siteIndex;
     private final double[] weights;
@@ -29,9 +28,8 @@ public final class SiteStream {
 
     SiteStream(Workload workload, int siteIndex, RandomSequence random) {
         this.workload = workload;
-        schedule = new SiteSchedule(workload, siteIndex, random.derive("load noise"));
+        schedule = workload.createSchedule(siteIndex);
         keySamples = random.derive("draw");
-        burstRotations = random.derive("burst rotation");
         contentSamples = random.derive("new content");
         this.siteIndex = siteIndex;
         weights = workload.createWeights(siteIndex);
@@ -40,9 +38,7 @@ public final class SiteStream {
 
     /** Returns the number of events that are due within {@code timeMs} of the start of the stream. */
     public long getPositionAt(long timeMs) {
-        int second = Math.toIntExact(timeMs / MS_PER_SECOND);
-        long start = schedule.getStartPosition(second);
-        return start + (schedule.getStartPosition(second + 1) - start) * (timeMs % MS_PER_SECOND) / MS_PER_SECOND;
+        return schedule.getPositionAt(timeMs);
     }
 
     /** Returns the stream time, rounded down, at which {@code position} events are due. */
@@ -133,7 +129,8 @@ public final class SiteStream {
         for (int index = from; index < to; index++) {
             long position = basePosition + index;
             long timeMs = (long) second * MS_PER_SECOND + (long) ((position - start) * msPerEvent);
-            keyIds[index] = workload.getNewContent().selectKey(keyIds[index], timeMs, contentSamples.getLong(position));
+            keyIds[index] = workload.getNewContent()
+                    .selectKey(siteIndex, keyIds[index], timeMs, contentSamples.getLong(position));
         }
     }
 
@@ -146,9 +143,9 @@ public final class SiteStream {
         }
         int crowdSize = workload.getCrowdSize();
         int firstCrowdKeyId = workload.getSettings().keyCount();
-        long burstCount = (crowdEventCount + crowdSize - 1) / crowdSize;
+        long burstCount = schedule.getBurstCount(second);
         long secondStart = schedule.getStartPosition(second);
-        long burstSpacing = (schedule.getStartPosition(second + 1) - secondStart) / burstCount;
+        long burstSpacing = schedule.getBurstSpacing(second);
         long firstBurst = (basePosition + from - secondStart) / burstSpacing;
         long lastBurst = Math.min(burstCount - 1, (basePosition + to - 1 - secondStart) / burstSpacing);
         for (long burst = firstBurst; burst <= lastBurst; burst++) {
@@ -156,8 +153,7 @@ public final class SiteStream {
             long burstEnd = Math.min(to, burstIndex + Math.min(crowdSize, crowdEventCount - burst * crowdSize));
             for (long index = Math.max(from, burstIndex); index < burstEnd; index++) {
                 long crowdPosition = crowdStart + burst * crowdSize + index - burstIndex;
-                int rotation = burstRotations.getInt(crowdPosition / crowdSize, crowdSize);
-                keyIds[(int) index] = firstCrowdKeyId + (int) ((crowdPosition + rotation) % crowdSize);
+                keyIds[(int) index] = firstCrowdKeyId + schedule.getCrowdKeyIndex(crowdPosition);
             }
         }
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * factors and drift apply to the 15,360 most popular keys; the others have the same popularity everywhere.
  */
 public final class Workload {
-    private static final int REGION_COUNT = 12;
+    static final int REGION_COUNT = 12;
     private static final double REGION_SIGMA = 1.0;
     private static final double SITE_SIGMA = 0.3;
     private static final double SITE_SIZE_SIGMA = 0.7;
@@ -84,20 +84,30 @@ public final class Workload {
         return new RecordFields(random.derive("record").derive(siteIndex), random.derive("object size"));
     }
 
+    /** Returns the number of events of site {@code siteIndex} over time. */
+    public SiteSchedule createSchedule(int siteIndex) {
+        return new SiteSchedule(this, siteIndex, random.derive("stream").derive(siteIndex));
+    }
+
+    /** Returns the number of most popular ranks, each of which is a bucket of {@link #createWeights}. */
+    public int getHeadCount() {
+        return buckets.getHeadCount();
+    }
+
     RankBuckets getBuckets() {
         return buckets;
     }
 
     /** Returns the number of consecutive events that one draw yields, each with its own key. */
-    int getGroupSize() {
+    public int getGroupSize() {
         return groupSize;
     }
 
-    NewContent getNewContent() {
+    public NewContent getNewContent() {
         return newContent;
     }
 
-    int getCrowdSize() {
+    public int getCrowdSize() {
         return crowdSize;
     }
 
@@ -118,7 +128,7 @@ public final class Workload {
     }
 
     /** Returns the relative probabilities of the buckets at a site, without drift. */
-    double[] createWeights(int siteIndex) {
+    public double[] createWeights(int siteIndex) {
         double[] weights = buckets.copyWeights();
         if (settings.kind().isRegional()) {
             RandomSequence region = random.derive("region factor").derive(siteIndex % REGION_COUNT);
@@ -130,13 +140,14 @@ public final class Workload {
         return weights;
     }
 
-    double[] applyDrift(double[] weights, int second) {
+    /** Returns a copy of {@code weights} with the popularity that the keys have in {@code second}. */
+    public double[] applyDrift(double[] weights, int second) {
         return drift.scaleWeights(weights, getDriftStepCount(second));
     }
 
     int getDriftStepCount(int second) {
         return switch (settings.kind()) {
-            case DRIFTING, CDN -> second;
+            case DRIFTING, CDN, CHANNELS -> second;
             case MIXED -> Math.max(0, second - settings.flashStartSeconds() / 2);
             default -> 0;
         };

@@ -21,7 +21,11 @@ public enum WorkloadKind {
     /** Live video only: each channel has a new segment every 6 s, and the audiences differ up to threefold. */
     VIDEO,
     /** Drifting, with each popular object replaced by a new one every 10 minutes, and a tenth of live video. */
-    CDN;
+    CDN,
+    /** Drifting, with half live video. Audiences differ a hundredfold, and 4 of 5 channels are watched in one region. */
+    CHANNELS,
+    /** Live video, of which 1.5% of the requests are for a random earlier segment. */
+    REPLAY;
 
     /** Returns whether the expected ranking is skewed and constant, which is the premise of the message bound. */
     public boolean hasStableRanking() {
@@ -29,7 +33,7 @@ public enum WorkloadKind {
     }
 
     boolean isRegional() {
-        return this == REGIONAL || this == DRIFTING || this == CDN || hasFlashCrowd();
+        return this == REGIONAL || this == DRIFTING || this == CDN || this == CHANNELS || hasFlashCrowd();
     }
 
     public boolean hasFlashCrowd() {

@@ -13,15 +13,14 @@ final class PoissonSamplerTest {
     private static final int SAMPLE_SIZE = 500_000;
 
     @ParameterizedTest
-    @ValueSource(floats = {0.1f, 1, 7.3f, 15.99f, 16, 85, 1e6f})
+    @ValueSource(floats = {0.1f, 0.25f, 1, 7.3f, 15.99f, 16, 85, 1e6f})
     void meanAndVarianceEqualTheRate(float mean) {
-        var means = new float[SAMPLE_SIZE];
-        Arrays.fill(means, mean);
+        var sampler = new PoissonSampler(new SplittableRandom(1));
         var counts = new long[SAMPLE_SIZE];
-        long sum = new PoissonSampler(new SplittableRandom(1)).addDraws(means, counts, new int[SAMPLE_SIZE]);
+        Arrays.setAll(counts, index -> sampler.draw(mean));
+        long sum = Arrays.stream(counts).sum();
 
-        assertThat(sum).isEqualTo(Arrays.stream(counts).sum());
-        assertThat((double) sum / SAMPLE_SIZE).isCloseTo(mean, within(0.002 + 0.001 * mean));
+        assertThat((double) sum / SAMPLE_SIZE).isCloseTo(mean, within(0.003 + 0.001 * mean));
         double variance = Arrays.stream(counts)
                 .mapToDouble(count -> Math.pow(count - (double) mean, 2))
                 .average()

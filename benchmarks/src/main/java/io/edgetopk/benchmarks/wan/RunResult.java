@@ -1,0 +1,26 @@
+package io.edgetopk.benchmarks.wan;
+
+import java.util.List;
+
+/**
+ * What the production protocol did in one scenario with one seed.
+ *
+ * @param totalsBySecond from second 0 of the run to its end
+ * @param rankings those that exist at the end
+ */
+record RunResult(Scenario scenario, long seed, List<Totals> totalsBySecond, List<RankingMonitor.Result> rankings) {
+    /** Returns what happened from {@code fromSecond} to {@code toSecond}. */
+    Totals getTotals(int fromSecond, int toSecond) {
+        return totalsBySecond.get(toSecond).subtract(totalsBySecond.get(fromSecond));
+    }
+
+    /** Returns what happened after the warm-up. */
+    Totals getMeasuredTotals() {
+        return getTotals(scenario.warmUpSeconds, scenario.getEndSecond());
+    }
+
+    /** Returns the mean of a counter of {@link Totals} per site and second, after the warm-up. */
+    double getSiteRate(String name) {
+        return getMeasuredTotals().get(name) / scenario.getConnectedSiteCount() / scenario.durationSeconds;
+    }
+}

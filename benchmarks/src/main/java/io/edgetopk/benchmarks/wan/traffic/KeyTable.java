@@ -1,0 +1,90 @@
+package io.edgetopk.benchmarks.wan.traffic;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.workload.stream.KeyFormat;
+import io.edgetopk.workload.stream.RecordFields;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names of the keys of all sites. A recurring key's id is an index into a {@link CountSnapshot}. A single-use key
+ * has a negative id, and takes no memory until its name is requested. Thread-safe.
+ */
+public final class KeyTable {
+    private static final int SOURCE_SHIFT = Integer.SIZE;
+    private static final long CLIENT_FLAG = 1L << 62;
+    private static final int INVERTIBLE_MULTIPLIER = 0x9e3779b1;
+
+    /** Fills chunks of its own, so that keys that go cold together share chunks, which snapshots then do not copy. */
+    final class Allocator {
+        private int nextIndex;
+
+        int addKey(String name) {
+            synchronized (KeyTable.this) {
+                if (nextIndex % CountSnapshot.CHUNK_SIZE == 0) {
+                    nextIndex = chunks.size() * CountSnapshot.CHUNK_SIZE;
+                    chunks.add(new Key[CountSnapshot.CHUNK_SIZE]);
+                }
+                Key key = Key.of(name);
+                chunks.get(nextIndex / CountSnapshot.CHUNK_SIZE)[nextIndex % CountSnapshot.CHUNK_SIZE] = key;
+                ids.put(key, (long) nextIndex);
+                return nextIndex++;
+            }
+        }
+    }
+
+    private final KeyFormat format;
+    private final List<Key[]> chunks = new ArrayList<>();
+    private final Map<Key, Long> ids = new ConcurrentHashMap<>();
+    private long sourceCount;
+
+    KeyTable(KeyFormat format) {
+        this.format = format;
+    }
+
+    /** Returns the first of 2^32 consecutive ids of single-use keys. */
+    synchronized long reserveSingleUseIds(boolean areClients) {
+        return Long.MIN_VALUE | (areClients ? CLIENT_FLAG : 0) | (sourceCount++ << SOURCE_SHIFT);
+    }
+
+    /** Returns the exclusive upper bound of the ids of recurring keys. */
+    public synchronized int getIndexLimit() {
+        return chunks.size() * CountSnapshot.CHUNK_SIZE;
+    }
+
+    /** Returns the name of {@code id}, which {@link #findId} knows from now on. */
+    public Key getKey(long id) {
+        return internKey(id, formatKey(id));
+    }
+
+    /** As {@link #getKey}, given the result of {@link #formatKey}. */
+    Key internKey(long id, Key key) {
+        if (id < 0) {
+            ids.putIfAbsent(key, id);
+        }
+        return key;
+    }
+
+    @Nullable
+    Long findId(Key key) {
+        return ids.get(key);
+    }
+
+    /** Returns the name of {@code id} without retaining it. */
+    Key formatKey(long id) {
+        if (id >= 0) {
+            synchronized (this) {
+                return chunks.get((int) id / CountSnapshot.CHUNK_SIZE)[(int) id % CountSnapshot.CHUNK_SIZE];
+            }
+        } else if ((id & CLIENT_FLAG) == 0) {
+            return Key.of(format.getSingleUseKey(id));
+        }
+        // The source takes the place of the first octet, which is 10 for the recurring clients.
+        long source = (id & (CLIENT_FLAG - 1)) >>> SOURCE_SHIFT;
+        String address = RecordFields.formatClient(((int) id * INVERTIBLE_MULTIPLIER) & 0xffffff);
+        return Key.of((11 + source) + address.substring(address.indexOf('.')));
+    }
+}

@@ -1,0 +1,109 @@
+package io.edgetopk.benchmarks.wan.traffic;
+
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/** One ranking at one site: the snapshots at which its panes start, and its latest cuts. */
+public final class RankingCounter {
+    /** An answer can be checked until its site has sealed this many further cuts. */
+    private static final int RETAINED_CUT_COUNT = 16;
+
+    private record Pane(long startMs, CountSnapshot countsBefore) {}
+
+    final Traffic traffic;
+    final ProjectionCounter counter;
+    final CountSnapshot origin;
+
+    private final Window window;
+    private final long first;
+    private final long createdAtEpochMs;
+
+    /** All earlier events are one pane, because they expire before the first cut. */
+    private final long firstPaneEndMs;
+
+    private final Deque<Pane> panes = new ArrayDeque<>();
+    private final Deque<ModelledCut> cuts = new ArrayDeque<>();
+    private long windowStartMs = Coverage.NO_WINDOW;
+    private long searchCount;
+    private long truncatedSearchCount;
+
+    RankingCounter(Traffic traffic, ProjectionCounter counter, Window window, long watermark, long nowEpochMs) {
+        this.traffic = traffic;
+        this.counter = counter;
+        this.window = window;
+        origin = counter.takeSnapshot();
+        first = watermark + 1;
+        createdAtEpochMs = nowEpochMs;
+        firstPaneEndMs = window.getStartMs(traffic.getStartEpochMs() - Traffic.MAX_INTERVAL_MS);
+    }
+
+    public long getCreatedAtEpochMs() {
+        return createdAtEpochMs;
+    }
+
+    /** Returns the latest retained cut with {@code watermark} whose window starts no later than {@code startMs}. */
+    public Optional<ModelledCut> findCut(long watermark, long startMs) {
+        return cuts.stream()
+                .filter(cut ->
+                        cut.getWatermark() == watermark && cut.getCoverage().windowStartMs() <= startMs)
+                .findFirst();
+    }
+
+    public long getSearchCount() {
+        return searchCount;
+    }
+
+    /** Returns how many searches went so low that a real site could have found keys that are not modelled. */
+    public long getTruncatedSearchCount() {
+        return truncatedSearchCount;
+    }
+
+    void recordSearch(long bound, long total) {
+        searchCount++;
+        truncatedSearchCount += (double) (bound + 1) < traffic.getMinTailShare() * (double) total ? 1 : 0;
+    }
+
+    /** Prepares for events from {@code epochMs} on, and returns the end of their pane. */
+    long openPane(long epochMs) {
+        long startMs = epochMs < firstPaneEndMs ? Long.MIN_VALUE : window.getPaneStartMs(epochMs);
+        if (panes.isEmpty() || panes.getLast().startMs() != startMs) {
+            panes.add(new Pane(startMs, counter.takeSnapshot()));
+        }
+        return Math.max(firstPaneEndMs, window.getPaneEndMs(epochMs));
+    }
+
+    /** Returns the weight that the projection had accumulated before the oldest pane. Call after {@link #openPane}. */
+    long getUncountedWeight() {
+        return panes.getFirst().countsBefore().weight();
+    }
+
+    ModelledCut sealCut(long watermark, long newWindowStartMs, long nowEpochMs) {
+        windowStartMs = Math.max(windowStartMs, newWindowStartMs);
+        while (!panes.isEmpty() && panes.getFirst().startMs() < windowStartMs) {
+            panes.removeFirst();
+        }
+        CountSnapshot end = counter.takeSnapshot();
+        CountSnapshot start = panes.isEmpty() ? end : panes.getFirst().countsBefore();
+        var coverage = new Coverage(
+                first,
+                watermark,
+                end.weight() - origin.weight(),
+                end.weight() - start.weight(),
+                counter.projection.isWeighted(),
+                false,
+                windowStartMs,
+                window.isAllTime() || panes.isEmpty()
+                        ? windowStartMs
+                        : window.getPaneEndMs(panes.getLast().startMs()),
+                List.of());
+        cuts.addFirst(new ModelledCut(this, coverage, start, end, cuts.peekFirst(), nowEpochMs));
+        if (cuts.size() > RETAINED_CUT_COUNT) {
+            cuts.removeLast();
+        }
+        return cuts.getFirst();
+    }
+}

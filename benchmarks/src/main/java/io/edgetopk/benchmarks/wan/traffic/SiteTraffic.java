@@ -1,0 +1,82 @@
+package io.edgetopk.benchmarks.wan.traffic;
+
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The events of one site. They are sampled once, when a cut needs them, and every ranking counts the same ones. */
+public final class SiteTraffic {
+    private final Traffic traffic;
+    private final int site;
+    private final Map<String, RankingCounter> rankings = new LinkedHashMap<>();
+    private final Map<Projection, ProjectionCounter> counters = new LinkedHashMap<>();
+    private long sampledUntilEpochMs;
+    private long watermark;
+
+    SiteTraffic(Traffic traffic, int site) {
+        this.traffic = traffic;
+        this.site = site;
+        sampledUntilEpochMs = traffic.getOriginEpochMs();
+    }
+
+    public long getWatermark() {
+        return watermark;
+    }
+
+    public Optional<RankingCounter> findRanking(String name) {
+        return Optional.ofNullable(rankings.get(name));
+    }
+
+    /** Adds a ranking that counts the events after {@code nowEpochMs}. */
+    public void addRanking(String name, RankingDefinition definition, long nowEpochMs) {
+        advanceTo(nowEpochMs);
+        ProjectionCounter counter =
+                counters.computeIfAbsent(Projection.of(definition.projection()), traffic::createCounter);
+        rankings.put(name, new RankingCounter(traffic, counter, definition.window(), watermark, sampledUntilEpochMs));
+    }
+
+    public void removeRanking(String name) {
+        rankings.remove(name);
+        counters.values()
+                .retainAll(rankings.values().stream()
+                        .map(ranking -> ranking.counter)
+                        .toList());
+    }
+
+    public ModelledCut sealCut(String name, long windowStartMs, long nowEpochMs) {
+        advanceTo(nowEpochMs);
+        return findRanking(name).orElseThrow().sealCut(watermark, windowStartMs, nowEpochMs);
+    }
+
+    /** Samples intervals that end at the latest with a pane of any ranking. */
+    void advanceTo(long epochMs) {
+        while (sampledUntilEpochMs < epochMs) {
+            long endMs = Math.min(epochMs, sampledUntilEpochMs + Traffic.MAX_INTERVAL_MS);
+            for (RankingCounter ranking : rankings.values()) {
+                endMs = Math.min(endMs, ranking.openPane(sampledUntilEpochMs));
+            }
+            long originMs = traffic.getOriginEpochMs();
+            countEvents(traffic.sampler.sampleObjects(site, sampledUntilEpochMs - originMs, endMs - originMs));
+            sampledUntilEpochMs = endMs;
+        }
+    }
+
+    private void countEvents(List<SampledEvents> byObject) {
+        watermark += byObject.stream().mapToLong(events -> events.eventCount).sum();
+        List<SampledEvents> byClient = List.of();
+        for (ProjectionCounter counter : counters.values()) {
+            boolean countsClients = counter.projection.keyField() == Projection.KeyField.CLIENT;
+            if (countsClients && byClient.isEmpty()) {
+                byClient = traffic.sampler.sampleClients();
+            }
+            long uncountedWeight = rankings.values().stream()
+                    .filter(ranking -> ranking.counter.equals(counter))
+                    .mapToLong(RankingCounter::getUncountedWeight)
+                    .max()
+                    .orElseThrow();
+            counter.addEvents(countsClients ? byClient : byObject, uncountedWeight);
+        }
+    }
+}
