@@ -23,17 +23,17 @@ final class HistorySampler {
                     current.rankings().values().stream()
                             .map(PublishedRanking::getHistoryDirectory)
                             .collect(Collectors.toSet()),
-                    current.epochMs());
+                    current.epochMs(),
+                    current.featureLevel());
         }
         // Only a peer has the samples that a snapshot skips, and knows whether the entry after it began a minute.
         if (previous.isFromSnapshot() || current.isFromSnapshot()) {
             history.markIncomplete();
             return;
         }
-        forEachSample(
-                previous,
-                current,
-                (ranking, timeMs, answer) -> history.addAnswer(ranking.getHistoryDirectory(), timeMs, answer::getTopK));
+        forEachSample(previous, current, (ranking, timeMs, answer) -> {
+            var unused = history.addAnswer(ranking.getHistoryDirectory(), timeMs, answer::getTopK);
+        });
     }
 
     /** Selects each ranking's first answer, its answer at the first entry of each minute, and the last of each calendar period. */

@@ -55,7 +55,7 @@ public final class AnswerHistory implements AutoCloseable {
 
     record HourRequest(String ranking, long hourMs) {}
 
-    private record Catalog(Set<String> rankings, long leaderEpochMs) {}
+    private record Catalog(Set<String> rankings, long expiryTimeMs) {}
 
     private interface Task<T> {
         T run() throws IOException;
@@ -98,21 +98,34 @@ public final class AnswerHistory implements AutoCloseable {
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Sets the rankings that exist, as of a log entry with the stamp {@code leaderEpochMs}. The others are deleted. */
-    public void setRankings(Set<String> rankings, long leaderEpochMs) {
-        catalog = new Catalog(rankings, leaderEpochMs);
+    /**
+     * Sets the rankings that exist as of a log entry. The others are deleted, and so are the answers that are older than
+     * the retention both at {@code expiryTimeMs} and on this replica's clock.
+     */
+    public void setRankings(Set<String> rankings, long expiryTimeMs, int featureLevel) {
+        files.setFeatureLevel(featureLevel);
+        catalog = new Catalog(rankings, expiryTimeMs);
     }
 
-    /** Stores an answer in the background. Storing the same time again has no effect. */
-    public void addAnswer(String ranking, long timeMs, Supplier<TopK> answer) {
+    /** Stores an answer in the background, and completes once it is durable. A time that has an answer keeps it. */
+    public CompletableFuture<Void> addAnswer(String ranking, long timeMs, Supplier<TopK> answer) {
+        var result = new CompletableFuture<Void>();
         writeThread.execute(() -> {
             try {
                 files.addAnswers(ranking, new TreeMap<>(Map.of(timeMs, answer.get())));
+                result.complete(null);
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Cannot store an answer of {}: {}", ranking, e.toString());
                 markIncomplete();
+                result.completeExceptionally(e);
             }
         });
+        return result;
+    }
+
+    /** Completes when the answers that were added before have been written, or have failed. */
+    public CompletableFuture<Void> awaitWrites() {
+        return CompletableFuture.runAsync(() -> {}, writeThread);
     }
 
     /** Reports that this replica has skipped log entries. */
@@ -122,6 +135,10 @@ public final class AnswerHistory implements AutoCloseable {
 
     public CompletableFuture<Optional<TopK>> findAnswer(String ranking, Instant time) {
         return submitQuery(ranking, () -> files.findAnswer(ranking, time.toEpochMilli()));
+    }
+
+    public CompletableFuture<Optional<TopK>> findAnswer(String ranking, Instant from, Instant to) {
+        return submitQuery(ranking, () -> files.findAnswer(ranking, from.toEpochMilli(), to.toEpochMilli()));
     }
 
     public CompletableFuture<KeyHistory> readKeyHistory(String ranking, String key, Instant from, Instant to) {
@@ -167,8 +184,7 @@ public final class AnswerHistory implements AutoCloseable {
             List<String> directories = files.listRankings();
             Catalog current = replica.getUnavailableReason().isEmpty() ? catalog : null;
             if (current != null) {
-                // One wrong clock deletes nothing on the other replicas.
-                long oldestMs = Math.min(current.leaderEpochMs(), System.currentTimeMillis()) - retentionMs;
+                long oldestMs = Math.min(current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
                 deleteObsoleteFiles(directories, current.rankings(), oldestMs);
                 for (String ranking : current.rankings()) {
                     mergePeerFiles(ranking, oldestMs);

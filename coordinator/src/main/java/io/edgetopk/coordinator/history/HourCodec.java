@@ -35,24 +35,30 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
  *
  * <ol>
  *   <li>the times;
- *   <li>the keys in order, deflated;
- *   <li>for each key, its length in bytes, the answers that rank it, and its ranks and counts in them;
+ *   <li>an index of the blocks of keys: the first key and the size of each;
+ *   <li>for each block, its keys in order, deflated; and for each of them, its length in bytes, the answers that rank
+ *       it, and its ranks and counts in them;
  *   <li>deflated, each answer's other fields as JSON, and for each site the answers that list it and its fields in them.
  * </ol>
+ *
+ * <p>Format version 1 has one block, and no index. Its answers have no scope, and are over all sites.
  */
 final class HourCodec {
     /** A key's or a site's value in the answer at {@code index}. */
     private record Occurrence<T>(int index, T value) {}
 
+    /** A query for one key inflates one block of each hour. Smaller blocks compress less well. */
+    private static final int KEYS_PER_BLOCK = 128;
+
     private HourCodec() {}
 
     /** @param answers by time, not empty */
-    static byte[] encodeAnswers(SortedMap<Long, TopK> answers) throws IOException {
+    static byte[] encodeAnswers(SortedMap<Long, TopK> answers, int formatVersion) throws IOException {
         List<TopK> values = List.copyOf(answers.values());
         var keys = collectOccurrences(values, TopK::ranking, TopK.Entry::key);
         var bytes = new ByteArrayOutputStream();
         var file = new DataOutputStream(bytes);
-        file.writeByte(Sections.FORMAT_VERSION);
+        file.writeByte(formatVersion);
         Sections.writeSection(file, false, output -> {
             output.writeUInt32NoTag(values.size());
             Sections.writeSeries(
@@ -60,29 +66,30 @@ final class HourCodec {
                     2,
                     answers.keySet().stream().mapToLong(Long::longValue).toArray());
         });
-        Sections.writeSection(file, true, output -> writeStrings(output, keys.keySet()));
-        Sections.writeSection(file, false, output -> {
-            output.writeUInt32NoTag(keys.size());
-            for (List<Occurrence<TopK.Entry>> entries : keys.values()) {
-                output.writeBytesNoTag(encodeEntries(entries));
-            }
-        });
+        if (formatVersion == 1) {
+            file.write(encodeBlock(keys));
+        } else {
+            writeBlocks(file, keys);
+        }
         Sections.writeSection(file, true, output -> writeOtherFields(output, values));
         return bytes.toByteArray();
     }
 
     static long[] readTimes(InputStream file) throws IOException {
         Sections.readVersion(file);
-        CodedInputStream input = Sections.readSection(file, false);
-        return Sections.readSeries(input, 2, input.readUInt32());
+        return readTimeSection(file);
     }
 
     /** Returns the key's point in each answer. */
     static List<KeyHistory.Point> readPoints(InputStream file, String key) throws IOException {
-        long[] times = readTimes(file);
+        int formatVersion = Sections.readVersion(file);
+        long[] times = readTimeSection(file);
         var points = new ArrayList<KeyHistory.Point>();
         for (long timeMs : times) {
             points.add(new KeyHistory.Point(Instant.ofEpochMilli(timeMs), null, null, null));
+        }
+        if (formatVersion > 1 && !skipToBlock(file, key)) {
+            return points;
         }
         int keyIndex = readStrings(Sections.readSection(file, true)).indexOf(key);
         if (keyIndex >= 0) {
@@ -107,15 +114,21 @@ final class HourCodec {
 
     /** Returns the answers by time. A site's {@code lagMs} is not stored, and is -1. */
     static NavigableMap<Long, TopK> readAnswers(InputStream file) throws IOException {
-        long[] times = readTimes(file);
+        int formatVersion = Sections.readVersion(file);
+        long[] times = readTimeSection(file);
         List<List<TopK.Entry>> rankings = createLists(times.length);
-        List<String> keys = readStrings(Sections.readSection(file, true));
-        CodedInputStream input = Sections.readSection(file, false);
-        input.readUInt32();
-        for (String key : keys) {
-            readEntries(input, key).forEach(entry -> rankings.get(entry.index()).add(entry.value()));
+        int blockCount =
+                formatVersion == 1 ? 1 : Sections.readSection(file, false).readUInt32();
+        for (int block = 0; block < blockCount; block++) {
+            List<String> keys = readStrings(Sections.readSection(file, true));
+            CodedInputStream input = Sections.readSection(file, false);
+            input.readUInt32();
+            for (String key : keys) {
+                readEntries(input, key)
+                        .forEach(entry -> rankings.get(entry.index()).add(entry.value()));
+            }
         }
-        input = Sections.readSection(file, true);
+        CodedInputStream input = Sections.readSection(file, true);
         List<String> headers = readStrings(input);
         List<List<TopK.Site>> sites = readSites(input, times.length);
         var answers = new TreeMap<Long, TopK>();
@@ -129,6 +142,60 @@ final class HourCodec {
                             sites.get(index)));
         }
         return answers;
+    }
+
+    private static long[] readTimeSection(InputStream file) throws IOException {
+        CodedInputStream input = Sections.readSection(file, false);
+        return Sections.readSeries(input, 2, input.readUInt32());
+    }
+
+    private static void writeBlocks(DataOutputStream file, SortedMap<String, List<Occurrence<TopK.Entry>>> keys)
+            throws IOException {
+        List<String> names = List.copyOf(keys.keySet());
+        var blocks = new TreeMap<String, byte[]>();
+        for (int start = 0; start < names.size(); start += KEYS_PER_BLOCK) {
+            var rest = keys.tailMap(names.get(start));
+            int end = start + KEYS_PER_BLOCK;
+            blocks.put(names.get(start), encodeBlock(end < names.size() ? rest.headMap(names.get(end)) : rest));
+        }
+        Sections.writeSection(file, false, output -> {
+            output.writeUInt32NoTag(blocks.size());
+            for (var block : blocks.entrySet()) {
+                output.writeStringNoTag(block.getKey());
+                output.writeUInt32NoTag(block.getValue().length);
+            }
+        });
+        for (byte[] block : blocks.values()) {
+            file.write(block);
+        }
+    }
+
+    /** Reads the index. Returns false if {@code key} precedes all blocks. */
+    private static boolean skipToBlock(InputStream file, String key) throws IOException {
+        CodedInputStream index = Sections.readSection(file, false);
+        long offset = 0;
+        int blockSize = 0;
+        for (int remaining = index.readUInt32();
+                remaining > 0 && index.readString().compareTo(key) <= 0;
+                remaining--) {
+            offset += blockSize;
+            blockSize = index.readUInt32();
+        }
+        Sections.skipSections(file, offset);
+        return blockSize > 0;
+    }
+
+    private static byte[] encodeBlock(SortedMap<String, List<Occurrence<TopK.Entry>>> keys) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        var block = new DataOutputStream(bytes);
+        Sections.writeSection(block, true, output -> writeStrings(output, keys.keySet()));
+        Sections.writeSection(block, false, output -> {
+            output.writeUInt32NoTag(keys.size());
+            for (List<Occurrence<TopK.Entry>> entries : keys.values()) {
+                output.writeBytesNoTag(encodeEntries(entries));
+            }
+        });
+        return bytes.toByteArray();
     }
 
     private static ByteString encodeEntries(List<Occurrence<TopK.Entry>> entries) throws IOException {
@@ -224,7 +291,8 @@ final class HourCodec {
                 site.windowStart(),
                 site.mergedInto(),
                 site.forked(),
-                site.clockOffsetMs());
+                site.clockOffsetMs(),
+                site.laggingSenders());
     }
 
     private static TopK replaceLists(TopK answer, List<TopK.Entry> ranking, List<TopK.Site> sites) {
@@ -237,7 +305,11 @@ final class HourCodec {
                 answer.blockedReason(),
                 ranking,
                 sites,
-                answer.excludedSites());
+                answer.excludedSites(),
+                answer.scope(),
+                answer.total(),
+                answer.createdAt(),
+                null);
     }
 
     private static <T> SortedMap<String, List<Occurrence<T>>> collectOccurrences(

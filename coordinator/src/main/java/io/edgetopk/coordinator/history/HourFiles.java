@@ -6,6 +6,7 @@ import io.edgetopk.coordinator.history.Sections.CorruptFileException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -51,11 +52,17 @@ public final class HourFiles {
 
     private final Path root;
     private final Runnable onFileLost;
+    private volatile int formatVersion = Sections.FORMAT_VERSION;
 
     /** @param onFileLost runs when a corrupt file has been set aside */
     public HourFiles(Path root, Runnable onFileLost) {
         this.root = root;
         this.onFileLost = onFileLost;
+    }
+
+    /** Below feature level 3 a replica of release 0.2 may read the files, so they are written in format version 1. */
+    void setFeatureLevel(int featureLevel) {
+        formatVersion = featureLevel > 2 ? Sections.FORMAT_VERSION : 1;
     }
 
     /** Adds the answers whose times are new. All times must be in one hour. */
@@ -65,11 +72,11 @@ public final class HourFiles {
         Optional<NavigableMap<Long, TopK>> stored = readFile(ranking, hourMs, HourCodec::readAnswers);
         stored.ifPresent(answers::putAll);
         if (answers.size() > stored.map(Map::size).orElse(0)) {
-            replaceFile(ranking, hourMs, HourCodec.encodeAnswers(answers));
+            replaceFile(ranking, hourMs, HourCodec.encodeAnswers(answers, formatVersion));
         }
     }
 
-    /** A power loss can undo the rename. The log's replay or a peer then restores the answers. */
+    /** Sites delete a period's counts once its final answer is stored, so the name must survive a power loss too. */
     private void replaceFile(String ranking, long hourMs, byte[] bytes) throws IOException {
         Files.createDirectories(root.resolve(ranking));
         Path temporary = root.resolve(ranking).resolve("hour.tmp");
@@ -81,13 +88,26 @@ public final class HourFiles {
                 StandardOpenOption.WRITE,
                 StandardOpenOption.SYNC);
         Files.move(temporary, resolveFile(ranking, hourMs), StandardCopyOption.ATOMIC_MOVE);
+        for (Path directory : List.of(root.resolve(ranking), root)) {
+            try (FileChannel channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
+        }
     }
 
     /** Returns the last answer that was stored at or before {@code timeMs}. */
     public Optional<TopK> findAnswer(String ranking, long timeMs) throws IOException {
-        for (long hourMs : listHours(ranking).headSet(timeMs, true).descendingSet()) {
+        return findAnswer(ranking, Long.MIN_VALUE, timeMs);
+    }
+
+    /** Returns the last answer that was stored from {@code fromMs} to {@code toMs}, both inclusive. */
+    Optional<TopK> findAnswer(String ranking, long fromMs, long toMs) throws IOException {
+        for (long hourMs : listHours(ranking).headSet(toMs, true).descendingSet()) {
+            if (hourMs + HOUR_MS <= fromMs) {
+                break;
+            }
             Optional<TopK> answer = readFile(ranking, hourMs, HourCodec::readAnswers)
-                    .map(answers -> answers.floorEntry(timeMs))
+                    .map(answers -> answers.subMap(fromMs, true, toMs, true).lastEntry())
                     .map(Map.Entry::getValue);
             if (answer.isPresent()) {
                 return answer;

@@ -18,7 +18,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
  * section is its length and its CRC32C (4 bytes each), and its bytes.
  */
 final class Sections {
-    static final byte FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     /** The file is truncated or has a wrong checksum. */
     static final class CorruptFileException extends IOException {
@@ -48,13 +48,21 @@ final class Sections {
         file.write(bytes);
     }
 
-    static void readVersion(InputStream file) throws IOException {
+    static int readVersion(InputStream file) throws IOException {
         int version = file.read();
         if (version <= 0) {
             throw new CorruptFileException("it has no format version");
-        } else if (version != FORMAT_VERSION) {
-            throw new IOException("it has format version=" + version + ", expected " + FORMAT_VERSION);
+        } else if (version > FORMAT_VERSION) {
+            throw new IOException("it has format version=" + version + ", expected at most " + FORMAT_VERSION);
         }
+        return version;
+    }
+
+    static void skipSections(InputStream file, long byteCount) throws IOException {
+        if (byteCount > file.available()) {
+            throw new CorruptFileException("it is truncated");
+        }
+        file.skipNBytes(byteCount);
     }
 
     static CodedInputStream readSection(InputStream file, boolean isDeflated) throws IOException {

@@ -20,9 +20,12 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HourFilesTest {
     private static final long START_MS = Instant.parse("2027-01-08T10:00:00Z").toEpochMilli();
@@ -39,8 +42,10 @@ class HourFilesTest {
         files = new HourFiles(root.resolve("first"), lostFileCount::incrementAndGet);
     }
 
-    @Test
-    void returnsEveryAnswerAndEveryKeysSeriesAsStored() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void returnsEveryAnswerAndEveryKeysSeriesAsStored(int featureLevel) throws IOException {
+        files.setFeatureLevel(featureLevel);
         NavigableMap<Long, TopK> answers = storeAnswers(files, 1, 130);
 
         assertThat(files.findAnswer(RANKING, answers.firstKey() - 1)).isEmpty();
@@ -61,6 +66,22 @@ class HourFilesTest {
                                     expected.get(119).time())
                             .points())
                     .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void findsEveryKeyOfAnHourWithManyBlocks() throws IOException {
+        List<TopK.Entry> ranking = IntStream.rangeClosed(1, 400)
+                .mapToObj(rank -> new TopK.Entry(rank, "/" + rank, 1000 - rank, 1000 - rank))
+                .toList();
+        var answer = new TopK(1, 400, TopK.Status.LIVE, Instant.EPOCH, List.of(), null, ranking, List.of(), List.of());
+        files.addAnswers(RANKING, new TreeMap<>(Map.of(START_MS, answer)));
+
+        assertThat(files.findAnswer(RANKING, START_MS)).contains(answer);
+        Instant time = Instant.ofEpochMilli(START_MS);
+        for (int number = -1; number <= 401; number++) {
+            assertThat(files.readKeyHistory(RANKING, "/" + number, time, time).points())
+                    .containsExactly(findPoint(START_MS, answer, "/" + number));
         }
     }
 
@@ -106,7 +127,7 @@ class HourFilesTest {
         intact[0]++;
         Files.write(file, intact);
         assertThatThrownBy(() -> files.findAnswer(RANKING, Long.MAX_VALUE))
-                .hasMessageContaining("version=2, expected 1");
+                .hasMessageContaining("version=3, expected at most 2");
     }
 
     /** A change of these bytes needs a new format version. Deflate's output can differ, so only reading is pinned. */
@@ -170,7 +191,8 @@ class HourFilesTest {
                             random.nextBoolean() ? null : Instant.ofEpochMilli(timeMs),
                             random.nextBoolean() ? null : "s9",
                             random.nextBoolean() ? null : true,
-                            random.nextBoolean() ? null : -3_000L))
+                            random.nextBoolean() ? null : -3_000L,
+                            random.nextInt(3)))
                     .toList();
             var answer = new TopK(
                     timeMs,
@@ -181,7 +203,11 @@ class HourFilesTest {
                     TopK.BlockedReason.RESOLVING,
                     ranking,
                     sites,
-                    List.of());
+                    List.of("s7"),
+                    TopK.Scope.REACHABLE,
+                    random.nextLong(Long.MAX_VALUE),
+                    Instant.EPOCH,
+                    null);
             answers.put(timeMs, answer);
             target.addAnswers(RANKING, new TreeMap<>(Map.of(timeMs, answer)));
         }
