@@ -1,6 +1,7 @@
 package io.edgetopk.protocol;
 
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.site.Cut;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +44,12 @@ public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous) 
     @Override
     public long getWatermark() {
         return coverage.watermark();
+    }
+
+    @Override
+    public EventCounts getEventCounts() {
+        return new EventCounts(
+                Math.min(coverage.progress(), Cut.super.getEventCounts().counted()), 0, 0);
     }
 
     @Override

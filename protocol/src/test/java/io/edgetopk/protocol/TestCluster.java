@@ -180,6 +180,9 @@ final class TestCluster {
                     + GoldenFile.formatChecksum(coordinator.createSnapshot()));
         }
         coordinator.getRankings().forEach((name, ranking) -> {
+            if (!ranking.definition().projection().conditions().isEmpty()) {
+                return; // The recount applies no conditions.
+            }
             checkAnswer(name, ranking.answer());
             checkAnswer(name + "/reachable", ranking.reachableAnswer());
             checkAnswer(name + "/prefix", ranking.prefixAnswer());

@@ -180,6 +180,9 @@ final class TestSite implements SiteLog, JournalStore {
                 rankingId, (id, old) -> new Adoption(old.first(), Math.max(old.windowStartMs(), windowStartMs)));
         sealedRankings.add(ranking.name());
         sealedEvents.put(getWatermark(), List.copyOf(events));
+        if (!ranking.definition().projection().conditions().isEmpty()) {
+            return createFilteredCut(adoption);
+        }
         Map<Key, Long> counts = countEvents(events, adoption);
         mergedSites.forEach(
                 merged -> merged.events.forEach(added -> counts.merge(added.key(), added.count(), Long::sum)));
@@ -221,6 +224,15 @@ final class TestSite implements SiteLog, JournalStore {
                 Stream.concat(mode == Mode.REPLACE ? Stream.empty() : journal.get(rankingId).stream(), records.stream())
                         .toList());
         return true;
+    }
+
+    /** An event has only a key, so it meets no condition. */
+    private Cut createFilteredCut(Adoption adoption) {
+        long startMs = adoption.windowStartMs();
+        return new MapCut(
+                Map.of(),
+                new Coverage(adoption.first(), getWatermark(), 0, 0, false, false, startMs, startMs, List.of()),
+                null);
     }
 
     private long readEpochMs() {

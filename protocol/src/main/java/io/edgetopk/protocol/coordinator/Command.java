@@ -4,6 +4,7 @@ import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -22,6 +23,9 @@ sealed interface Command {
     record PutRanking(String name, RankingDefinition definition) implements Command {}
 
     record DeleteRanking(String name) implements Command {}
+
+    /** Sets the closing period of calendar rankings, by name, if the catalog still has {@code catalogVersion}. */
+    record SetClosings(int catalogVersion, SortedMap<String, Window.Closing> closings) implements Command {}
 
     /**
      * What the leader has learned from the sites. It takes effect only in {@code term}, whose clock its times use, and

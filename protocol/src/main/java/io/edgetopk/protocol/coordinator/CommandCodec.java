@@ -14,15 +14,18 @@ import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.PutRanking;
 import io.edgetopk.protocol.coordinator.Command.Reset;
 import io.edgetopk.protocol.coordinator.Command.Retire;
+import io.edgetopk.protocol.coordinator.Command.SetClosings;
 import io.edgetopk.protocol.coordinator.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.message.ReportCodec;
+import io.edgetopk.protocol.ranking.CalendarCodec;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
+import java.util.TreeMap;
 
 /** The format of replicated log entries. Declaration order is part of it, in both enums. */
 final class CommandCodec {
@@ -36,7 +39,8 @@ final class CommandCodec {
         RETIRE,
         RESET,
         PUT_RANKING,
-        DELETE_RANKING
+        DELETE_RANKING,
+        SET_CLOSINGS
     }
 
     private enum UpdateType {
@@ -80,6 +84,13 @@ final class CommandCodec {
         } else if (command instanceof DeleteRanking delete) {
             writer.writeEnum(CommandType.DELETE_RANKING);
             writer.writeString(delete.name());
+        } else if (command instanceof SetClosings change) {
+            writer.writeEnum(CommandType.SET_CLOSINGS);
+            writer.writeUnsigned(change.catalogVersion());
+            writer.writeList(change.closings().entrySet(), closing -> {
+                writer.writeString(closing.getKey());
+                CalendarCodec.writeClosing(writer, closing.getValue());
+            });
         } else if (command instanceof Barrier barrier) {
             writer.writeEnum(CommandType.BARRIER);
             writer.writeBoolean(barrier.afterRestart());
@@ -105,6 +116,13 @@ final class CommandCodec {
             case RESET -> new Reset(reader.readString());
             case PUT_RANKING -> new PutRanking(reader.readString(), RankingDefinition.read(reader));
             case DELETE_RANKING -> new DeleteRanking(reader.readString());
+            case SET_CLOSINGS -> {
+                var change = new SetClosings(reader.readInt("catalogVersion"), new TreeMap<>());
+                for (int remaining = reader.readInt("closing count"); remaining > 0; remaining--) {
+                    change.closings().put(reader.readString(), CalendarCodec.readClosing(reader));
+                }
+                yield change;
+            }
         };
         return new Decoded(command, version);
     }

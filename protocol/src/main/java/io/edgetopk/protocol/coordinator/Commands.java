@@ -2,7 +2,9 @@ package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
+import java.util.SortedMap;
 
 /** The commands that any replica may append to the replicated log, each in the oldest format that has it. */
 public final class Commands {
@@ -49,6 +51,14 @@ public final class Commands {
     /** Creates a ranking, or changes its {@code k} and {@code exactCounts}. The cluster must be at the definition's format version. */
     public static byte[] putRanking(String name, RankingDefinition definition) {
         return CommandCodec.encode(new Command.PutRanking(name, definition), definition.getMinFormatVersion());
+    }
+
+    /**
+     * Moves calendar rankings, by name, to their next closing periods, unless the catalog has changed since {@code
+     * catalogVersion}. The catalog chooses each {@code countsId}. The cluster must be at feature level 3.
+     */
+    public static byte[] setClosings(int catalogVersion, SortedMap<String, Window.Closing> closings) {
+        return CommandCodec.encode(new Command.SetClosings(catalogVersion, closings), 3);
     }
 
     /** Deletes a ranking and its data on every node. The cluster must be at feature level 2. */

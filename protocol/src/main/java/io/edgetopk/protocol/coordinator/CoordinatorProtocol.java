@@ -191,13 +191,31 @@ public final class CoordinatorProtocol implements LinkProtocol {
     /** Returns the rankings by name. */
     public SortedMap<String, RankingStatus> getRankings() {
         SortedMap<String, RankingStatus> views = new TreeMap<>();
-        for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
-            views.put(
-                    entry.name(),
-                    RankingStatus.capture(
-                            state.rankings.get(entry.id()), state.rankings.getDefinition(entry), entry.createdAtMs()));
-        }
+        state.rankings.catalog.listRankings().forEach(entry -> views.put(entry.name(), getStatus(entry)));
         return views;
+    }
+
+    public RankingCatalog getCatalog() {
+        return state.rankings.catalog;
+    }
+
+    /** {@code entry} is one of the catalog's {@link RankingCatalog#entries()}. */
+    public RankingStatus getStatus(RankingCatalog.Entry entry) {
+        return RankingStatus.capture(
+                state.rankings.get(entry.id()), state.rankings.getDefinition(entry), entry.createdAtMs());
+    }
+
+    /** Returns the registered sites, in order of id. */
+    public List<RegisteredSite> getSites() {
+        return state.sites.getAll().stream()
+                .map(site -> new RegisteredSite(
+                        site.id,
+                        site.state,
+                        site.reachable,
+                        site.wireVersion,
+                        site.status.clockOffsetMs(),
+                        site.getLabels()))
+                .toList();
     }
 
     /** Returns the answer of the ranking {@code default}. */

@@ -32,7 +32,7 @@ final class RankedSite {
 
     /** A site with the labels whose wire version cannot express the ranking is listed, and is stale. */
     boolean canReport() {
-        return isSelected() && site.canServe(ranking.id) && (ranking.isGlobal() || site.wireVersion > 2);
+        return isSelected() && site.canServe(ranking.id) && (ranking.isInVersion2Catalog() || site.wireVersion > 2);
     }
 
     /** Returns true if the site reports on this ranking now. In a rebuilt cluster its watermark is unknown until it has. */

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.coordinator.Command.PutRanking;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,10 +126,17 @@ final class RankingRegistry {
                 catalog.findEntry(put.name()).map(this::getDefinition).orElse(null);
         if (existing != null && !existing.countsSameEvents(put.definition())) {
             return "ranking " + put.name()
-                    + " exists with another definition, of which only k and exact_counts can change:"
+                    + " exists with another definition, of which only k, exact_counts and grace can change:"
                     + " delete it first, or choose another name";
-        } else if (existing == null && catalog.entries().size() == RankingCatalog.MAX_RANKINGS) {
+        } else if (existing == null && catalog.listRankings().size() == RankingCatalog.MAX_RANKINGS) {
             return "the cluster has reached its limit of " + RankingCatalog.MAX_RANKINGS + " rankings";
+        } else if (put.definition().window() instanceof Window.Calendar calendar
+                && catalog.findClosing(put.name())
+                        .filter(closing -> !calendar.hasSamePeriod(closing.calendar(), closing.startMs())
+                                || !calendar.hasSamePeriod(closing.calendar(), createdAtMs))
+                        .isPresent()) {
+            return "ranking " + put.name() + " has counted an open period by other rules of time_zone="
+                    + calendar.zoneId() + " than this coordinator has: delete it first";
         } else if (!put.definition().equals(existing)) {
             setCatalog(
                     catalog.withRanking(getNextVersion(versionEra), put.name(), put.definition(), createdAtMs), sites);
@@ -143,6 +151,32 @@ final class RankingRegistry {
             return "ranking " + name + " does not exist";
         }
         setCatalog(catalog.withoutRanking(getNextVersion(versionEra), name), List.of());
+        return null;
+    }
+
+    /** Returns why the command is refused, or null. */
+    @Nullable
+    String setClosings(Command.SetClosings command, int versionEra, Collection<SiteRecord> sites) {
+        if (command.catalogVersion() != catalog.version()) {
+            return "the catalog has changed since version " + command.catalogVersion();
+        }
+        RankingCatalog updated = catalog;
+        for (Map.Entry<String, Window.Closing> change : command.closings().entrySet()) {
+            Window.Closing closing = change.getValue();
+            if (catalog.findEntry(change.getKey())
+                    .filter(entry -> closing.calendar()
+                            .countsSameEvents(entry.definition().window()))
+                    .isEmpty()) {
+                return "ranking " + change.getKey() + " does not have that calendar window";
+            }
+            updated = updated.withClosing(
+                    getNextVersion(versionEra),
+                    change.getKey(),
+                    closing.calendar(),
+                    closing.startMs(),
+                    closing.isDue());
+        }
+        setCatalog(updated, sites);
         return null;
     }
 

@@ -14,6 +14,7 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,6 +79,10 @@ final class RankingState {
 
     boolean isGlobal() {
         return definition.siteLabels().isEmpty();
+    }
+
+    boolean isInVersion2Catalog() {
+        return isGlobal() && !(definition.window() instanceof Window.Closing);
     }
 
     boolean selectsSite(SiteRecord site) {

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
@@ -28,8 +29,7 @@ public record RankingStatus(
         boolean adopted = true;
         for (RankedSite site : ranking.sites.values()) {
             EventCounts reported = site.site.status.eventCounts().get(ranking.id);
-            eventCounts = eventCounts.add(
-                    reported == null ? EventCounts.createComplete(site.certificate.coverage()) : reported);
+            eventCounts = eventCounts.add(reported == null ? deriveEventCounts(site) : reported);
             adopted &= !site.isReachable() || site.sequence > 0;
         }
         return new RankingStatus(
@@ -42,5 +42,18 @@ public record RankingStatus(
                 ranking.currentView.getAnswer(),
                 eventCounts,
                 adopted);
+    }
+
+    /**
+     * A status omits a ranking that has counted each record with weight 1, but can also arrive after the certificate.
+     * So this is a lower bound, and the sum never falls. Version 2 omits weighted rankings too.
+     */
+    private static EventCounts deriveEventCounts(RankedSite site) {
+        Coverage coverage = site.certificate.coverage();
+        EventCounts complete = EventCounts.createComplete(coverage);
+        if (coverage.weighted()) {
+            return site.site.wireVersion > 2 ? EventCounts.ZERO : complete;
+        }
+        return new EventCounts(Math.min(coverage.progress(), complete.counted()), 0, 0);
     }
 }

@@ -13,6 +13,7 @@ import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.PutRanking;
 import io.edgetopk.protocol.coordinator.Command.Reset;
 import io.edgetopk.protocol.coordinator.Command.Retire;
+import io.edgetopk.protocol.coordinator.Command.SetClosings;
 import io.edgetopk.protocol.coordinator.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
@@ -149,7 +150,7 @@ final class ReplicatedState {
             if (site != null && update instanceof Certify certify) {
                 reports.addReport(certify, site);
             } else if (site != null && update instanceof SetStatus change) {
-                sites.setStatus(site, change.status());
+                sites.setStatus(site, change.status(), featureLevel > 2);
             } else {
                 if (!(update instanceof SetReachable)) {
                     reports.applyReports();
@@ -190,7 +191,7 @@ final class ReplicatedState {
         }
         site.wireVersion = open.wireVersion();
         if (open.wireVersion() > 2) {
-            sites.setStatus(site, site.status.withLabels(open.labels()));
+            sites.setStatus(site, site.status.withLabels(open.labels()), true);
         }
         if (open.catalog().isNewerThan(rankings.catalog)) {
             rankings.setCatalog(open.catalog(), sites.getAll());
@@ -203,7 +204,9 @@ final class ReplicatedState {
         long createdAtMs = featureLevel > 2 ? stamp.epochMs() : RankingCatalog.UNKNOWN_TIME;
         if (command instanceof Initialize initialize) {
             return applyInitialize(initialize, createdAtMs);
-        } else if (command instanceof PutRanking || command instanceof DeleteRanking) {
+        } else if (command instanceof PutRanking
+                || command instanceof DeleteRanking
+                || command instanceof SetClosings) {
             return applyCatalogChange(command, createdAtMs);
         }
         String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
@@ -223,6 +226,8 @@ final class ReplicatedState {
         } else if (!sites.getAwaitedIds().isEmpty()) {
             return "the rebuilt cluster recovers its rankings from the sites, and these have not reported yet: "
                     + String.join(", ", sites.getAwaitedIds());
+        } else if (command instanceof SetClosings change) {
+            return rankings.setClosings(change, versionEra, sites.getAll());
         }
         return command instanceof PutRanking put
                 ? rankings.putRanking(put, versionEra, createdAtMs, sites.getAll())

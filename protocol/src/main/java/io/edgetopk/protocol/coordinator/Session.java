@@ -80,8 +80,10 @@ final class Session {
         heardAtMs = schedule.leaderTimeMs();
         sentSchedule = schedule;
         rateLimit = link.hello().linkBytesPerSecond();
-        RankingCatalog catalog =
-                state.rankings.catalog.selectForSite(link.hello().labels());
+        RankingCatalog catalog = state.rankings
+                .catalog
+                .restrictTo(link.getWireVersion())
+                .selectForSite(link.hello().labels());
         List<StreamStart> starts = new ArrayList<>();
         for (RankingCatalog.Entry entry : catalog.entries()) {
             starts.add(addChannel(

@@ -104,8 +104,8 @@ final class SiteRegistry {
         return site;
     }
 
-    /** Null labels are unchanged. A ranking that the site has left keeps its last event counts. */
-    void setStatus(SiteRecord site, SiteStatus status) {
+    /** Null labels are unchanged. A status omits the event counts of a ranking that the site has left, or has not sealed yet in its session. */
+    void setStatus(SiteRecord site, SiteStatus status, boolean keepsOmittedCounts) {
         SiteStatus previous = site.status;
         site.status = status.labels() == null ? status.withLabels(previous.labels()) : status;
         SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>(status.eventCounts());
@@ -116,8 +116,8 @@ final class SiteRegistry {
                     (!ranking.isGlobal() && !Objects.equals(site.status.labels(), previous.labels()))
                             || status.clockOffsetMs() != previous.clockOffsetMs()
                             || status.laggingSenders() != previous.laggingSenders();
-            if (!ranking.selectsSite(site) && previous.eventCounts().containsKey(ranking.id)) {
-                eventCounts.put(ranking.id, previous.eventCounts().get(ranking.id));
+            if (keepsOmittedCounts && previous.eventCounts().containsKey(ranking.id)) {
+                eventCounts.putIfAbsent(ranking.id, previous.eventCounts().get(ranking.id));
             }
         }
         site.status =

@@ -198,7 +198,7 @@ public final class MessageCodec {
         SortedMap<Integer, Integer> streamNumbers =
                 new TreeMap<>(Map.of(RankingCatalog.BUILT_IN_ID, builtInStream.number()));
         int maxVersion = reader.readInt("maxWireVersion", minVersion, Integer.MAX_VALUE);
-        for (int remaining = reader.readInt("stream count", 0, RankingCatalog.MAX_RANKINGS);
+        for (int remaining = reader.readInt("stream count", 0, RankingCatalog.MAX_ENTRIES);
                 remaining > 0;
                 remaining--) {
             streamNumbers.put(reader.readInt("ranking id"), reader.readInt("stream number"));

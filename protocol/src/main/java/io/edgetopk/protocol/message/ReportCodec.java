@@ -102,7 +102,7 @@ public final class ReportCodec {
         long clockOffsetMs = reader.readSigned(0);
         int laggingSenders = version > 2 ? reader.readInt("laggingSenders") : 0;
         SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
-        for (int remaining = reader.readInt("ranking count", 0, RankingCatalog.MAX_RANKINGS);
+        for (int remaining = reader.readInt("ranking count", 0, RankingCatalog.MAX_ENTRIES);
                 remaining > 0;
                 remaining--) {
             eventCounts.put((int) reader.readBits(Integer.SIZE - 1), EventCounts.read(reader));
@@ -136,6 +136,6 @@ public final class ReportCodec {
     }
 
     private static int checkIndex(long index) {
-        return (int) checkRange("rankingIndex", index, 0, RankingCatalog.MAX_RANKINGS - 1);
+        return (int) checkRange("rankingIndex", index, 0, RankingCatalog.MAX_ENTRIES - 1);
     }
 }

@@ -12,8 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a {@link RankingDefinition} from and to the fields of its JSON object. A null value is an absent field. */
 final class DefinitionFields {
-    private static final List<String> NAMES =
-            List.of("key", "separator", "where", "weight", "window", "step", "time_zone", "k", "exact_counts", "sites");
+    private static final List<String> NAMES = List.of(
+            "key",
+            "separator",
+            "where",
+            "weight",
+            "window",
+            "step",
+            "time_zone",
+            "grace",
+            "k",
+            "exact_counts",
+            "sites");
 
     private final Map<String, ?> fields;
 
@@ -53,7 +63,8 @@ final class DefinitionFields {
             fields.put("step", Durations.formatDuration(sliding.stepMs()));
         } else if (definition.window() instanceof Window.Calendar calendar) {
             fields.put("window", calendar.period().name().toLowerCase(Locale.ROOT));
-            fields.put("time_zone", calendar.zone().getId());
+            fields.put("time_zone", calendar.zoneId());
+            fields.put("grace", Durations.formatDuration(calendar.graceMs()));
         } else {
             fields.put("window", "all");
         }
@@ -92,8 +103,8 @@ final class DefinitionFields {
         String text = readText("window", "all");
         Window window = switch (text.toLowerCase(Locale.ROOT)) {
             case "all" -> Window.ALL;
-            case "hour" -> new Window.Calendar(Window.Period.HOUR, readZone());
-            case "day" -> new Window.Calendar(Window.Period.DAY, readZone());
+            case "hour" -> new Window.Calendar(Window.Period.HOUR, readZone(), readGrace());
+            case "day" -> new Window.Calendar(Window.Period.DAY, readZone(), readGrace());
             default -> {
                 long durationMs = readDuration("window", "all, hour, day, or a duration from 10s to 7d");
                 yield fields.get("step") == null
@@ -103,8 +114,11 @@ final class DefinitionFields {
         };
         if (fields.get("step") != null && !(window instanceof Window.Sliding)) {
             throw new IllegalArgumentException("step needs a window that is a duration, not '" + text + "'");
-        } else if (fields.get("time_zone") != null && !(window instanceof Window.Calendar)) {
-            throw new IllegalArgumentException("time_zone needs the window hour or day, not '" + text + "'");
+        }
+        for (String name : List.of("time_zone", "grace")) {
+            if (fields.get(name) != null && !(window instanceof Window.Calendar)) {
+                throw new IllegalArgumentException(name + " needs the window hour or day, not '" + text + "'");
+            }
         }
         return window;
     }
@@ -115,6 +129,12 @@ final class DefinitionFields {
             throw createError(name, fields.get(name), expected);
         }
         return durationMs;
+    }
+
+    private long readGrace() {
+        return fields.get("grace") == null
+                ? Window.Calendar.DEFAULT_GRACE_MS
+                : readDuration("grace", "a duration from 0s to 1d");
     }
 
     private ZoneId readZone() {

@@ -35,7 +35,7 @@ final class Durations {
     /** Uses the largest unit that divides {@code durationMs}. */
     static String formatDuration(long durationMs) {
         for (int index = 0; index < UNITS_MS.length; index++) {
-            if (durationMs % UNITS_MS[index] == 0) {
+            if (durationMs % UNITS_MS[index] == 0 && (durationMs != 0 || UNITS_MS[index] == SECOND_MS)) {
                 return durationMs / UNITS_MS[index] + UNIT_NAMES.substring(index, index + 1);
             }
         }

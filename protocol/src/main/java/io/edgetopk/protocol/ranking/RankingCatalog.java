@@ -15,16 +15,25 @@ import java.util.Optional;
  * The rankings of a cluster. The replicated state holds it, and each site saves a copy, from which a cluster that has
  * lost all coordinator disks recovers it.
  *
+ * <p>A calendar ranking has a second, internal entry with a {@link Window.Closing}, which proves its final answers.
+ * Sites always count it, but it has certificates only while its period is due.
+ *
  * @param version increases with each change, also across rebuilds
- * @param entries in order of creation
+ * @param allEntries the rankings in order of creation, and the internal entries
  * @param builtInFollowsOptions true while the leader's options set {@code k} and {@code exactCounts} of the built-in
  *     ranking, which they do until an operator changes it through the API
  */
-public record RankingCatalog(int version, List<Entry> entries, boolean builtInFollowsOptions) {
+public record RankingCatalog(int version, List<Entry> allEntries, boolean builtInFollowsOptions) {
     /** The id of the ranking that a new cluster has, and the only one that a site of release 0.1 can report. */
     public static final int BUILT_IN_ID = 0;
 
     public static final int MAX_RANKINGS = 64;
+
+    /** The limit with the internal entries. */
+    public static final int MAX_ENTRIES = 2 * MAX_RANKINGS;
+
+    /** No name of a ranking has a slash. */
+    private static final String CLOSING_SUFFIX = "/closing";
 
     public static final long UNKNOWN_TIME = 0;
 
@@ -45,22 +54,43 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
         public Entry(int id, String name, RankingDefinition definition) {
             this(id, name, definition, UNKNOWN_TIME);
         }
+
+        public boolean isInternal() {
+            return definition.window() instanceof Window.Closing;
+        }
+
+        /** Returns the id under which a site keeps the counts. */
+        public int getCountsId() {
+            return definition.window() instanceof Window.Closing closing ? closing.countsId() : id;
+        }
     }
 
     public RankingCatalog {
-        entries = List.copyOf(entries);
+        allEntries = List.copyOf(allEntries);
+    }
+
+    /** Returns the entries that have certificates. */
+    public List<Entry> entries() {
+        return allEntries.stream()
+                .filter(entry -> !(entry.definition().window() instanceof Window.Closing closing) || closing.isDue())
+                .toList();
+    }
+
+    /** Returns the entries that operators have defined. */
+    public List<Entry> listRankings() {
+        return allEntries.stream().filter(entry -> !entry.isInternal()).toList();
     }
 
     /** Returns the catalog of a new cluster. */
     public static RankingCatalog createInitial(long createdAtMs) {
-        Entry builtIn = INITIAL.entries.get(0);
+        Entry builtIn = INITIAL.allEntries.get(0);
         return new RankingCatalog(
                 0, List.of(new Entry(builtIn.id(), builtIn.name(), builtIn.definition(), createdAtMs)), true);
     }
 
     /** Returns the rankings that a site with {@code labels} counts and reports. */
     public RankingCatalog selectForSite(Map<String, String> labels) {
-        List<Entry> selected = entries.stream()
+        List<Entry> selected = allEntries.stream()
                 .filter(entry -> entry.definition().selectsSite(labels))
                 .toList();
         return new RankingCatalog(version, selected, builtInFollowsOptions);
@@ -74,18 +104,41 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
 
     /** Returns the oldest format version that keeps all of this catalog. */
     public int getMinFormatVersion() {
-        return entries.stream()
+        return allEntries.stream()
                 .mapToInt(entry ->
                         entry.createdAtMs() == UNKNOWN_TIME ? entry.definition().getMinFormatVersion() : 3)
                 .reduce(2, Math::max);
     }
 
+    /** Returns what {@code formatVersion} has: version 2 lacks site labels, zone rules and closing periods. */
+    public RankingCatalog restrictTo(int formatVersion) {
+        if (formatVersion > 2) {
+            return this;
+        }
+        List<Entry> restricted = selectForSite(Labels.NONE).listRankings().stream()
+                .map(entry -> entry.definition().window() instanceof Window.Calendar calendar
+                        ? replaceWindow(entry, new Window.Calendar(calendar.period(), calendar.zoneId()))
+                        : entry)
+                .toList();
+        return new RankingCatalog(version, restricted, builtInFollowsOptions);
+    }
+
     public Optional<Entry> findEntry(String name) {
-        return entries.stream().filter(entry -> entry.name().equals(name)).findFirst();
+        return allEntries.stream().filter(entry -> entry.name().equals(name)).findFirst();
+    }
+
+    /** Returns the internal entry of the calendar ranking {@code name}. */
+    public Optional<Entry> findClosingEntry(String name) {
+        return findEntry(name + CLOSING_SUFFIX);
+    }
+
+    public Optional<Window.Closing> findClosing(String name) {
+        return findClosingEntry(name)
+                .map(entry -> (Window.Closing) entry.definition().window());
     }
 
     public boolean containsId(int id) {
-        return entries.stream().anyMatch(entry -> entry.id() == id);
+        return allEntries.stream().anyMatch(entry -> entry.id() == id);
     }
 
     public RankingCatalog withRanking(int newVersion, String name, RankingDefinition definition) {
@@ -95,24 +148,44 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
     /** Returns the catalog with a new ranking, or with new settings for the ranking that has this name. */
     public RankingCatalog withRanking(int newVersion, String name, RankingDefinition definition, long createdAtMs) {
         Optional<Entry> existing = findEntry(name);
-        Entry entry = existing.map(old -> new Entry(old.id(), name, definition, old.createdAtMs()))
-                .orElseGet(() -> new Entry(createId(newVersion, definition), name, definition, createdAtMs));
-        List<Entry> updated = new ArrayList<>(entries);
-        existing.ifPresentOrElse(old -> updated.set(updated.indexOf(old), entry), () -> updated.add(entry));
-        return new RankingCatalog(newVersion, updated, builtInFollowsOptions && entry.id() != BUILT_IN_ID);
+        RankingCatalog updated = withEntry(
+                newVersion,
+                existing.map(old -> new Entry(old.id(), name, definition, old.createdAtMs()))
+                        .orElseGet(() -> new Entry(createId(newVersion, definition), name, definition, createdAtMs)));
+        if (!(definition.window() instanceof Window.Calendar calendar) || calendar.zoneRules() == null) {
+            return updated;
+        } else if (existing.isEmpty()) {
+            return updated.withClosing(newVersion, name, calendar, calendar.getStartMs(createdAtMs), false);
+        }
+        return findClosing(name)
+                .map(old -> updated.withClosing(newVersion, name, calendar, old.startMs(), old.isDue()))
+                .orElse(updated);
+    }
+
+    /** Gives the ranking {@code name} the window {@code calendar}, and a new internal entry for the period at {@code startMs}. */
+    public RankingCatalog withClosing(
+            int newVersion, String name, Window.Calendar calendar, long startMs, boolean isDue) {
+        Entry ranking = replaceWindow(findEntry(name).orElseThrow(), calendar);
+        int id = createId(newVersion, ranking.definition());
+        int countsId = findClosingEntry(name).map(Entry::getCountsId).orElse(id);
+        RankingDefinition closing =
+                ranking.definition().withWindow(new Window.Closing(calendar, countsId, startMs, isDue));
+        return withEntry(newVersion, ranking)
+                .withEntry(newVersion, new Entry(id, name + CLOSING_SUFFIX, closing, ranking.createdAtMs()));
     }
 
     public RankingCatalog withoutRanking(int newVersion, String name) {
-        List<Entry> remaining =
-                entries.stream().filter(entry -> !entry.name().equals(name)).toList();
+        List<Entry> remaining = allEntries.stream()
+                .filter(entry -> !entry.name().equals(name) && !entry.name().equals(name + CLOSING_SUFFIX))
+                .toList();
         return new RankingCatalog(newVersion, remaining, builtInFollowsOptions);
     }
 
-    /** Format version 2 has neither creation times nor rankings over labelled sites. */
+    /** Format version 2 has no creation times. */
     public void write(BitWriter writer, int formatVersion) {
         writer.writeUnsigned(version);
         if (version > 0 || formatVersion > 2) {
-            writer.writeList(formatVersion > 2 ? entries : selectForSite(Labels.NONE).entries, entry -> {
+            writer.writeList(restrictTo(formatVersion).allEntries, entry -> {
                 writer.writeUnsigned(entry.id());
                 writer.writeString(entry.name());
                 entry.definition().write(writer);
@@ -134,12 +207,23 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
                 reader.readString(),
                 RankingDefinition.read(reader),
                 formatVersion > 2 ? reader.readLong() : UNKNOWN_TIME));
-        checkRange("ranking count", entries.size(), 0, MAX_RANKINGS);
+        checkRange("ranking count", entries.size(), 0, MAX_ENTRIES);
         if (entries.stream().map(Entry::id).distinct().count() < entries.size()
                 || entries.stream().map(Entry::name).distinct().count() < entries.size()) {
             throw new MalformedDataException("the catalog repeats the id or the name of a ranking");
         }
         return new RankingCatalog(version, entries, reader.readBoolean());
+    }
+
+    private RankingCatalog withEntry(int newVersion, Entry entry) {
+        List<Entry> updated = new ArrayList<>(allEntries);
+        findEntry(entry.name())
+                .ifPresentOrElse(old -> updated.set(updated.indexOf(old), entry), () -> updated.add(entry));
+        return new RankingCatalog(newVersion, updated, builtInFollowsOptions && entry.id() != BUILT_IN_ID);
+    }
+
+    private static Entry replaceWindow(Entry entry, Window window) {
+        return new Entry(entry.id(), entry.name(), entry.definition().withWindow(window), entry.createdAtMs());
     }
 
     /**
@@ -148,7 +232,8 @@ public record RankingCatalog(int version, List<Entry> entries, boolean builtInFo
      */
     private int createId(int newVersion, RankingDefinition definition) {
         int id = (newVersion * 0x9E3779B1 ^ Arrays.hashCode(definition.toBytes())) & Integer.MAX_VALUE;
-        while (id == BUILT_IN_ID || containsId(id)) {
+        List<Integer> countsIds = allEntries.stream().map(Entry::getCountsId).toList();
+        while (id == BUILT_IN_ID || containsId(id) || countsIds.contains(id)) {
             id = (id + 1) & Integer.MAX_VALUE;
         }
         return id;

@@ -5,7 +5,6 @@ import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -33,7 +32,10 @@ public record RankingDefinition(
         SLIDING,
         CALENDAR,
         /** Format version 3: the site labels precede the window's tag. Any other definition keeps its bytes. */
-        SITE_LABELS
+        SITE_LABELS,
+        /** Format version 3, like the next. */
+        CALENDAR_WITH_RULES,
+        CLOSING
     }
 
     public RankingDefinition {
@@ -70,10 +72,10 @@ public record RankingDefinition(
         return DefinitionFields.writeDefinition(this);
     }
 
-    /** Returns whether {@code other} differs at most in {@code k} and {@code exactCounts}. */
+    /** Returns whether {@code other} differs at most in {@code k}, {@code exactCounts}, the grace and the rules of its zone. */
     public boolean countsSameEvents(RankingDefinition other) {
         return projection.equals(other.projection)
-                && window.equals(other.window)
+                && window.countsSameEvents(other.window)
                 && siteLabels.equals(other.siteLabels);
     }
 
@@ -84,7 +86,15 @@ public record RankingDefinition(
 
     /** Returns the oldest {@link FormatVersion} that can express this definition. */
     public int getMinFormatVersion() {
-        return siteLabels.isEmpty() ? 2 : 3;
+        boolean hasZoneRules = window instanceof Window.Closing
+                || (window instanceof Window.Calendar calendar && calendar.zoneRules() != null);
+        return siteLabels.isEmpty() && !hasZoneRules ? 2 : 3;
+    }
+
+    /** Returns the definition with another window. The counts of a closing period are always exact. */
+    public RankingDefinition withWindow(Window newWindow) {
+        return new RankingDefinition(
+                projection, newWindow, k, exactCounts || newWindow instanceof Window.Closing, siteLabels);
     }
 
     public void write(BitWriter writer) {
@@ -104,10 +114,16 @@ public record RankingDefinition(
             writer.writeEnum(Tag.SLIDING);
             writer.writeUnsigned(sliding.durationMs());
             writer.writeUnsigned(sliding.stepMs());
+        } else if (window instanceof Window.Closing closing) {
+            writer.writeEnum(Tag.CLOSING);
+            CalendarCodec.writeClosing(writer, closing);
+        } else if (window instanceof Window.Calendar calendar && calendar.zoneRules() != null) {
+            writer.writeEnum(Tag.CALENDAR_WITH_RULES);
+            CalendarCodec.writeCalendar(writer, calendar);
         } else if (window instanceof Window.Calendar calendar) {
             writer.writeEnum(Tag.CALENDAR);
             writer.writeEnum(calendar.period());
-            writer.writeString(calendar.zone().getId());
+            writer.writeString(calendar.zoneId());
         } else {
             writer.writeEnum(Tag.ALL);
         }
@@ -115,7 +131,7 @@ public record RankingDefinition(
         writer.writeBoolean(exactCounts);
     }
 
-    /** Throws {@link MalformedDataException} if the definition is invalid, or names a time zone that this JDK lacks. */
+    /** Throws {@link MalformedDataException} if the definition is invalid. The result does not depend on the JDK's time zones. */
     public static RankingDefinition read(BitReader reader) {
         try {
             List<String> keyFields = reader.readList(reader::readString);
@@ -129,8 +145,9 @@ public record RankingDefinition(
                 case SITE_LABELS -> throw new MalformedDataException("the ranking definition repeats its site labels");
                 case ALL -> Window.ALL;
                 case SLIDING -> new Window.Sliding(reader.readUnsigned(), reader.readUnsigned());
-                case CALENDAR ->
-                    new Window.Calendar(reader.readEnum(Window.Period.class), ZoneId.of(reader.readString()));
+                case CALENDAR -> new Window.Calendar(reader.readEnum(Window.Period.class), reader.readString());
+                case CALENDAR_WITH_RULES -> CalendarCodec.readCalendar(reader);
+                case CLOSING -> CalendarCodec.readClosing(reader);
             };
             return new RankingDefinition(
                     new RecordProjection(keyFields, separator, conditions, weightField.isEmpty() ? null : weightField),

@@ -2,14 +2,20 @@ package io.edgetopk.protocol.ranking;
 
 import static io.edgetopk.protocol.ranking.Durations.DAY_MS;
 import static io.edgetopk.protocol.ranking.Durations.HOUR_MS;
+import static io.edgetopk.protocol.ranking.Durations.MINUTE_MS;
 import static io.edgetopk.protocol.ranking.Durations.SECOND_MS;
 import static io.edgetopk.protocol.ranking.Durations.formatDuration;
 
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The range of event times that a ranking counts. All times are milliseconds since the epoch.
@@ -32,6 +38,11 @@ public sealed interface Window {
     /** Returns the first time after {@code nowMs} at which {@link #getStartMs} changes. */
     default long getNextStepMs(long nowMs) {
         return getPaneEndMs(nowMs);
+    }
+
+    /** Returns whether counts that were made for this window serve {@code other} too. */
+    default boolean countsSameEvents(Window other) {
+        return equals(other);
     }
 
     default boolean isAllTime() {
@@ -118,49 +129,156 @@ public sealed interface Window {
     }
 
     /**
-     * The current hour or day in {@code zone}, which is one pane. An hour starts whenever the local time has minute 0, so
+     * The current hour or day in a time zone, which is one pane. An hour starts whenever the local time has minute 0, so
      * the hour that repeats at the end of daylight saving time is two periods. A day can have 23 or 25 hours.
+     *
+     * <p>The definition carries the zone's rules, so that all nodes agree whatever their JDKs know. Release 0.2 stored
+     * only {@code zoneId}. Until the rules are added to such a ranking, a node uses its JDK's. If that lacks the zone,
+     * the window has no start, and its panes fit the periods of every zone.
+     *
+     * @param zoneRules null in a definition of release 0.2
+     * @param graceMs how long after a period's end its events still count in the final answer
      */
-    record Calendar(Period period, ZoneId zone) implements Window {
+    record Calendar(Period period, String zoneId, @Nullable ZoneRules zoneRules, long graceMs) implements Window {
+        public static final long DEFAULT_GRACE_MS = MINUTE_MS;
+
+        /** Every offset in use is a multiple of this. */
+        private static final long UNKNOWN_ZONE_PANE_MS = 15 * MINUTE_MS;
+
+        public Calendar {
+            if (graceMs < 0 || graceMs > DAY_MS || graceMs % SECOND_MS != 0) {
+                throw new IllegalArgumentException("grace=" + formatDuration(graceMs) + " must be from 0s to 1d");
+            }
+        }
+
+        /** Creates a window with the rules that this JDK has for {@code zone}. */
+        public Calendar(Period period, ZoneId zone, long graceMs) {
+            this(period, zone.getId(), CalendarCodec.removeOldTransitions(zone.getRules()), graceMs);
+        }
+
+        /** Creates a window of format version 2. */
+        public Calendar(Period period, String zoneId) {
+            this(period, zoneId, null, DEFAULT_GRACE_MS);
+        }
+
+        public Calendar(Period period, ZoneId zone) {
+            this(period, zone, DEFAULT_GRACE_MS);
+        }
+
+        /** Returns this window with the definition's rules or else this JDK's, or nothing if neither has the zone. */
+        public Optional<Calendar> resolveZone() {
+            try {
+                return Optional.of(zoneRules != null ? this : new Calendar(period, ZoneId.of(zoneId), graceMs));
+            } catch (DateTimeException unknownZone) {
+                return Optional.empty();
+            }
+        }
+
+        /** Returns whether the period that contains {@code timeMs} has the same bounds in {@code other}. */
+        public boolean hasSamePeriod(Calendar other, long timeMs) {
+            return getPaneStartMs(timeMs) == other.getPaneStartMs(timeMs)
+                    && getPaneEndMs(timeMs) == other.getPaneEndMs(timeMs);
+        }
+
+        @Override
+        public boolean countsSameEvents(Window other) {
+            return other instanceof Calendar calendar && period == calendar.period && zoneId.equals(calendar.zoneId);
+        }
+
         @Override
         public long getStartMs(long nowMs) {
-            return getPaneStartMs(nowMs);
+            return findRules() == null ? -1 : getPaneStartMs(nowMs);
         }
 
         @Override
         public long getPaneStartMs(long timeMs) {
-            if (period == Period.DAY) {
-                return getDayStartMs(timeMs, 0);
+            ZoneRules rules = findRules();
+            if (rules == null) {
+                return timeMs - Math.floorMod(timeMs, UNKNOWN_ZONE_PANE_MS);
+            } else if (period == Period.DAY) {
+                return getDayStartMs(rules, timeMs, 0);
             }
-            long startMs = timeMs - getMsOfHour(timeMs);
-            ZoneOffsetTransition transition = zone.getRules().previousTransition(Instant.ofEpochMilli(timeMs + 1));
+            long startMs = timeMs - getMsOfHour(rules, timeMs);
+            ZoneOffsetTransition transition = rules.previousTransition(Instant.ofEpochMilli(timeMs + 1));
             long transitionMs = transition == null ? Long.MIN_VALUE : transition.toEpochSecond() * SECOND_MS;
             return startMs >= transitionMs ? startMs : getPaneStartMs(transitionMs - 1);
         }
 
         @Override
         public long getPaneEndMs(long timeMs) {
-            if (period == Period.DAY) {
-                return getDayStartMs(timeMs, 1);
+            ZoneRules rules = findRules();
+            if (rules == null) {
+                return getPaneStartMs(timeMs) + UNKNOWN_ZONE_PANE_MS;
+            } else if (period == Period.DAY) {
+                return getDayStartMs(rules, timeMs, 1);
             }
-            long endMs = timeMs - getMsOfHour(timeMs) + HOUR_MS;
-            ZoneOffsetTransition transition = zone.getRules().nextTransition(Instant.ofEpochMilli(timeMs));
+            long endMs = timeMs - getMsOfHour(rules, timeMs) + HOUR_MS;
+            ZoneOffsetTransition transition = rules.nextTransition(Instant.ofEpochMilli(timeMs));
             long transitionMs = transition == null ? Long.MAX_VALUE : transition.toEpochSecond() * SECOND_MS;
             if (endMs < transitionMs) {
                 return endMs;
             }
-            return getMsOfHour(transitionMs) == 0 ? transitionMs : getPaneEndMs(transitionMs);
+            return getMsOfHour(rules, transitionMs) == 0 ? transitionMs : getPaneEndMs(transitionMs);
         }
 
-        private long getDayStartMs(long timeMs, int addedDayCount) {
-            LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(timeMs), zone);
-            return date.plusDays(addedDayCount).atStartOfDay(zone).toEpochSecond() * SECOND_MS;
+        private @Nullable ZoneRules findRules() {
+            return zoneRules != null
+                    ? zoneRules
+                    : resolveZone().map(Calendar::zoneRules).orElse(null);
         }
 
-        private long getMsOfHour(long timeMs) {
-            int offsetSeconds =
-                    zone.getRules().getOffset(Instant.ofEpochMilli(timeMs)).getTotalSeconds();
+        private static long getDayStartMs(ZoneRules rules, long timeMs, int addedDayCount) {
+            Instant time = Instant.ofEpochMilli(timeMs);
+            LocalDateTime midnight = LocalDate.ofInstant(time, rules.getOffset(time))
+                    .plusDays(addedDayCount)
+                    .atStartOfDay();
+            ZoneOffsetTransition transition = rules.getTransition(midnight);
+            boolean isSkipped = transition != null && transition.isGap();
+            return SECOND_MS
+                    * (isSkipped ? transition.toEpochSecond() : midnight.toEpochSecond(rules.getOffset(midnight)));
+        }
+
+        private static long getMsOfHour(ZoneRules rules, long timeMs) {
+            int offsetSeconds = rules.getOffset(Instant.ofEpochMilli(timeMs)).getTotalSeconds();
             return Math.floorMod(timeMs + offsetSeconds * SECOND_MS, HOUR_MS);
+        }
+    }
+
+    /**
+     * The oldest period of a calendar ranking that has no final answer yet. It is the window of an internal ranking,
+     * which keeps the counts of that period and of all later ones. A site's cut has that period alone, and is empty,
+     * with the start 0, until the grace has ended.
+     *
+     * @param countsId names the counts at the sites. The internal ranking itself has a new id for each period.
+     * @param isDue true once the sites report the period. Until then it costs no traffic.
+     */
+    record Closing(Calendar calendar, int countsId, long startMs, boolean isDue) implements Window {
+        public long getEndMs() {
+            return getPaneEndMs(startMs);
+        }
+
+        public long getGraceEndMs() {
+            return getEndMs() + calendar.graceMs();
+        }
+
+        @Override
+        public boolean countsSameEvents(Window other) {
+            return other instanceof Closing closing && calendar.countsSameEvents(closing.calendar);
+        }
+
+        @Override
+        public long getStartMs(long nowMs) {
+            return nowMs >= getGraceEndMs() ? startMs : 0;
+        }
+
+        @Override
+        public long getPaneStartMs(long timeMs) {
+            return calendar.getPaneStartMs(timeMs);
+        }
+
+        @Override
+        public long getPaneEndMs(long timeMs) {
+            return calendar.getPaneEndMs(timeMs);
         }
     }
 }

@@ -208,7 +208,8 @@ final class Reporter {
         SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
         for (RankingReporter ranking : rankings) {
             ranking.getCut()
-                    .filter(cut -> !cut.getEventCounts().equals(EventCounts.createComplete(cut.getCoverage())))
+                    .filter(cut -> cut.getCoverage().weighted()
+                            || !cut.getEventCounts().equals(EventCounts.createComplete(cut.getCoverage())))
                     .ifPresent(cut -> eventCounts.put(ranking.ranking.id(), cut.getEventCounts()));
         }
         SiteStatus status = new SiteStatus(clockOffsetMs, laggingSenderCount, eventCounts, null);

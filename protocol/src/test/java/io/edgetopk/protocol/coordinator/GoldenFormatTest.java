@@ -38,8 +38,10 @@ import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -47,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -115,6 +118,16 @@ class GoldenFormatTest {
 
     private static SiteStatus createStatus(int version) {
         return new SiteStatus(-3000, version > 2 ? 2 : 0, new TreeMap<>(Map.of(5, new EventCounts(900, 2, 1))), LABELS);
+    }
+
+    @Test
+    void closingPeriodsKeepTheirBytes() throws IOException {
+        var calendar = new Window.Calendar(Window.Period.DAY, ZoneId.of("Asia/Tokyo"), 5000);
+        var command = new Command.SetClosings(
+                7, new TreeMap<>(Map.of("daily", new Window.Closing(calendar, 9, 1_800_025_200_000L, true))));
+        byte[] bytes = CommandCodec.encode(command, 3);
+        assertThat(CommandCodec.decode(bytes).command()).isEqualTo(command);
+        GoldenFile.assertContent(GoldenFile.getPath("golden/closings-3.txt"), formatLine(command, bytes));
     }
 
     private static String formatLine(Object value, byte[] bytes) {

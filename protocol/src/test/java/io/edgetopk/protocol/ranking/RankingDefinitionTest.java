@@ -26,10 +26,10 @@ class RankingDefinitionTest {
                         "7200686f737490706174688420ca627974657340000493e10004e2206500"),
                 arguments(
                         Map.of("where", conditions, "window", "hour"),
-                        "51806b657980110861c23184625080328463708033846424203484652c2035846634203684673c802d302e358078c05554430328"),
+                        "51806b657980110861c23184625080328463708033846424203484652c2035846634203684673c802d302e35802e3055544380018000ea610328"),
                 arguments(
-                        Map.of("window", "Day", "time_zone", "asia/tokyo", "k", 7, "exact_counts", true),
-                        "51806b657980c06aa0417369612f546f6b796f11"));
+                        Map.of("window", "Day", "time_zone", "+09:00", "grace", "0s", "k", 7, "exact_counts", true),
+                        "51806b657980c02a982b30393a303027a41c44"));
     }
 
     @ParameterizedTest
@@ -83,6 +83,9 @@ class RankingDefinitionTest {
                 arguments("step", Map.of("window", "1d", "step", "23s")),
                 arguments("step", Map.of("window", "day", "step", "1m")),
                 arguments("time_zone", Map.of("window", "day", "time_zone", "Mars/Olympus")),
+                arguments("grace", Map.of("window", "5m", "grace", "1m")),
+                arguments("grace", Map.of("window", "hour", "grace", "25h")),
+                arguments("grace", Map.of("window", "hour", "grace", "soon")),
                 arguments("time_zone", Map.of("window", "1d", "time_zone", "UTC")),
                 arguments("k", Map.of("k", 0)),
                 arguments("k", Map.of("k", 1.5)),

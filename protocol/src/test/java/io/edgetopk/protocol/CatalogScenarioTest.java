@@ -1,0 +1,70 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class CatalogScenarioTest {
+    private final TestCluster cluster = new TestCluster(2, new CoordinatorSettings(2, false, 1000));
+
+    @Test
+    void closingPeriodHasCertificatesOnlyWhileItIsDue() {
+        putRanking(Map.of("window", "hour"));
+        RankingCatalog created = cluster.coordinator.getCatalog();
+        Window.Closing idle = created.findClosing("r").orElseThrow();
+        assertThat(idle.startMs()).isEqualTo(TestCluster.START_EPOCH_MS);
+        assertThat(created.entries()).extracting(RankingCatalog.Entry::name).containsExactly("default", "r");
+
+        byte[] command = Commands.setClosings(
+                created.version(),
+                new TreeMap<>(Map.of("r", new Window.Closing(idle.calendar(), 0, idle.startMs(), true))));
+        assertThat(cluster.commit(command)).isEmpty();
+        assertThat(cluster.commit(command)).get().asString().contains("the catalog has changed");
+        putRanking(Map.of("window", "hour", "grace", "5s", "k", 3));
+        cluster.failOver();
+
+        RankingCatalog catalog = cluster.coordinator.getCatalog();
+        RankingCatalog.Entry due = catalog.entries().get(2);
+        assertThat(due.getCountsId()).isEqualTo(idle.countsId()).isNotEqualTo(due.id());
+        assertThat(due.definition().k()).isEqualTo(3);
+        assertThat(due.definition().exactCounts()).isTrue();
+        assertThat(catalog.findClosing("r").orElseThrow().getGraceEndMs()).isEqualTo(idle.getEndMs() + 5000);
+        assertThat(cluster.coordinator.getRankings()).containsOnlyKeys("default", "r");
+        assertThat(catalog.restrictTo(2).allEntries())
+                .extracting(entry -> entry.definition().getMinFormatVersion())
+                .containsExactly(2, 2);
+
+        cluster.commit(Commands.deleteRanking("r"));
+        assertThat(cluster.coordinator.getCatalog().allEntries()).hasSize(1);
+    }
+
+    @Test
+    void countedNeverFallsWhileAFilterRejectsRecords() {
+        putRanking(Map.of("where", "status>=500"));
+        List<Long> samples = new ArrayList<>();
+        for (int step = 0; step < 200; step++) {
+            cluster.sites.get(0).add("a", 10);
+            if (step == 100) {
+                cluster.failOver();
+            }
+            cluster.runFor(100);
+            samples.add(cluster.coordinator.getRankings().get("r").eventCounts().counted());
+        }
+        assertThat(cluster.getAnswer().sites().get(0).watermark()).isGreaterThan(1500);
+        assertThat(samples).containsOnly(0L);
+    }
+
+    private void putRanking(Map<String, ?> fields) {
+        assertThat(cluster.commit(Commands.putRanking("r", RankingDefinition.fromFields(fields))))
+                .isEmpty();
+    }
+}
