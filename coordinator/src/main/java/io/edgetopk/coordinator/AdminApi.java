@@ -168,7 +168,9 @@ final class AdminApi {
         Map<?, ?> body = parseBody(request, Map.class);
         body.forEach((field, value) -> fields.put(field.toString(), value));
         try {
-            return RankingDefinition.fromFields(fields);
+            RankingDefinition definition = RankingDefinition.fromFields(fields);
+            ConditionChecks.checkCanHold(definition.projection().conditions());
+            return definition;
         } catch (IllegalArgumentException e) {
             throw createBadRequest(String.valueOf(e.getMessage()));
         }

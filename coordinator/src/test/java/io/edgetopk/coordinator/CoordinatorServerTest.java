@@ -138,6 +138,10 @@ class CoordinatorServerTest {
                                     cluster.sendCommand("c1", "PUT", path, body).body())
                             .contains("bad_request", field));
             assertError(cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/Second", "{}"), 400, "bad_request");
+            assertError(
+                    cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/video", "{\"where\": \"path$=.mp4\"}"),
+                    400,
+                    "field named");
 
             assertThat(cluster.sendCommand("c1", "DELETE", path, "").statusCode())
                     .isEqualTo(200);

@@ -1,0 +1,69 @@
+package io.edgetopk.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import io.edgetopk.protocol.ranking.Condition;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConditionChecksTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "path$=.mp4",
+                "path*=a",
+                "path~=a",
+                "$status>=500",
+                "not status=200",
+                "path=*.mp4",
+                "path^=/v/*",
+                "status=5xx",
+                "status=500,502",
+                "path=/a OR path=/b",
+                "status=404;status=500",
+                "status=404;status!=404",
+                "status=404;status>=500",
+                "status<404;status=404",
+                "status>=500;status<500",
+                "status<=400;status>=500",
+                "status>5;status<=5",
+                "path^=/a;path^=/b",
+                "path^=/ab;path=/a"
+            })
+    void refusesConditionsThatCannotHold(String conditions) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> checkConditions(conditions))
+                .withMessageStartingWith("where='");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Status Code=500",
+                "cs(User-Agent)^=Moz",
+                "@timestamp>1",
+                "target=*",
+                "accept=*/*",
+                "query=a=1&b=2",
+                "title=this or that",
+                "query=",
+                "status>=500;status<600",
+                "status>=5;status<=5",
+                "status=500;status>=500",
+                "status!=404;status!=500",
+                "status>1;status>2",
+                "path^=/a;path^=/ab",
+                "path=/ab;path^=/a",
+                "a=1;b=2"
+            })
+    void acceptsConditionsThatCanHold(String conditions) {
+        assertThatNoException().isThrownBy(() -> checkConditions(conditions));
+    }
+
+    private static void checkConditions(String text) {
+        ConditionChecks.checkCanHold(
+                Stream.of(text.split(";", -1)).map(Condition::parse).toList());
+    }
+}
