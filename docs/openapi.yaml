@@ -53,8 +53,14 @@ paths:
           schema: {type: string, default: key}
         - {name: key_separator, in: query, description: The text between the key's fields., schema: {type: string}}
         - {name: time_field, in: query, description: The field with the event time., schema: {type: string}}
+        - {name: time_zone, in: query, description: The zone of times without an offset., schema: {type: string}}
         - {name: line_field, in: query, description: The JSON field that holds a line of `format`., schema: {type: string}}
         - {name: header, in: query, description: The header line or Fields directive that precedes the body., schema: {type: string}}
+        - name: open_streams
+          in: query
+          description: The container streams whose first line began before the body, and is rejected.
+          schema: {enum: [stdout, stderr, "stdout,stderr"]}
+        - {name: dry_run, in: query, description: Report `rankings` and save nothing., schema: {type: boolean}}
         - {name: origin, in: query, description: The body is a part of a file that the sender has checked., schema: {enum: [file]}}
         - {name: source_field, in: query, description: The JSON field that identifies a stream., schema: {type: string}}
         - {name: offset_field, in: query, description: The JSON field with the record's offset., schema: {type: string}}
@@ -92,7 +98,76 @@ paths:
           description: Another Content-Type, charset or Content-Encoding.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "429": {$ref: "#/components/responses/RetryLater"}
+        "500":
+          description: "`outcome_unknown` for a batch without deduplication. It may be counted, so do not send it again."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/senders:
+    get:
+      operationId: listSenders
+      tags: [site]
+      summary: List the logs that shippers follow, and how far behind each is
+      security: [{readToken: []}, {ingestToken: []}]
+      responses:
+        "200":
+          description: The logs that were reported in the last 24 hours.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lagging_senders, senders]
+                properties:
+                  lagging_senders: {$ref: "#/components/schemas/Count", description: Processes with a lagging log.}
+                  senders:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        name: {type: string, description: The host and the path.}
+                        lagging: {type: boolean, description: "`lag_ms` is above 10,000."}
+                        lag_ms: {$ref: "#/components/schemas/Count", description: Since the log was shipped to its end.}
+                        silent_ms: {$ref: "#/components/schemas/Count", description: Since the last report.}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
+  /v1/senders/{id}:
+    put:
+      operationId: reportSender
+      tags: [site]
+      summary: Report how current a followed log is, at least every few seconds
+      security: [{ingestToken: []}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,128}$"}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, process]
+              properties:
+                name: {type: string}
+                process: {type: string, description: The same for all logs of one running shipper.}
+                lag_ms: {type: integer, minimum: 0, description: Absent until this process has reached the log's end.}
+            example: {name: "edge7:/var/log/nginx/access.log", process: p1, lag_ms: 50}
+      responses:
+        "200": {description: The report is noted., content: {application/json: {schema: {type: object}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+    delete:
+      operationId: forgetSender
+      tags: [site]
+      summary: Forget a log whose shipper will not return
+      security: [{ingestToken: []}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The log is forgotten., content: {application/json: {schema: {type: object}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {description: No such log., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
 
   /v1/logs:
     post:
@@ -113,11 +188,13 @@ paths:
         "200":
           description: The valid records are on disk. An ExportLogsServiceResponse in the encoding of the request.
           content: {application/json: {schema: {type: object}}, application/x-protobuf: {}}
-        "400": {description: The body is invalid or has no valid record.}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/Forbidden"}
-        "429": {$ref: "#/components/responses/RetryLater"}
-        "503": {$ref: "#/components/responses/RetryLater"}
+        "400": {$ref: "#/components/responses/OtlpStatus"}
+        "401": {$ref: "#/components/responses/OtlpStatus"}
+        "403": {$ref: "#/components/responses/OtlpStatus"}
+        "413": {$ref: "#/components/responses/OtlpStatus"}
+        "429": {$ref: "#/components/responses/OtlpStatus"}
+        "500": {$ref: "#/components/responses/OtlpStatus"}
+        "503": {$ref: "#/components/responses/OtlpStatus"}
 
   /v1/rankings:
     get:
@@ -564,6 +641,9 @@ components:
     Forbidden:
       description: The token has another scope.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    OtlpStatus:
+      description: A google.rpc.Status in the encoding of the request. Its message starts with the error's code.
+      content: {application/json: {schema: {type: object, properties: {message: {type: string}}}}, application/x-protobuf: {}}
     RetryLater:
       description: Send the same request again, to this site or to any coordinator.
       headers:
@@ -609,6 +689,19 @@ components:
         untimed: {$ref: "#/components/schemas/Count", description: Records that lack the time that a window needs.}
         errors: {$ref: "#/components/schemas/RecordErrors"}
         rejected_by_cause: {type: object, additionalProperties: {type: integer}}
+        rankings:
+          type: object
+          description: By ranking, in a dry run or if one has a problem with a valid record. Zeros are left out.
+          additionalProperties:
+            type: object
+            properties:
+              counted: {$ref: "#/components/schemas/Count"}
+              filtered: {$ref: "#/components/schemas/Count", description: A condition is false.}
+              skipped: {$ref: "#/components/schemas/Count", description: A field is missing.}
+              invalid: {$ref: "#/components/schemas/Count", description: "A weight, a number or a time is unreadable."}
+              too_old: {$ref: "#/components/schemas/Count"}
+              untimed: {$ref: "#/components/schemas/Count", description: Counted at the site's time for lack of one.}
+              future: {$ref: "#/components/schemas/Count", description: Over 10 minutes ahead and counted at the site's time.}
 
     TopK:
       type: object

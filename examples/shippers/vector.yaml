@@ -19,9 +19,10 @@ sinks:
       timeout_secs: 0.25 # The default of 1 s adds to the age of the ranking.
       max_bytes: 1000000
     # Any other status drops the batch. By default 401 and 403 do too.
+    # Do not add 500: the site has written such a batch, and a retry would count it twice.
     retry_strategy:
       type: custom
-      status_codes: [401, 403, 408, 429, 500, 502, 503, 504]
+      status_codes: [401, 403, 408, 429, 502, 503, 504]
     buffer:
       type: disk
       max_size: 1073741824

@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
 final class LogFormatOptions {
     /** Where an error message of {@link LogFormat} names a parameter. */
     private static final Pattern PARAMETER_NAME =
-            Pattern.compile("\\b(?:(format|wrapper|header)=|(log_format|key_[a-z]+|time_field|line_field)\\b=?)");
+            Pattern.compile("\\b(?:(format|wrapper|header)=|(log_format|key_[a-z]+|time_[a-z]+|line_field)\\b=?)");
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
@@ -65,9 +65,16 @@ final class LogFormatOptions {
     @Option(
             names = "--time-field",
             paramLabel = "NAME",
-            description = "The field with the event time, in RFC 3339 or since the epoch. Default: the time stamp of an"
+            description = "The field with the event time, in ISO 8601 or since the epoch. Default: the time stamp of an"
                     + " access log, and otherwise the time of the acknowledgement.")
     private @Nullable String timeField;
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "The zone of times without an offset, such as Europe/Berlin. Default: the offset in the"
+                    + " syslog header, or UTC.")
+    private @Nullable String timeZone;
 
     boolean namesFormat() {
         return format != null || logFormat != null;
@@ -85,6 +92,7 @@ final class LogFormatOptions {
         parameters.put("key_field", keyFields == null ? null : String.join(",", keyFields));
         parameters.put("key_separator", keySeparator);
         parameters.put("time_field", timeField);
+        parameters.put("time_zone", timeZone);
         parameters.values().removeIf(Objects::isNull);
         try {
             return LogFormat.fromParameters(parameters);

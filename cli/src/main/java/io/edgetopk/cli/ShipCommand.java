@@ -77,7 +77,7 @@ final class ShipCommand implements Callable<Integer> {
 
     @Option(
             names = "--allow-mismatches",
-            description = "Continue although most of the first lines do not fit the format.")
+            description = "Continue although most of the first lines do not fit the format or a ranking.")
     private boolean allowsMismatches;
 
     @Option(names = "--again", description = "Count the files again from their start. Not with --follow.")
@@ -128,6 +128,8 @@ final class ShipCommand implements Callable<Integer> {
         if ((dryRun || !follow) && statistics.getReadCount() > 0 && statistics.countedCount() == 0) {
             throw new IOException("every line was rejected: "
                     + String.join("; ", statistics.rejectedByCause().keySet()) + " (check --format)");
+        } else if (!follow && statistics.countedCount() > 0 && statistics.unusedCount() == statistics.countedCount()) {
+            throw new IOException("no ranking counted any line; after correcting the options, add --again");
         }
         return 0;
     }

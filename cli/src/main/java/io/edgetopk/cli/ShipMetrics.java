@@ -1,5 +1,6 @@
 package io.edgetopk.cli;
 
+import io.edgetopk.client.api.RankingOutcome;
 import io.edgetopk.client.ship.Shipper;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
@@ -10,9 +11,12 @@ import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.HttpSettings;
 import io.edgetopk.transport.http.Router;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
-/** Serves the metrics of {@code ship}. They are totals without any text of the logs, so they need no token. */
+/** Serves the metrics of {@code ship}. They are totals by ranking, without any text of the logs, so they need no token. */
 final class ShipMetrics {
     private ShipMetrics() {}
 
@@ -27,6 +31,19 @@ final class ShipMetrics {
                 "edgetopk_ship_rejected_lines",
                 "Invalid lines, which are not counted.",
                 () -> shipper.getStatistics().getRejectedCount());
+        addRankingCounter(
+                metrics,
+                shipper,
+                "skipped",
+                "Lines that a ranking could not use.",
+                outcome -> outcome.skipped() + outcome.invalid());
+        addRankingCounter(metrics, shipper, "too_old", "Lines whose time a window had passed.", RankingOutcome::tooOld);
+        addRankingCounter(
+                metrics,
+                shipper,
+                "untimed",
+                "Lines that a window counted at the site's time.",
+                outcome -> outcome.untimed() + outcome.future());
         metrics.addCounter(
                 "edgetopk_ship_retries", "Failed requests to the site that were repeated.", reporter::getRetryCount);
         metrics.addGauge(
@@ -40,5 +57,16 @@ final class ShipMetrics {
                 settings,
                 new Router().addMonitoringRoutes(metrics, Optional::empty),
                 metrics);
+    }
+
+    private static void addRankingCounter(
+            Metrics metrics, Shipper shipper, String name, String help, ToLongFunction<RankingOutcome> value) {
+        metrics.addCounter("edgetopk_ship_" + name + "_lines", help, "ranking", () -> {
+            Map<String, Long> counts = new TreeMap<>();
+            shipper.getStatistics()
+                    .rankings()
+                    .forEach((ranking, outcome) -> counts.put(ranking, value.applyAsLong(outcome)));
+            return counts;
+        });
     }
 }

@@ -9,6 +9,7 @@ import io.edgetopk.client.ship.Shipper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -23,6 +24,7 @@ final class ShipReporter {
     private long retryCount;
     private long lastReadCount;
     private long lastRejectedCount;
+    private List<String> lastRankingProblems = List.of();
     private boolean hasPrintedSummary;
 
     void logNotice(String notice) {
@@ -55,6 +57,11 @@ final class ShipReporter {
         if (statistics.getRejectedCount() > lastRejectedCount) {
             statistics.rejectedByCause().forEach((cause, count) -> LOG.warn(formatRejections(cause, count)));
         }
+        List<String> rankingProblems = statistics.describeRankings();
+        rankingProblems.stream()
+                .filter(text -> !lastRankingProblems.contains(text))
+                .forEach(LOG::warn);
+        lastRankingProblems = rankingProblems;
         lastReadCount = statistics.getReadCount();
         lastRejectedCount = statistics.getRejectedCount();
     }
@@ -65,6 +72,7 @@ final class ShipReporter {
             hasPrintedSummary = true;
             out.println(formatTotals(statistics));
             statistics.rejectedByCause().forEach((cause, count) -> out.println("  " + formatRejections(cause, count)));
+            statistics.describeRankings().forEach(text -> out.println("  " + text));
             out.flush();
         }
     }

@@ -1,12 +1,17 @@
 package io.edgetopk.client;
 
 import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.RankingOutcome;
+import io.edgetopk.client.api.SenderReport;
 import io.edgetopk.client.api.SiteStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one site, with retries. Thread-safe. {@link Producer} adds batching and sequence numbers. */
@@ -54,18 +59,50 @@ public final class SiteClient {
     public IngestAck sendLines(
             @Nullable String logId, String producerId, long sequence, String query, byte[] bytes, int start, int end)
             throws IOException {
+        Map<String, String> headers =
+                new HashMap<>(Map.of("Producer-Id", producerId, "Producer-Sequence", Long.toString(sequence)));
+        if (logId != null) {
+            headers.put("Log-Id", logId);
+        }
+        return postLines(query, headers, bytes, start, end);
+    }
+
+    private IngestAck postLines(String query, Map<String, String> headers, byte[] bytes, int start, int end)
+            throws IOException {
         return endpoints.retry(Endpoints::isTransient, baseUrl -> {
             HttpRequest.Builder request = endpoints
                     .createRequest(baseUrl + "/v1/events?" + query)
                     .header("Content-Type", "text/plain; charset=utf-8")
-                    .header("Producer-Id", producerId)
-                    .header("Producer-Sequence", Long.toString(sequence))
                     .POST(HttpRequest.BodyPublishers.ofByteArray(bytes, start, end - start));
-            if (logId != null) {
-                request.header("Log-Id", logId);
-            }
+            headers.forEach(request::header);
             return endpoints.exchange(request.build(), IngestAck.class);
         });
+    }
+
+    /** Returns what {@link #sendLines} would do with the lines, by ranking. Nothing is saved. */
+    public Map<String, RankingOutcome> checkLines(String query, byte[] bytes, int start, int end) throws IOException {
+        return postLines(query + "&dry_run=true", Map.of(), bytes, start, end).rankings();
+    }
+
+    /** Tells the site how current a followed log is. It makes one attempt, as a later report replaces this one. */
+    public void reportSender(String id, SenderReport report) throws IOException {
+        exchangeSender(id, "PUT", HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(report)));
+    }
+
+    /** Makes the site stop expecting reports for a log. It makes one attempt. */
+    public void forgetSender(String id) throws IOException {
+        exchangeSender(id, "DELETE", HttpRequest.BodyPublishers.noBody());
+    }
+
+    private void exchangeSender(String id, String method, HttpRequest.BodyPublisher body) throws IOException {
+        endpoints.retry(
+                failure -> false,
+                baseUrl -> endpoints.exchange(
+                        endpoints
+                                .createRequest(baseUrl + "/v1/senders/" + id)
+                                .method(method, body)
+                                .build(),
+                        Object.class));
     }
 
     /**

@@ -89,6 +89,10 @@ public final class FakeSite implements AutoCloseable {
             return;
         }
         byte[] bytes = exchange.getRequestBody().readAllBytes();
+        if (exchange.getRequestURI().toString().matches("/v1/senders/.*|.*&dry_run=true")) {
+            FakeServer.sendJson(exchange, 200, Map.of());
+            return;
+        }
         if (bytes.length > maxBodySize) {
             exchange.sendResponseHeaders(413, -1);
             exchange.close();

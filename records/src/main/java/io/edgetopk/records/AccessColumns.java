@@ -31,8 +31,14 @@ final class AccessColumns {
     private final int bytesColumn;
     private final int dateColumn;
     private final int timeColumn;
+    private final int durationColumn;
+    private final double durationUnitMs;
+    private final int forwardedForColumn;
+    private final int uriWithArgsColumn;
+    private final boolean isHaproxy;
 
-    AccessColumns(List<String> names, ParsedRecord record, boolean needsTime) {
+    AccessColumns(List<String> names, FormatType type, ParsedRecord record, boolean needsTime) {
+        isHaproxy = type == FormatType.HAPROXY;
         this.record = record;
         fields = new RequestFields(record);
         lowercaseNames =
@@ -50,14 +56,27 @@ final class AccessColumns {
         addCopy(findColumn("http_user_agent", "cs(user-agent)"), fields.userAgentIndex);
         clientAddressColumn = fields.clientIndex == ABSENT ? ABSENT : findColumn("client_address");
         requestColumn = findColumn("request");
-        targetColumn = findColumn("request_uri", "cs-uri");
-        pathColumn = findColumn("uri", "cs-uri-stem");
+        uriWithArgsColumn = findColumn(LinePattern.URI_WITH_ARGS_OR_DASH);
+        targetColumn =
+                findColumn("request_uri", "cs-uri", LinePattern.URI_WITH_ARGS, LinePattern.URI_WITH_ARGS_OR_DASH);
+        forwardedForColumn =
+                fields.clientIndex == ABSENT ? ABSENT : findColumn("http_x_forwarded_for", "proxy_add_x_forwarded_for");
+        pathColumn = findColumn("uri", "document_uri", "cs-uri-stem");
         queryColumn = findColumn("args", "query_string", "cs-uri-query");
         // In CloudFront's logs, cs(Host) is the distribution's name, and x-host-header is what the client asked for.
         hostColumn = findColumn("host", "http_host", "server_name", "x-host-header", "cs-host", "cs(host)");
         bytesColumn = findColumn("body_bytes_sent", "bytes_sent", "sc-bytes");
-        dateColumn = findColumn("date");
-        timeColumn = needsTime ? findColumn("msec", "time_iso8601", "time_local", "time") : ABSENT;
+        timeColumn = needsTime
+                ? findColumn(
+                        "msec", "time_iso8601", "time_local", "timestamp", "timestamp(ms)", "datetime", "time", "date")
+                : ABSENT;
+        dateColumn = timeColumn == findColumn("time") ? findColumn("date") : ABSENT;
+        durationColumn = findColumn("duration_ms", "duration_us", "duration_s");
+        durationUnitMs = switch (durationColumn == ABSENT ? "" : lowercaseNames.get(durationColumn)) {
+            case "duration_us" -> 0.001;
+            case "duration_s" -> 1000;
+            default -> 1;
+        };
     }
 
     int getColumnCount() {
@@ -69,10 +88,23 @@ final class AccessColumns {
         ends[column] = end;
     }
 
+    int getEnd(int column) {
+        return ends[column];
+    }
+
+    int getStart(int column) {
+        return starts[column];
+    }
+
+    /** Returns false if the format has a status, and the line has something else in its column. */
+    boolean hasValidStatus(byte[] line) {
+        return statusColumn == ABSENT || isUnset(line, statusColumn) || isDigits(line, statusColumn);
+    }
+
     /** Fills the record after every column has its value in {@code line}. */
     @Nullable
     Rejection fillRecord(byte[] line) {
-        if (statusColumn != ABSENT && !isUnset(line, statusColumn) && !isDigits(line, statusColumn)) {
+        if (!hasValidStatus(line)) {
             return Rejection.LOG_FORMAT_MISMATCH;
         }
         Rejection rejection = setRequest(line);
@@ -84,6 +116,11 @@ final class AccessColumns {
             int colon = ByteArrays.findLast(line, start, ends[clientAddressColumn], ':');
             record.setField(fields.clientIndex, line, start, colon < 0 ? ends[clientAddressColumn] : colon);
         }
+        if (forwardedForColumn != ABSENT && !isUnset(line, forwardedForColumn)) {
+            int start = starts[forwardedForColumn];
+            record.setField(
+                    fields.clientIndex, line, start, ByteArrays.find(line, start, ends[forwardedForColumn], ','));
+        }
         if (hostColumn != ABSENT) {
             fields.setHost(line, starts[hostColumn], ends[hostColumn]);
         }
@@ -91,24 +128,46 @@ final class AccessColumns {
             fields.setBytes(line, starts[bytesColumn], ends[bytesColumn]);
         }
         if (timeColumn != ABSENT) {
-            record.setTimeMs(
-                    dateColumn == ABSENT
-                            ? Timestamps.parseTime(line, starts[timeColumn], ends[timeColumn])
-                            : Timestamps.parseDateAndTime(
-                                    line, starts[dateColumn], ends[dateColumn], starts[timeColumn], ends[timeColumn]));
+            setTime(line);
         }
         return rejection;
     }
 
+    /** A duration says that the time stamp is the request's start. Its end is when the line is written. */
+    private void setTime(byte[] line) {
+        Timestamps timestamps = record.getTimestamps();
+        long timeMs = dateColumn == ABSENT
+                ? timestamps.parseTime(line, starts[timeColumn], ends[timeColumn])
+                : timestamps.parseDateAndTime(
+                        line, starts[dateColumn], ends[dateColumn], starts[timeColumn], ends[timeColumn]);
+        if (durationColumn != ABSENT && timeMs != ParsedRecord.UNREADABLE_TIME) {
+            long integer = ByteArrays.parseDigits(line, starts[durationColumn], ends[durationColumn]);
+            double duration = integer >= 0
+                    ? (double) integer
+                    : ParsedRecord.parseNumber(line, starts[durationColumn], ends[durationColumn]);
+            timeMs += duration > 0 ? (int) (duration * durationUnitMs) : 0;
+        }
+        record.setTimeMs(timeMs);
+    }
+
     private @Nullable Rejection setRequest(byte[] line) {
         if (requestColumn != ABSENT) {
-            return fields.setRequestLine(line, starts[requestColumn], ends[requestColumn]);
+            Rejection rejection = fields.setRequestLine(line, starts[requestColumn], ends[requestColumn]);
+            if (isHaproxy && rejection == null) {
+                fields.removeHttp2Authority(line, ends[requestColumn]);
+            }
+            return rejection;
         }
         int column = targetColumn != ABSENT ? targetColumn : pathColumn;
         if (column == ABSENT) {
             return null;
         } else if (isUnset(line, column)) {
             return Rejection.EMPTY_REQUEST;
+        } else if (column == uriWithArgsColumn) {
+            int end = ends[column];
+            boolean hasNoArgs = line[end - 1] == '-' && ByteArrays.find(line, starts[column], end, '?') == end;
+            fields.setTarget(line, starts[column], hasNoArgs ? end - 1 : end);
+            return null;
         } else if (column == targetColumn || queryColumn == ABSENT || isUnset(line, queryColumn)) {
             fields.setTarget(line, starts[column], ends[column]);
             return null;

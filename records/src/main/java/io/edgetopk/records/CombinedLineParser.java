@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Parses the common and combined log formats of nginx, Apache and varnishncsa:
  *
- * <pre>[vhost[:port] ]client ident user [time] "request" status[ bytes[ "referer" "user_agent"]] ...</pre>
+ * <pre>[vhost[:port] ]client[ vhost] ident user [time] "request" status[ bytes[ "referer" "user_agent"]] ...</pre>
  *
  * <p>The request is located by the first {@code ] "}. Servers escape quotes in the fields that clients control, so no
  * user name or forwarded-for list can contain that sequence. The text before the time and after the status is read only
@@ -46,7 +46,7 @@ final class CombinedLineParser implements LineParser {
             return rejection;
         }
         if (needsTime) {
-            record.setTimeMs(Timestamps.parseTime(line, timeStart + 1, openingQuote - 2));
+            record.parseTime(line, timeStart + 1, openingQuote - 2);
         }
         if (fields.clientIndex >= 0 || fields.hostIndex >= 0) {
             readAddresses(line, start, timeStart);
@@ -61,7 +61,7 @@ final class CombinedLineParser implements LineParser {
         return null;
     }
 
-    /** Reads {@code [vhost ]client[, proxy...] - }. The client is the first address of a forwarded-for list. */
+    /** Reads {@code [column ]column - }, where a column is a host, an address or a list. The client is the first address of a forwarded-for list. */
     private void readAddresses(byte[] line, int start, int end) {
         int firstEnd = findListEnd(line, start, end);
         int secondEnd = findListEnd(line, firstEnd + 1, end);
@@ -69,12 +69,29 @@ final class CombinedLineParser implements LineParser {
         if (thirdEnd == end - 1 || (secondEnd < end && RequestFields.isUnset(line, firstEnd + 1, secondEnd))) {
             setClient(line, start, firstEnd);
         } else if (thirdEnd < end && RequestFields.isUnset(line, secondEnd + 1, thirdEnd)) {
-            setClient(line, firstEnd + 1, secondEnd);
-            boolean hasAbsoluteTarget = fields.hostIndex >= 0 && record.has(fields.hostIndex);
-            // An address before the client can be the server's or a proxy's, so an absolute target takes precedence.
-            if (isHost(line, start, firstEnd) && !(hasAbsoluteTarget && isAddress(line, start, firstEnd))) {
-                fields.setHost(line, start, firstEnd);
-            }
+            readTwoColumns(line, start, firstEnd, secondEnd);
+        }
+    }
+
+    /** Tells {@code $host $remote_addr} from {@code $remote_addr $host} and from a forwarded-for list before a proxy. */
+    private void readTwoColumns(byte[] line, int start, int firstEnd, int end) {
+        int secondStart = firstEnd + 1;
+        boolean isFirstList = find(line, start, firstEnd, ',') < firstEnd;
+        boolean isFirstAddress = isFirstList || IpAddresses.isAddress(line, start, firstEnd);
+        if (isFirstAddress && isHost(line, secondStart, end) && !IpAddresses.isAddress(line, secondStart, end)) {
+            setClient(line, start, firstEnd);
+            fields.setHost(line, secondStart, end);
+            return;
+        }
+        boolean isProxied = isFirstList
+                || (isFirstAddress
+                        && IpAddresses.isPrivate(line, secondStart, end)
+                        && !IpAddresses.isPrivate(line, start, firstEnd));
+        setClient(line, isProxied ? start : secondStart, isProxied ? firstEnd : end);
+        // An address in the first column can be the server's or a client's, so an absolute target takes precedence.
+        if (isHost(line, start, firstEnd)
+                && !(isFirstAddress && fields.hostIndex >= 0 && record.has(fields.hostIndex))) {
+            fields.setHost(line, start, firstEnd);
         }
     }
 
@@ -120,14 +137,6 @@ final class CombinedLineParser implements LineParser {
         return find(line, start, end, '/') == end
                 && find(line, start, end, ',') == end
                 && (colon == end || (colon + 1 < end && skipDigits(line, colon + 1, end) == end));
-    }
-
-    private static boolean isAddress(byte[] line, int start, int end) {
-        int index = start;
-        while (index < end && !RequestFields.isLetter(line[index])) {
-            index++;
-        }
-        return index == end || line[start] == '[';
     }
 
     private static int findOpeningQuote(byte[] line, int start, int end) {

@@ -23,9 +23,9 @@ enum FormatType {
                     + " $received_bytes $bytes_sent \"$request\" \"$http_user_agent\"");
     private static final LinePattern S3_PATTERN = LinePattern.parse("$bucket_owner $bucket [$time_local] $remote_addr"
             + " $requester $request_id $operation $object \"$request\" $status $error_code $bytes_sent $object_size"
-            + " $total_time $turn_around_time \"$http_referer\" \"$http_user_agent\"");
+            + " $duration_ms $turn_around_time \"$http_referer\" \"$http_user_agent\"");
     private static final LinePattern HAPROXY_PATTERN = LinePattern.parse("$client_address [$time_local] $frontend"
-            + " $backend/$server $timers $status $bytes_sent $request_cookie $response_cookie $termination_state"
+            + " $backend/$server $request_ms/$queue_ms/$connect_ms/$response_ms/$duration_ms $status $bytes_sent $request_cookie $response_cookie $termination_state"
             + " $details \"$request\"");
     private static final LinePattern SQUID_PATTERN = LinePattern.parse(
             "$msec $elapsed $remote_addr $result/$status $bytes_sent $request_method $request_uri $user ");
@@ -54,12 +54,12 @@ enum FormatType {
             case TSV -> new TableLineParser('\t', requiredNames, record);
             case NGINX -> {
                 LinePattern pattern = LinePattern.parse(Objects.requireNonNull(format.getParameter("log_format")));
-                yield new PatternLineParser(pattern, false, record, needsTime);
+                yield new PatternLineParser(pattern, this, record, needsTime);
             }
-            case ALB -> new PatternLineParser(ALB_PATTERN, false, record, needsTime);
-            case S3 -> new PatternLineParser(S3_PATTERN, false, record, needsTime);
-            case HAPROXY -> new PatternLineParser(HAPROXY_PATTERN, false, record, needsTime);
-            case SQUID -> new PatternLineParser(SQUID_PATTERN, true, record, needsTime);
+            case ALB -> new PatternLineParser(ALB_PATTERN, this, record, needsTime);
+            case S3 -> new PatternLineParser(S3_PATTERN, this, record, needsTime);
+            case HAPROXY -> new PatternLineParser(HAPROXY_PATTERN, this, record, needsTime);
+            case SQUID -> new PatternLineParser(SQUID_PATTERN, this, record, needsTime);
         };
     }
 }

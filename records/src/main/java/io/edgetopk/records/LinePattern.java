@@ -2,9 +2,11 @@ package io.edgetopk.records;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * An nginx {@code log_format} string, split into its variables and the literal texts around them.
@@ -12,19 +14,37 @@ import java.util.regex.Pattern;
  * @param literals the text before each variable, and then the text after the last
  */
 record LinePattern(List<String> variables, List<String> literals) {
+    /** Stands for {@code $uri$is_args$args} in a log in which nginx writes nothing for an unset variable. */
+    static final String URI_WITH_ARGS = "uri_with_args";
+
+    /** The same under nginx's default escaping, which writes {@code -} for an unset {@code $args}. */
+    static final String URI_WITH_ARGS_OR_DASH = "uri_with_args_or_dash";
+
+    private static final Pattern URI_AND_ARGS = Pattern.compile(
+            "\\$\\{?(?:document_)?uri}?\\$\\{?is_args}?\\$(?:\\{(?:args|query_string)}|(?:args|query_string)\\b)");
     private static final Pattern VARIABLE = Pattern.compile("\\$(?:\\{(\\w+)}|(\\w+))");
-    private static final Pattern DIRECTIVE_START = Pattern.compile("\\s*log_format\\s+\\S+\\s+(?:escape=\\w+\\s+)?");
-    private static final Pattern QUOTED_STRING =
-            Pattern.compile("(?s)'((?:[^'\\\\]|\\\\.)*+)'|\"((?:[^\"\\\\]|\\\\.)*+)\"");
+
+    /** A comment, the end of a directive, or a string in single quotes, in double quotes or without any. */
+    private static final Pattern TOKEN =
+            Pattern.compile("(?s)#[^\\n]*|(;)|'((?:[^'\\\\]|\\\\.)*+)'|\"((?:[^\"\\\\]|\\\\.)*+)\"|([^\\s;]+)");
+
     private static final Set<String> VARIABLES_WITH_SPACES = Set.of("request", "http_user_agent", "http_cookie");
-    private static final Set<String> PATH_VARIABLES = Set.of("request_uri", "uri");
+    private static final Set<String> DECODED_URI_VARIABLES =
+            Set.of("uri", "document_uri", URI_WITH_ARGS, URI_WITH_ARGS_OR_DASH);
 
     /** Accepts the string itself, or the whole directive as it stands in nginx.conf. */
     static LinePattern parse(String logFormat) {
-        String text = joinDirectiveStrings(logFormat)
-                .replaceAll("\\\\([\"'])", "$1")
-                .replace("\\t", "\t")
-                .replace("$uri$is_args$args", "$request_uri");
+        List<String> tokens = splitDirective(logFormat);
+        boolean isDirective = tokens.size() > 2 && tokens.get(0).equals("log_format");
+        String escape = isDirective && tokens.get(2).startsWith("escape=") ? tokens.get(2) : "";
+        String text = logFormat;
+        if (isDirective || logFormat.strip().startsWith("'")) {
+            text = String.join("", tokens.subList(isDirective ? (escape.isEmpty() ? 2 : 3) : 0, tokens.size()));
+        }
+        String uriVariable = escape.matches("escape=(json|none)") ? URI_WITH_ARGS : URI_WITH_ARGS_OR_DASH;
+        text = URI_AND_ARGS
+                .matcher(text.replaceAll("\\\\([\"'])", "$1").replace("\\t", "\t"))
+                .replaceAll("\\${" + uriVariable + "}");
         List<String> variables = new ArrayList<>();
         List<String> literals = new ArrayList<>();
         int literalStart = 0;
@@ -45,9 +65,25 @@ record LinePattern(List<String> variables, List<String> literals) {
         return new LinePattern(variables, literals);
     }
 
+    /** Returns the index of a decoded URI that a space follows, or -1. */
+    int findSpacedUriColumn() {
+        for (int column = 0; column < variables.size(); column++) {
+            if (DECODED_URI_VARIABLES.contains(variables.get(column))
+                    && literals.get(column + 1).startsWith(" ")) {
+                return column;
+            }
+        }
+        return -1;
+    }
+
+    boolean isQuoted(int column) {
+        return literals.get(column).endsWith("\"") && literals.get(column + 1).startsWith("\"");
+    }
+
     /** A path starts with a slash, so it can follow another variable directly, as in {@code $host$request_uri}. */
     private static void checkDelimiter(String variable, String delimiter, String nextVariable) {
-        if (delimiter.isEmpty() ? !PATH_VARIABLES.contains(nextVariable) : isAmbiguous(variable, delimiter)) {
+        boolean isPath = nextVariable.equals("request_uri") || DECODED_URI_VARIABLES.contains(nextVariable);
+        if (delimiter.isEmpty() ? !isPath : isAmbiguous(variable, delimiter)) {
             throw new IllegalArgumentException("log_format does not show where $" + variable + " ends and $"
                     + nextVariable + " starts; put $" + variable + " in quotes");
         }
@@ -57,17 +93,14 @@ record LinePattern(List<String> variables, List<String> literals) {
         return delimiter.equals(" ") && VARIABLES_WITH_SPACES.contains(variable);
     }
 
-    private static String joinDirectiveStrings(String logFormat) {
-        Matcher directive = DIRECTIVE_START.matcher(logFormat);
-        boolean isDirective = directive.lookingAt();
-        if (!isDirective && !logFormat.strip().startsWith("'")) {
-            return logFormat;
+    /** Returns the strings before the first semicolon, as nginx.conf's syntax divides them. */
+    private static List<String> splitDirective(String text) {
+        List<String> tokens = new ArrayList<>();
+        for (Matcher token = TOKEN.matcher(text); token.find() && token.group(1) == null; ) {
+            Stream.of(token.group(2), token.group(3), token.group(4))
+                    .filter(Objects::nonNull)
+                    .forEach(tokens::add);
         }
-        var text = new StringBuilder();
-        Matcher string = QUOTED_STRING.matcher(logFormat).region(isDirective ? directive.end() : 0, logFormat.length());
-        while (string.find()) {
-            text.append(string.group(string.group(1) != null ? 1 : 2));
-        }
-        return text.toString();
+        return tokens;
     }
 }

@@ -30,8 +30,8 @@ final class LineUnwrapper {
     private final boolean acceptsCri;
     private final boolean isRequired;
     private final @Nullable JsonRecordParser dockerParser;
-    private final ParsedRecord dockerRecord = new ParsedRecord(List.of("log"));
-    private boolean continuesPartialLine;
+    private final ParsedRecord dockerRecord = new ParsedRecord(List.of("log", "stream"));
+    final SplitLines splitLines;
 
     // The result of the last call.
     byte[] bytes = {};
@@ -39,8 +39,18 @@ final class LineUnwrapper {
     int end;
     int repetitionCount;
 
+    /** True if a container runtime wrote the line. */
+    boolean isFromRuntime;
+
+    /** True if the message continues in a later line. The result is then empty. */
+    boolean isPartial;
+
+    /** The offset from UTC of the syslog header's time, or 0 if it has none. */
+    int offsetMs;
+
     /** Without {@code isRequired}, a line that has none of the wrappers is its own message. */
-    LineUnwrapper(Set<Wrapper> wrappers, boolean isRequired) {
+    LineUnwrapper(Set<Wrapper> wrappers, boolean isRequired, String openStreams) {
+        splitLines = new SplitLines(openStreams);
         this.isRequired = isRequired;
         acceptsSyslog = wrappers.contains(Wrapper.SYSLOG);
         acceptsCri = wrappers.contains(Wrapper.CRI);
@@ -49,27 +59,41 @@ final class LineUnwrapper {
 
     /** Sets the result to the message of a line that is not empty. Returns null, or the cause if it is invalid. */
     @Nullable
-    Rejection unwrapLine(byte[] line, int lineStart, int lineEnd) {
+    Rejection unwrapLine(int number, byte[] line, int lineStart, int lineEnd) {
         if (bytes != line) {
             bytes = line;
         }
         start = lineStart;
         end = lineEnd;
         repetitionCount = 1;
+        isFromRuntime = false;
+        isPartial = false;
+        offsetMs = 0;
         if (dockerParser != null && line[start] == '{' && (isRequired || startsWith(line, start, end, DOCKER_PREFIX))) {
-            return unwrapDocker(dockerParser);
+            return unwrapDocker(number, dockerParser);
         }
         int timeEnd = findTimeEnd();
         if (timeEnd >= 0 && acceptsCri && isCriTags(timeEnd)) {
             start = Math.min(timeEnd + CRI_TAGS_LENGTH + 1, end);
-            return checkIsComplete(bytes[timeEnd + CRI_TAGS_LENGTH - 1] == 'F');
+            return joinParts(number, isStderr(bytes, timeEnd, end), bytes[timeEnd + CRI_TAGS_LENGTH - 1] == 'F');
         }
         int messageStart = acceptsSyslog ? findSyslogMessage(timeEnd) : -1;
         if (messageStart < 0) {
             return isRequired ? Rejection.MISSING_WRAPPER : null;
         }
+        readOffset(timeEnd >= 0 ? timeEnd : skipWord(skipWord(start)));
         start = LineScanner.skipByteOrderMark(bytes, messageStart, end);
         return readRepetition();
+    }
+
+    /** Unwraps one line, which can have its terminator. Returns whether a container runtime wrote it. */
+    boolean isWrappedByRuntime(byte[] line, int lineStart, int lineEnd) {
+        var lines = new LineScanner(line, lineStart, lineEnd, LineScanner.Mode.RECORDS);
+        if (!lines.findNextLine()) {
+            return false;
+        }
+        var unused = unwrapLine(1, line, lines.start, lines.end);
+        return isFromRuntime;
     }
 
     void releaseBuffers() {
@@ -78,7 +102,7 @@ final class LineUnwrapper {
         }
     }
 
-    private @Nullable Rejection unwrapDocker(JsonRecordParser parser) {
+    private @Nullable Rejection unwrapDocker(int number, JsonRecordParser parser) {
         dockerRecord.clear(false);
         if (parser.parseLine(bytes, start, end) != null || !dockerRecord.has(0)) {
             return Rejection.MISSING_WRAPPER;
@@ -86,14 +110,34 @@ final class LineUnwrapper {
         bytes = dockerRecord.getBytes(0);
         start = dockerRecord.getStart(0);
         end = LineScanner.trimTerminator(bytes, start, dockerRecord.getEnd(0));
-        return checkIsComplete(end < dockerRecord.getEnd(0));
+        boolean isStderr = isStderr(dockerRecord.getBytes(1), dockerRecord.getStart(1), dockerRecord.getEnd(1));
+        return joinParts(number, isStderr, end < dockerRecord.getEnd(0));
     }
 
-    /** A runtime splits a line of more than 16 KiB. Its last part is marked as complete, but is no record either. */
-    private @Nullable Rejection checkIsComplete(boolean isLastPart) {
-        boolean isWholeLine = isLastPart && !continuesPartialLine;
-        continuesPartialLine = !isLastPart;
-        return isWholeLine ? null : Rejection.PARTIAL_LINE;
+    private static boolean isStderr(byte[] text, int textStart, int textEnd) {
+        return isAt(text, textStart + CRI_STREAM_PREFIX.length, textEnd, 'e');
+    }
+
+    private @Nullable Rejection joinParts(int number, boolean isStderr, boolean isLastPart) {
+        isFromRuntime = true;
+        SplitLines.OpenLine line = splitLines.getLine(isStderr ? 1 : 0);
+        if (isLastPart && !line.isOpen) {
+            return null;
+        }
+        line.addPart(number, bytes, start, end);
+        line.isOpen = !isLastPart;
+        isPartial = !isLastPart;
+        bytes = line.bytes;
+        start = 0;
+        end = isLastPart ? line.length : 0;
+        return isLastPart ? line.rejection : null;
+    }
+
+    /** Reads the offset of the RFC 3339 time stamp that ends, with a space, before {@code timeEnd}. */
+    private void readOffset(int timeEnd) {
+        int offsetStart = timeEnd - "+00:00 ".length();
+        long epochMs = offsetStart > start ? Timestamps.subtractOffset(0, bytes, offsetStart, timeEnd - 1) : 0;
+        offsetMs = epochMs == ParsedRecord.UNREADABLE_TIME ? 0 : (int) -epochMs;
     }
 
     private boolean isCriTags(int index) {

@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +34,10 @@ public record LogFormat(Map<String, String> parameters) {
             "key_field",
             "key_separator",
             "time_field",
+            "time_zone",
             "line_field",
             "header",
+            "open_streams",
             "origin");
 
     /** URL-encoded, a typical header of this length fits in a request line of 8 KiB. */
@@ -73,11 +79,13 @@ public record LogFormat(Map<String, String> parameters) {
 
     /**
      * Returns the format of the text that follows the whole lines {@code bytes[start..end)}: with the header of a table,
-     * or the last {@code #Fields} line, so that a file can be read in independent parts.
+     * the last {@code #Fields} line, or the streams whose line is open, so that a file can be read in independent parts.
      */
     public LogFormat advance(byte[] bytes, int start, int end) {
         FormatType type = getType();
-        if (type != FormatType.W3C && (!type.hasHeader() || parameters.containsKey("header"))) {
+        if (!type.hasHeader()) {
+            return advanceStreams(bytes, start, end);
+        } else if (type != FormatType.W3C && parameters.containsKey("header")) {
             return this;
         }
         String header = null;
@@ -88,21 +96,59 @@ public record LogFormat(Map<String, String> parameters) {
                 header = decodeHeader(bytes, lines.start, lines.end);
             }
         }
-        return header == null ? this : withHeader(header);
+        return header == null ? this : withContext(header);
     }
 
-    public boolean acceptsHeader() {
-        return getType().hasHeader();
+    private LogFormat advanceStreams(byte[] bytes, int start, int end) {
+        LineUnwrapper unwrapper = createRuntimeUnwrapper();
+        var lines = new LineScanner(bytes, start, end, LineScanner.Mode.RECORDS);
+        int lastLineStart = Math.max(start, ByteArrays.findLast(bytes, start, end - 1, '\n') + 1);
+        if (unwrapper == null || !unwrapper.isWrappedByRuntime(bytes, lastLineStart, end)) {
+            return withContext(null); // Saves a pass over the lines of all other logs.
+        }
+        unwrapper = Objects.requireNonNull(createRuntimeUnwrapper());
+        while (lines.findNextLine()) {
+            var unused = unwrapper.unwrapLine(lines.number, bytes, lines.start, lines.end);
+        }
+        return withContext(unwrapper.splitLines.formatOpenStreams());
     }
 
-    public @Nullable String header() {
-        return parameters.get("header");
+    /**
+     * Returns the end of the whole lines {@code bytes[start..end)} without the last ones if those are parts of a line that
+     * a container runtime continues later. Parts are joined only within one text.
+     */
+    public int trimPartialLines(byte[] bytes, int start, int end) {
+        LineUnwrapper unwrapper = createRuntimeUnwrapper();
+        int linesEnd = end;
+        while (unwrapper != null && linesEnd > start) {
+            int lineStart = Math.max(start, ByteArrays.findLast(bytes, start, linesEnd - 1, '\n') + 1);
+            if (!unwrapper.isWrappedByRuntime(bytes, lineStart, linesEnd) || !unwrapper.isPartial) {
+                break;
+            }
+            linesEnd = lineStart;
+        }
+        return linesEnd;
     }
 
-    public LogFormat withHeader(@Nullable String header) {
+    /** Returns what {@link #advance} has taken from earlier lines, or null. */
+    public @Nullable String getContext() {
+        return parameters.get(getContextName());
+    }
+
+    /** Sets a result of {@link #getContext}. One that is from another format is ignored. */
+    public LogFormat withContext(@Nullable String context) {
+        boolean isStreamSet = context != null && SplitLines.isStreamSet(context);
+        if (Objects.equals(context, getContext())
+                || (context != null && isStreamSet == getType().hasHeader())) {
+            return this;
+        }
         Map<String, String> changed = new TreeMap<>(parameters);
-        changed.compute("header", (unusedName, unusedValue) -> header);
+        changed.compute(getContextName(), (unusedName, unusedValue) -> context);
         return new LogFormat(changed);
+    }
+
+    private String getContextName() {
+        return getType().hasHeader() ? "header" : "open_streams";
     }
 
     /** Returns true if each whole line is a key, so that every key is a slice of the text. */
@@ -132,6 +178,13 @@ public record LogFormat(Map<String, String> parameters) {
         return getType().isAccessLog() ? KEY_PARTS.getOrDefault(keyPart, List.of()) : List.of("key");
     }
 
+    /** Returns {@code key}, and the fields that the parameters name. */
+    public List<String> listFieldNames() {
+        Stream<String> others = Stream.of("key", parameters.get("time_field"), parameters.get("line_field"));
+        return Stream.concat(others.filter(Objects::nonNull), getKeyFields().stream())
+                .toList();
+    }
+
     /** Returns true if {@code names} is one or more field names with commas between them, within the length limit. */
     public static boolean isFieldList(String names) {
         return names.length() <= MAX_FIELD_LIST_LENGTH && !("," + names + ",").contains(",,");
@@ -146,6 +199,12 @@ public record LogFormat(Map<String, String> parameters) {
         return parameters.get(name);
     }
 
+    @Nullable
+    ZoneId getTimeZone() {
+        String name = parameters.get("time_zone");
+        return name == null ? null : ZoneId.of(name);
+    }
+
     /** Returns true if a record without a key is invalid, and false if it can still count in rankings of other fields. */
     boolean requiresKey() {
         return parameters.containsKey("key_field") || getType().isAccessLog();
@@ -155,14 +214,20 @@ public record LogFormat(Map<String, String> parameters) {
     @Nullable
     LineUnwrapper createUnwrapper() {
         String wrapper = parameters.get("wrapper");
+        String openStreams = parameters.getOrDefault("open_streams", "");
         if (wrapper != null) {
-            return new LineUnwrapper(Set.of(parseEnum("wrapper", wrapper, Wrapper.class)), true);
+            return new LineUnwrapper(Set.of(parseEnum("wrapper", wrapper, Wrapper.class)), true, openStreams);
         }
         return switch (getType()) {
-            case COMBINED, HAPROXY -> new LineUnwrapper(Set.of(Wrapper.values()), false);
-            case JSON -> new LineUnwrapper(Set.of(Wrapper.SYSLOG, Wrapper.CRI), false);
+            case COMBINED, HAPROXY -> new LineUnwrapper(Set.of(Wrapper.values()), false, openStreams);
+            case JSON -> new LineUnwrapper(Set.of(Wrapper.SYSLOG, Wrapper.CRI), false, openStreams);
             default -> null;
         };
+    }
+
+    /** In an envelope, the parts of a line are not visible before the envelope is parsed. */
+    private @Nullable LineUnwrapper createRuntimeUnwrapper() {
+        return parameters.containsKey("line_field") ? null : createUnwrapper();
     }
 
     static String decodeHeader(byte[] line, int start, int end) {
@@ -180,6 +245,7 @@ public record LogFormat(Map<String, String> parameters) {
                     name, (unused, value) -> value.toLowerCase(Locale.ROOT).replace('_', '-'));
         }
         result.replace("format", "common", "combined");
+        result.computeIfPresent("time_zone", (unused, value) -> normalizeZoneName(value));
         if (result.containsKey("log_format")) {
             result.putIfAbsent("format", "nginx");
         }
@@ -192,9 +258,28 @@ public record LogFormat(Map<String, String> parameters) {
         return Collections.unmodifiableMap(result);
     }
 
+    private static String normalizeZoneName(String name) {
+        try {
+            return ZoneId.of(name).getId();
+        } catch (DateTimeException e) {
+            return ZoneId.getAvailableZoneIds().stream()
+                    .filter(name::equalsIgnoreCase)
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "time_zone='" + name
+                                    + "' must be a zone such as Europe/Berlin, or an offset such as -05:00",
+                            e));
+        }
+    }
+
     private static void checkParameter(String name, String value, FormatType type, Map<String, String> parameters) {
         String error = switch (name) {
             case "format" -> null;
+            case "time_zone" ->
+                type.isAccessLog() || parameters.containsKey("time_field")
+                        ? null
+                        : "needs time_field or an access-log format";
+            case "open_streams" -> SplitLines.isStreamSet(value) ? null : "must be stdout, stderr or stdout,stderr";
             case "origin" -> value.equals("file") ? null : "must be file";
             case "wrapper" -> {
                 parseEnum(name, value, Wrapper.class);

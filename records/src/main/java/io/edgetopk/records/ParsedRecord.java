@@ -1,6 +1,7 @@
 package io.edgetopk.records;
 
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ public final class ParsedRecord {
     public static final int KEY_INDEX = 0;
     public static final long NO_TIME = Long.MIN_VALUE;
 
+    /** The event time of a record whose time stamp cannot be parsed. */
+    public static final long UNREADABLE_TIME = Long.MIN_VALUE + 1;
+
     private static final byte[] EMPTY = {};
     private static final int ABSENT = -1;
     private static final int MAX_NUMBER_LENGTH = 32;
@@ -22,12 +26,18 @@ public final class ParsedRecord {
     private final int[] starts;
     private final int[] ends;
     private final KeyValidator validator = new KeyValidator();
+    private final Timestamps timestamps;
     private byte[] scratch = EMPTY;
     private int scratchLength;
     private long timeMs;
     private boolean isAscii;
 
     ParsedRecord(List<String> fieldNames) {
+        this(fieldNames, null);
+    }
+
+    ParsedRecord(List<String> fieldNames, @Nullable ZoneId timeZone) {
+        timestamps = new Timestamps(timeZone);
         this.fieldNames = fieldNames.stream().distinct().toList();
         buffers = new byte[this.fieldNames.size()][];
         starts = new int[buffers.length];
@@ -65,13 +75,34 @@ public final class ParsedRecord {
         return ByteArrays.parseDigits(buffers[index], starts[index], ends[index]);
     }
 
-    /** Returns the field's value if it is a decimal number, and otherwise NaN. */
-    public double getNumber(int index) {
-        long integer = getUnsignedInteger(index);
-        return integer >= 0 ? (double) integer : parseNumber(buffers[index], starts[index], ends[index]);
+    /** Returns true if the field is absent, empty or {@code -}, as servers write a value that they lack. */
+    public boolean isUnset(int index) {
+        return !has(index) || RequestFields.isUnset(buffers[index], findLastValue(index), ends[index]);
     }
 
-    /** Returns the event time in milliseconds since the epoch, or {@link #NO_TIME}. */
+    /**
+     * Returns the field's value if it is a decimal number, and otherwise NaN. Of a list such as {@code 502, 504}, in
+     * which nginx logs several upstream attempts, it is the last value.
+     */
+    public double getNumber(int index) {
+        long integer = getUnsignedInteger(index);
+        return integer >= 0 ? (double) integer : parseNumber(buffers[index], findLastValue(index), ends[index]);
+    }
+
+    /** Returns {@link #getNumber} if it is whole and not negative, and otherwise -1. It is exact up to 2^53. */
+    public long getWholeNumber(int index) {
+        double number = getNumber(index);
+        return number >= 0 && number == Math.rint(number) ? (long) number : -1;
+    }
+
+    private int findLastValue(int index) {
+        byte[] bytes = buffers[index];
+        int space = ByteArrays.findLast(bytes, starts[index] + 1, ends[index], ' ');
+        boolean isList = space >= 0 && (bytes[space - 1] == ',' || bytes[space - 1] == ':');
+        return isList ? space + 1 : starts[index];
+    }
+
+    /** Returns the event time in milliseconds since the epoch, {@link #NO_TIME} or {@link #UNREADABLE_TIME}. */
     public long getTimeMs() {
         return timeMs;
     }
@@ -132,6 +163,14 @@ public final class ParsedRecord {
         }
     }
 
+    Timestamps getTimestamps() {
+        return timestamps;
+    }
+
+    void parseTime(byte[] bytes, int start, int end) {
+        timeMs = timestamps.parseTime(bytes, start, end);
+    }
+
     void setTimeMs(long newTimeMs) {
         timeMs = newTimeMs;
     }
@@ -158,9 +197,9 @@ public final class ParsedRecord {
         return scratch;
     }
 
-    /** Parses JSON's number syntax, with leading zeros. Returns NaN for any other text. */
+    /** Parses JSON's number syntax, with leading zeros, or a plus as HAProxy writes. Returns NaN for any other text. */
     static double parseNumber(byte[] bytes, int start, int end) {
-        int digitsStart = ByteArrays.isAt(bytes, start, end, '-') ? start + 1 : start;
+        int digitsStart = start < end && (bytes[start] == '-' || bytes[start] == '+') ? start + 1 : start;
         int index = ByteArrays.skipDigits(bytes, digitsStart, end);
         if (index == digitsStart || end - start > MAX_NUMBER_LENGTH) {
             return Double.NaN;

@@ -5,6 +5,7 @@ import static io.edgetopk.records.ByteArrays.isAt;
 import static io.edgetopk.records.ByteArrays.startsWith;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,13 @@ import org.jspecify.annotations.Nullable;
  * ignored, because vendors append fields to their formats.
  */
 final class PatternLineParser implements LineParser {
+    /** Bounds the time for one line. */
+    private static final int MAX_URI_SPACES = 64;
+
+    /** Variables that never contain a space. Any other one after the last of them may. */
+    private static final Set<String> WORD_VARIABLES = Set.of(
+            "status", "body_bytes_sent", "bytes_sent", "server_protocol", "host", "request_method", "remote_addr");
+
     private static final int TIME_LOCAL_OFFSET_START = "08/Jan/2027:10:00:10 ".length();
 
     private final AccessColumns columns;
@@ -20,10 +28,15 @@ final class PatternLineParser implements LineParser {
     private final int timeLocalColumn;
     private final boolean hasPadding;
 
-    /** {@code hasPadding} is true if values are aligned with leading spaces. */
-    PatternLineParser(LinePattern pattern, boolean hasPadding, ParsedRecord record, boolean needsTime) {
-        this.hasPadding = hasPadding;
-        columns = new AccessColumns(pattern.variables(), record, needsTime);
+    /** The column of the decoded URI if a space follows it, which it can also contain, and otherwise -1. */
+    private final int spacedUriColumn;
+
+    /** For each column, the number of spaces above which its value shows that the URI was cut short. */
+    private final int[] maxSpaceCounts;
+
+    PatternLineParser(LinePattern pattern, FormatType type, ParsedRecord record, boolean needsTime) {
+        hasPadding = type == FormatType.SQUID; // Its values are aligned with leading spaces.
+        columns = new AccessColumns(pattern.variables(), type, record, needsTime);
         literals = pattern.literals().stream()
                 .map(literal -> literal.getBytes(StandardCharsets.UTF_8))
                 .toArray(byte[][]::new);
@@ -33,6 +46,16 @@ final class PatternLineParser implements LineParser {
             isListColumn[column] = name.startsWith("upstream_") || name.endsWith("forwarded_for");
         }
         timeLocalColumn = pattern.variables().indexOf("time_local");
+        spacedUriColumn = pattern.findSpacedUriColumn();
+        maxSpaceCounts = new int[isListColumn.length];
+        int lastWordColumn = maxSpaceCounts.length;
+        for (int column = spacedUriColumn + 1; column < maxSpaceCounts.length; column++) {
+            lastWordColumn = WORD_VARIABLES.contains(pattern.variables().get(column)) ? column : lastWordColumn;
+        }
+        for (int column = 0; column < maxSpaceCounts.length; column++) {
+            boolean isFreeText = isListColumn[column] || pattern.isQuoted(column) || column > lastWordColumn;
+            maxSpaceCounts[column] = isFreeText ? Integer.MAX_VALUE : column == timeLocalColumn ? 1 : 0;
+        }
     }
 
     @Override
@@ -41,7 +64,44 @@ final class PatternLineParser implements LineParser {
             return Rejection.LOG_FORMAT_MISMATCH;
         }
         int valueStart = start + literals[0].length;
-        for (int column = 0; column < columns.getColumnCount(); column++) {
+        int columnCount = splitColumns(line, 0, valueStart, valueStart, end);
+        if (spacedUriColumn >= 0 && columnCount > spacedUriColumn && !isWholeUri(line, columnCount)) {
+            columnCount = extendUri(line, end);
+        }
+        return columnCount == columns.getColumnCount() ? columns.fillRecord(line) : Rejection.LOG_FORMAT_MISMATCH;
+    }
+
+    /** Takes the shortest URI after which the other columns fit. If there is none, they have spaces of their own. */
+    private int extendUri(byte[] line, int end) {
+        int uriStart = columns.getStart(spacedUriColumn);
+        for (int spaceCount = 0; spaceCount < MAX_URI_SPACES; spaceCount++) {
+            int columnCount = splitColumns(line, spacedUriColumn, uriStart, columns.getEnd(spacedUriColumn) + 1, end);
+            if (columnCount == spacedUriColumn) {
+                return splitColumns(line, spacedUriColumn, uriStart, uriStart, end);
+            } else if (isWholeUri(line, columnCount)) {
+                return columnCount;
+            }
+        }
+        return spacedUriColumn;
+    }
+
+    private boolean isWholeUri(byte[] line, int columnCount) {
+        boolean isWhole = columnCount == columns.getColumnCount() && columns.hasValidStatus(line);
+        for (int column = spacedUriColumn + 1; isWhole && column < columnCount; column++) {
+            isWhole = maxSpaceCounts[column] == Integer.MAX_VALUE
+                    || ByteArrays.count(line, columns.getStart(column), columns.getEnd(column), ' ')
+                            <= maxSpaceCounts[column];
+        }
+        return isWhole;
+    }
+
+    /**
+     * Sets the values from {@code firstColumn} on, the first of which ends at {@code minEnd} or later. Returns the number
+     * of leading columns that have a value.
+     */
+    private int splitColumns(byte[] line, int firstColumn, int start, int minEnd, int end) {
+        int valueStart = start;
+        for (int column = firstColumn; column < columns.getColumnCount(); column++) {
             while (hasPadding && isAt(line, valueStart, end, ' ')) {
                 valueStart++;
             }
@@ -53,18 +113,18 @@ final class PatternLineParser implements LineParser {
                 boolean skipsSpace = column == timeLocalColumn && literal[0] == ' ';
                 valueEnd = findLiteral(
                         line,
-                        valueStart + (skipsSpace ? TIME_LOCAL_OFFSET_START : 0),
+                        Math.max(minEnd, valueStart + (skipsSpace ? TIME_LOCAL_OFFSET_START : 0)),
                         end,
                         literal,
                         isListColumn[column]);
                 if (valueEnd == end) {
-                    return Rejection.LOG_FORMAT_MISMATCH;
+                    return column;
                 }
             }
             columns.setValue(column, valueStart, valueEnd);
             valueStart = valueEnd + literal.length;
         }
-        return columns.fillRecord(line);
+        return columns.getColumnCount();
     }
 
     private static int findLiteral(byte[] line, int start, int end, byte[] literal, boolean isList) {

@@ -1,7 +1,7 @@
 package io.edgetopk.records;
 
 import static io.edgetopk.records.ParsedRecord.KEY_INDEX;
-import static io.edgetopk.records.ParsedRecord.NO_TIME;
+import static io.edgetopk.records.ParsedRecord.UNREADABLE_TIME;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ public final class RecordReader {
         if (lineField == null) {
             names.addAll(envelopeFieldNames);
         }
-        record = new ParsedRecord(names);
+        record = new ParsedRecord(names, format.getTimeZone());
         envelope = lineField == null ? record : new ParsedRecord(prependName(lineField, envelopeFieldNames));
         envelopeParser = lineField == null ? null : new JsonRecordParser(envelope, List.of(lineField));
         unwrapper = format.createUnwrapper();
@@ -63,7 +63,7 @@ public final class RecordReader {
                 .getBytes(StandardCharsets.UTF_8);
         requiresKey = format.requiresKey();
         timeIndex = timeField == null ? -1 : record.findIndex(timeField);
-        String header = format.header();
+        String header = format.getParameter("header");
         if (header != null) {
             byte[] headerBytes = header.getBytes(StandardCharsets.UTF_8);
             parser.readDirective(headerBytes, 0, headerBytes.length);
@@ -107,7 +107,7 @@ public final class RecordReader {
                 readEnvelope(lines.number, envelopeParser.parseLine(bytes, lines.start, lines.end), handler);
             }
         }
-        releaseBuffers();
+        finishText(handler);
     }
 
     /** Reads arrays of JSON objects, and objects back to back. The format must be JSON or have a {@code line_field}. */
@@ -122,7 +122,7 @@ public final class RecordReader {
                     .parseDocument(
                             bytes, textStart, end, (number, rejection) -> finishRecord(number, rejection, 1, handler));
         }
-        releaseBuffers();
+        finishText(handler);
     }
 
     /** Plain keys pass none of the stages, so they have a loop of their own. */
@@ -165,13 +165,14 @@ public final class RecordReader {
             parseMessage(number, line, start, end, 1, handler);
             return;
         }
-        Rejection rejection = unwrapper.unwrapLine(line, start, end);
+        Rejection rejection = unwrapper.unwrapLine(number, line, start, end);
         if (rejection != null) {
             handler.handleRejection(number, rejection);
         } else if (unwrapper.end > unwrapper.start) {
             if (unwrapper.bytes != line) {
                 record.markNonAscii();
             }
+            record.getTimestamps().setDefaultOffsetMs(unwrapper.offsetMs);
             parseMessage(number, unwrapper.bytes, unwrapper.start, unwrapper.end, unwrapper.repetitionCount, handler);
         }
     }
@@ -190,9 +191,8 @@ public final class RecordReader {
         }
         Rejection rejection = lineRejection != null ? lineRejection : selectKey();
         if (rejection == null && timeIndex >= 0 && record.has(timeIndex)) {
-            record.setTimeMs(Timestamps.parseTime(
-                    record.getBytes(timeIndex), record.getStart(timeIndex), record.getEnd(timeIndex)));
-            rejection = record.getTimeMs() == NO_TIME ? Rejection.INVALID_TIME : null;
+            record.parseTime(record.getBytes(timeIndex), record.getStart(timeIndex), record.getEnd(timeIndex));
+            rejection = record.getTimeMs() == UNREADABLE_TIME ? Rejection.INVALID_TIME : null;
         }
         if (rejection != null) {
             handler.handleRejection(number, rejection);
@@ -231,12 +231,13 @@ public final class RecordReader {
         return record.has(record.findIndex("path")) ? Rejection.MISSING_HOST : Rejection.MISSING_PATH;
     }
 
-    private void releaseBuffers() {
+    private void finishText(RecordHandler handler) {
         parser.releaseBuffers();
         if (envelopeParser != null) {
             envelopeParser.releaseBuffers();
         }
         if (unwrapper != null) {
+            unwrapper.splitLines.rejectOpenLines(handler);
             unwrapper.releaseBuffers();
         }
     }

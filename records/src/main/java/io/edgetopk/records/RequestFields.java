@@ -76,6 +76,23 @@ final class RequestFields {
         return null;
     }
 
+    /**
+     * HAProxy logs a request of HTTP/2 or later with an absolute target, and the same request of HTTP/1.1 with a path.
+     * Call it after {@link #setRequestLine} for a request line that ends at {@code requestEnd}.
+     */
+    void removeHttp2Authority(byte[] line, int requestEnd) {
+        if (targetIndex < 0) {
+            return;
+        }
+        int end = record.getEnd(targetIndex);
+        int authorityStart = findAuthority(line, record.getStart(targetIndex), end);
+        int versionStart = findProtocol(line, end, requestEnd) + "HTTP/".length();
+        if (authorityStart >= 0 && versionStart < requestEnd && line[versionStart] >= '2') {
+            int pathStart = find(line, authorityStart, end, '/');
+            record.setField(targetIndex, line, pathStart < end ? pathStart : record.getStart(targetIndex), end);
+        }
+    }
+
     /** Also sets the query, which can be empty, and the path and the host, if the target has them. */
     void setTarget(byte[] line, int start, int end) {
         record.setField(targetIndex, line, start, end);

@@ -3,15 +3,21 @@ package io.edgetopk.records;
 import static io.edgetopk.records.ByteArrays.isAt;
 import static io.edgetopk.records.ByteArrays.parseDigits;
 import static io.edgetopk.records.ByteArrays.skipDigits;
-import static io.edgetopk.records.ParsedRecord.NO_TIME;
+import static io.edgetopk.records.ParsedRecord.UNREADABLE_TIME;
 
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.Month;
 import java.time.Year;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses time stamps to milliseconds since the epoch, without the allocations and exceptions of {@code java.time.format}.
- * A time without an offset is UTC. Text that is not a time gives {@link ParsedRecord#NO_TIME}.
+ * Text that is not a time gives {@link ParsedRecord#UNREADABLE_TIME}. Not thread-safe.
  */
 final class Timestamps {
     private static final String MONTH_NAMES = "JanFebMarAprMayJunJulAugSepOctNovDec";
@@ -25,22 +31,41 @@ final class Timestamps {
 
     private static final int MAX_NANOSECONDS_DIGITS = 19;
 
-    private Timestamps() {}
+    private static final int COMPACT_DATE_LENGTH = "20270108".length();
 
-    /** Parses RFC 3339, the common log format's {@code 08/Jan/2027:10:00:10 +0000}, or a number since the epoch. */
-    static long parseTime(byte[] text, int start, int end) {
+    private final @Nullable ZoneRules zoneRules;
+    private int defaultOffsetMs;
+
+    // The zone's offset in the minute of the last local time.
+    private long localMinute = Long.MIN_VALUE;
+    private long zoneOffsetMs;
+
+    /** A time without an offset is in {@code zone}, or if that is null, at the default offset. */
+    Timestamps(@Nullable ZoneId zone) {
+        zoneRules = zone == null ? null : zone.getRules();
+    }
+
+    void setDefaultOffsetMs(int offsetMs) {
+        defaultOffsetMs = offsetMs;
+    }
+
+    /**
+     * Parses RFC 3339, the common log format's {@code 08/Jan/2027:10:00:10 +0000}, ISO 8601's compact {@code
+     * 20270108T100010} with or without the T, or a number since the epoch.
+     */
+    long parseTime(byte[] text, int start, int end) {
         if (end - start > LOG_DATE_LENGTH && text[start + 2] == '/') {
             return addTimeOfDay(parseLogDate(text, start), text, start + LOG_DATE_LENGTH + 1, end);
         } else if (end - start > ISO_DATE_LENGTH && text[start + 4] == '-') {
             return parseDateAndTime(text, start, start + ISO_DATE_LENGTH, start + ISO_DATE_LENGTH + 1, end);
         }
-        return parseEpochTime(text, start, end);
+        return isCompactTime(text, start, end) ? parseCompactTime(text, start, end) : parseEpochTime(text, start, end);
     }
 
     /** Parses {@code 2027-01-08} and {@code 10:00:10[.120][Z]} from two ranges. */
-    static long parseDateAndTime(byte[] text, int dateStart, int dateEnd, int timeStart, int timeEnd) {
+    long parseDateAndTime(byte[] text, int dateStart, int dateEnd, int timeStart, int timeEnd) {
         if (dateEnd - dateStart != ISO_DATE_LENGTH || text[dateStart + 4] != '-' || text[dateStart + 7] != '-') {
-            return NO_TIME;
+            return UNREADABLE_TIME;
         }
         long dateMs = computeDateMs(
                 parseYear(text, dateStart), parseTwoDigits(text, dateStart + 5), parseTwoDigits(text, dateStart + 8));
@@ -55,7 +80,7 @@ final class Timestamps {
                 return computeDateMs(parseYear(text, start + 7), index / 3 + 1, parseTwoDigits(text, start));
             }
         }
-        return NO_TIME;
+        return UNREADABLE_TIME;
     }
 
     private static long computeDateMs(int year, int month, int day) {
@@ -64,45 +89,99 @@ final class Timestamps {
                 || month > 12
                 || day < 1
                 || day > Month.of(month).length(Year.isLeap(year))) {
-            return NO_TIME;
+            return UNREADABLE_TIME;
         }
         return LocalDate.of(year, month, day).toEpochDay() * DAY_MS;
     }
 
-    private static long addTimeOfDay(long dateMs, byte[] text, int start, int end) {
-        if (dateMs == NO_TIME || end - start < TIME_LENGTH || text[start + 2] != ':' || text[start + 5] != ':') {
-            return NO_TIME;
+    /** As a number since the epoch, 8, 12, 14 or 17 digits that start with 20 are before 1977 or after 2600. */
+    private static boolean isCompactTime(byte[] text, int start, int end) {
+        if (!isAt(text, start, end, '2') || !isAt(text, start + 1, end, '0')) {
+            return false;
         }
-        int hour = parseTwoDigits(text, start);
-        int minute = parseTwoDigits(text, start + 3);
-        int second = parseTwoDigits(text, start + 6);
-        if ((hour | minute | second) < 0 || hour > 23 || minute > 59 || second > 60) { // 60 is a leap second.
-            return NO_TIME;
-        }
-        int index = start + TIME_LENGTH;
-        long timeMs = dateMs + ((hour * 60L + minute) * 60 + second) * 1000;
-        if (isAt(text, index, end, '.') || isAt(text, index, end, ',')) {
-            int fractionEnd = skipDigits(text, index + 1, end);
-            timeMs += parseFractionMs(text, index + 1, fractionEnd);
-            index = fractionEnd;
-        }
-        return subtractOffset(timeMs, text, isAt(text, index, end, ' ') ? index + 1 : index, end);
+        int digitCount = skipDigits(text, start, end) - start;
+        return digitCount == COMPACT_DATE_LENGTH || digitCount == 12 || digitCount == 14 || digitCount == 17;
     }
 
-    /** Reads nothing, {@code Z}, {@code +01}, {@code +0100} or {@code +01:00}. */
-    private static long subtractOffset(long localMs, byte[] text, int start, int end) {
+    private long parseCompactTime(byte[] text, int start, int end) {
+        int dateEnd = start + COMPACT_DATE_LENGTH;
+        int timeStart = isAt(text, dateEnd, end, 'T') ? dateEnd + 1 : dateEnd;
+        int timeEnd = skipDigits(text, timeStart, end);
+        int digitCount = timeEnd - timeStart;
+        if (digitCount != 4 && digitCount != 6 && digitCount != 9) {
+            return UNREADABLE_TIME;
+        }
+        long localMs = addClockTime(
+                computeDateMs(parseYear(text, start), parseTwoDigits(text, start + 4), parseTwoDigits(text, start + 6)),
+                parseTwoDigits(text, timeStart),
+                parseTwoDigits(text, timeStart + 2),
+                digitCount == 4 ? 0 : parseTwoDigits(text, timeStart + 4));
+        return localMs == UNREADABLE_TIME
+                ? localMs
+                : applySuffix(localMs + parseFractionMs(text, timeStart + 6, timeEnd), text, timeEnd, end);
+    }
+
+    private long addTimeOfDay(long dateMs, byte[] text, int start, int end) {
+        if (end - start < TIME_LENGTH || text[start + 2] != ':' || text[start + 5] != ':') {
+            return UNREADABLE_TIME;
+        }
+        long localMs = addClockTime(
+                dateMs, parseTwoDigits(text, start), parseTwoDigits(text, start + 3), parseTwoDigits(text, start + 6));
+        return localMs == UNREADABLE_TIME ? localMs : applySuffix(localMs, text, start + TIME_LENGTH, end);
+    }
+
+    /** The second 60 is a leap second. */
+    private static long addClockTime(long dateMs, int hour, int minute, int second) {
+        if (dateMs == UNREADABLE_TIME || (hour | minute | second) < 0 || hour > 23 || minute > 59 || second > 60) {
+            return UNREADABLE_TIME;
+        }
+        return dateMs + ((hour * 60L + minute) * 60 + second) * 1000;
+    }
+
+    /** Reads the optional fraction and the optional offset that follow the seconds. */
+    private long applySuffix(long secondMs, byte[] text, int start, int end) {
+        int index = start;
+        long localMs = secondMs;
+        if (isAt(text, index, end, '.') || isAt(text, index, end, ',')) {
+            index = skipDigits(text, start + 1, end);
+            localMs += parseFractionMs(text, start + 1, index);
+        }
+        index += isAt(text, index, end, ' ') ? 1 : 0;
+        return index == end ? convertLocalTime(localMs) : subtractOffset(localMs, text, index, end);
+    }
+
+    /**
+     * The hour that repeats at the end of summer time is taken as its second occurrence. During the first it is then in
+     * the future, and counts as now, which is right for a followed log.
+     */
+    private long convertLocalTime(long localMs) {
+        if (zoneRules == null) {
+            return localMs - defaultOffsetMs;
+        }
+        if (localMs / 60_000 != localMinute) {
+            localMinute = localMs / 60_000;
+            var localTime = LocalDateTime.ofEpochSecond(localMinute * 60, 0, ZoneOffset.UTC);
+            ZoneOffsetTransition transition = zoneRules.getTransition(localTime);
+            ZoneOffset offset = transition == null ? zoneRules.getOffset(localTime) : transition.getOffsetAfter();
+            zoneOffsetMs = offset.getTotalSeconds() * 1000L;
+        }
+        return localMs - zoneOffsetMs;
+    }
+
+    /** Reads {@code Z}, {@code +01}, {@code +0100} or {@code +01:00}. */
+    static long subtractOffset(long localMs, byte[] text, int start, int end) {
         int length = end - start;
-        if (length == 0 || (length == 1 && (text[start] | ' ') == 'z')) {
+        if (length == 1 && (text[start] | ' ') == 'z') {
             return localMs;
         }
         boolean hasValidLength = length == 3 || length == 5 || (length == 6 && text[start + 3] == ':');
         if (!hasValidLength || (text[start] != '+' && text[start] != '-')) {
-            return NO_TIME;
+            return UNREADABLE_TIME;
         }
         int hours = parseTwoDigits(text, start + 1);
         int minutes = length == 3 ? 0 : parseTwoDigits(text, end - 2);
         if ((hours | minutes) < 0 || hours > 23 || minutes > 59) {
-            return NO_TIME;
+            return UNREADABLE_TIME;
         }
         return localMs - (text[start] == '-' ? -1 : 1) * (hours * 60L + minutes) * 60_000;
     }
@@ -116,7 +195,7 @@ final class Timestamps {
         }
         int digitCount = integerEnd - start;
         if (digitCount == 0 || digitCount > MAX_NANOSECONDS_DIGITS) {
-            return NO_TIME;
+            return UNREADABLE_TIME;
         } else if (digitCount <= MAX_SECONDS_DIGITS) {
             return parseDigits(text, start, integerEnd) * 1000 + parseFractionMs(text, fractionStart, end);
         }
@@ -126,7 +205,7 @@ final class Timestamps {
     /** Converts a number that was written with an exponent. */
     private static long convertEpochTime(double value) {
         if (!(value >= 0 && value < 1e19)) {
-            return NO_TIME;
+            return UNREADABLE_TIME;
         }
         double seconds = value;
         while (seconds >= 1e11) {

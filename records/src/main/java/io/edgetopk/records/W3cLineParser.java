@@ -30,7 +30,7 @@ final class W3cLineParser implements LineParser {
         }
         if (isFieldsDirective(line, start, end)) {
             String names = LogFormat.decodeHeader(line, start, end).substring(FIELDS_DIRECTIVE.length);
-            columns = new AccessColumns(List.of(names.strip().split("\\s+", -1)), record, needsTime);
+            columns = new AccessColumns(List.of(names.strip().split("\\s+", -1)), FormatType.W3C, record, needsTime);
         }
         return true;
     }

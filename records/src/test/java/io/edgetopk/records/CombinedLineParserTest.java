@@ -73,17 +73,24 @@ class CombinedLineParserTest {
                         "::1;ABSENT;GET;/a;/a;;304;0;ABSENT;ABSENT;2027-01-08T00:30:00Z");
     }
 
-    @Test
-    void rejectsEveryPartOfALineThatTheRuntimeSplit() {
-        String text = """
-                2027-01-08T10:00:10Z stdout P /first
-                2027-01-08T10:00:10Z stdout F -second
-                2027-01-08T10:00:10Z stderr F /whole
-                2027-01-08T10:00:10Z stdout F
-                /unwrapped
-                """;
-        assertThat(readText("wrapper=cri", text))
-                .containsExactly("PARTIAL_LINE", "PARTIAL_LINE", "/whole", "MISSING_WRAPPER");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            192.0.2.1 h.example              | 192.0.2.1;h.example
+            2001:db8::1 h.example:8080       | 2001:db8::1;h.example
+            192.0.2.1 _                      | 192.0.2.1;_
+            192.0.2.1, 192.0.2.2 h.example   | 192.0.2.1;h.example
+            192.0.2.1, 192.0.2.2 192.0.2.3   | 192.0.2.1;ABSENT
+            2001:db8::1 10.0.0.1             | 2001:db8::1;ABSENT
+            192.0.2.1 172.20.0.1             | 192.0.2.1;192.0.2.1
+            192.0.2.9 192.0.2.1              | 192.0.2.1;192.0.2.9
+            10.0.0.9 10.0.0.1                | 10.0.0.1;10.0.0.9
+            192.0.2.9:80 client.example      | client.example;192.0.2.9
+            h.example client.example         | client.example;h.example
+            - 10.0.0.1                       | 10.0.0.1;ABSENT
+            """)
+    void tellsTheClientFromTheHostInEitherOrder(String columns, String expected) {
+        String line = columns + " - - " + TIME + " \"GET /a HTTP/1.1\" 200 5";
+        assertThat(readText("format=combined", line, "client", "host")).containsExactly(expected);
     }
 
     @Test

@@ -56,6 +56,9 @@ final class ReadResult implements RecordHandler {
     private static String describeField(ParsedRecord record, String name) {
         if (name.equals("TIME")) {
             long timeMs = record.getTimeMs();
+            if (timeMs == ParsedRecord.UNREADABLE_TIME) {
+                return "UNREADABLE";
+            }
             return timeMs == ParsedRecord.NO_TIME
                     ? "ABSENT"
                     : Instant.ofEpochMilli(timeMs).toString();

@@ -2,6 +2,7 @@ package io.edgetopk.site;
 
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.site.ingest.IngestApi;
+import io.edgetopk.site.ingest.SenderMonitor;
 import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.DiskReserve;
@@ -49,6 +50,7 @@ public final class SiteServer {
     private final SiteServerSettings settings;
     private final String siteId;
     private final MirrorApi mirrorApi;
+    private final SenderMonitor senderMonitor;
     private final Metrics metrics = new Metrics();
     private final LinkCounters wan = new LinkCounters();
     private final WakeupSignal wakeup = new WakeupSignal();
@@ -60,6 +62,7 @@ public final class SiteServer {
         this.settings = settings;
         this.siteId = settings.protocol().siteId();
         mirrorApi = new MirrorApi(formatMirrorAddresses(), wakeup);
+        senderMonitor = new SenderMonitor(settings.dataDirectory().resolve("senders"), SiteWriter::getNowMs);
     }
 
     /**
@@ -114,6 +117,7 @@ public final class SiteServer {
                 .addMonitoringRoutes(metrics, queue::getNotReadyReason);
         new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, metrics).register(router);
         mirrorApi.register(router, metrics);
+        senderMonitor.register(router, metrics);
         MergeApi.register(router, queue);
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestApi.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)

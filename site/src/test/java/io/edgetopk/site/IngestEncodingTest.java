@@ -19,10 +19,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compressed bodies and OTLP logs, posted to a running site. */
 class IngestEncodingTest extends SiteFixture {
@@ -103,6 +106,46 @@ class IngestEncodingTest extends SiteFixture {
                     .isEqualTo(400);
         }
         waitForRanking("5=1", "resource=1", "x=1");
+    }
+
+    @Test
+    void readsOtlpInAnyFieldOrderAndWithALargeResource() throws Exception {
+        startReadySite();
+        String reversed = """
+                {"resourceLogs": [{"scopeLogs": [{"logRecords": [{"attributes": [{"value": {"kvlistValue": {"values": [
+                    {"value": {"stringValue": "/a"}, "key": "path"}]}}, "key": "url"}]}]}],
+                  "resource": {"attributes": [{"value": {"stringValue": "h"}, "key": "host"}]}}]}""";
+        postLogs("?key_field=host,url.path", "application/json", reversed.getBytes(UTF_8));
+
+        // The Collector's batch has 8,192 records, and it appends the path to the whole `endpoint`.
+        String large = """
+                {"resourceLogs": [{"resource": {"attributes": [{"key": "k8s", "value": {"stringValue": "%s"}}]},
+                  "scopeLogs": [{"logRecords": [%s]}]}]}""".formatted(
+                "x".repeat(5000), String.join(",", Collections.nCopies(8192, "{\"body\":{\"stringValue\":\"/b\"}}")));
+        assertThat(postLogs("?key_field=body", "application/json", large.getBytes(UTF_8))
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(postLogs("?key_field=body/v1/logs", "application/json", large.getBytes(UTF_8))
+                        .statusCode())
+                .isEqualTo(200);
+        waitForRanking("/b=16384", "h/a=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"?unknown=1", "?format=unknown", "?key_field=body"})
+    void otlpErrorIsAStatus(String query) throws Exception {
+        startReadySite();
+        byte[] truncated = {0x0a, 0x0b};
+        HttpResponse<byte[]> response = postLogs(query, PROTOBUF, truncated);
+        assertThat(response.headers().firstValue("Content-Type")).contains(PROTOBUF);
+        assertThat(UnknownFieldSet.parseFrom(response.body())
+                        .getField(2)
+                        .getLengthDelimitedList()
+                        .get(0)
+                        .toStringUtf8())
+                .startsWith("invalid_");
+        assertThat(new String(postLogs(query, "application/json", truncated).body(), UTF_8))
+                .startsWith("{\"message\":\"invalid_");
     }
 
     private void exportLogs(String query, Consumer<Logger> emitter) {

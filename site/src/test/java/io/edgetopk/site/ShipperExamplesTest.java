@@ -29,6 +29,13 @@ class ShipperExamplesTest extends SiteFixture {
     }
 
     @Test
+    void vectorDoesNotRepeatABatchWhoseOutcomeIsUnknown() throws Exception {
+        assertThat(findInConfig("vector.yaml", "status_codes: (.*)"))
+                .contains("503")
+                .doesNotContain("500");
+    }
+
+    @Test
     void identicalFluentBitLinesCountAndRetriedChunksDoNot() throws Exception {
         startReadySite();
         List<String> records = stampRecords();

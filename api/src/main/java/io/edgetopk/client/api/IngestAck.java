@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param errors the first invalid records
  * @param rejectedByCause the number of invalid records for each cause
  * @param timeMs the time that the site gave to events without one, in milliseconds since the epoch, or 0 if unknown
+ * @param rankings what each ranking did with the valid records; empty if none has a problem with any of them
  */
 public record IngestAck(
         String site,
@@ -23,12 +24,26 @@ public record IngestAck(
         int rejected,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecordError> errors,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> rejectedByCause,
-        long timeMs) {
+        long timeMs,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RankingOutcome> rankings) {
 
     public IngestAck {
         errors = errors == null ? List.of() : List.copyOf(errors);
         rejectedByCause =
                 rejectedByCause == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(rejectedByCause));
+        rankings = rankings == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(rankings));
+    }
+
+    public IngestAck(
+            String site,
+            long first,
+            long watermark,
+            boolean duplicate,
+            int rejected,
+            List<RecordError> errors,
+            Map<String, Integer> rejectedByCause,
+            long timeMs) {
+        this(site, first, watermark, duplicate, rejected, errors, rejectedByCause, timeMs, Map.of());
     }
 
     public IngestAck(

@@ -4,6 +4,8 @@ import static io.edgetopk.cli.client.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.cli.process.ProgramRun;
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
 import java.io.BufferedWriter;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -98,6 +101,13 @@ class ShipAndTopIT {
                     .isEqualTo("2 lines read: 1 counted, 1 rejected\n  1 rejected: not a single valid JSON object\n");
             assertThat(ship.readStderr()).contains("log:2: rejected");
         }
+        var site = new AdminClient(List.of(cluster.getUrl("s1")), ClientOptions.createDefault());
+        awaitCondition()
+                .until(() -> site.get("/v1/senders", Object.class).toString().matches(".*/log, lagging=true.*"));
+        try (ProgramRun rest = startShip("--format", "JSON", "--key-field", "host,uri", "log")) {
+            rest.waitForExit();
+        }
+        assertThat(site.get("/v1/senders", Object.class).toString()).isEqualTo("{lagging_senders=0, senders=[]}");
         assertThat(runTop("table")).endsWith("    1      1  =cmd/é,\"\\x1B[2J\\u{200B}\n");
         assertThat(runTop("csv")).contains("\n1,\"'=cmd/é,\"\"\\x1B[2J\\u{200B}\",1,1,");
         String json = runTop("json");

@@ -80,6 +80,11 @@ final class BatchSender {
         return state;
     }
 
+    /** Returns an id that the source keeps across runs. */
+    String getProducerId() {
+        return state.producerId();
+    }
+
     void reportChangedFormat() {
         if (state.format() != null && !state.format().equals(settings.format().toQuery())) {
             settings.reportNotice(source
@@ -129,6 +134,9 @@ final class BatchSender {
     private boolean sendBatch(String name, Batch batch, List<FileCursor> cursors) throws IOException {
         if (!settings.allowsMismatches()) {
             formatCheck.checkBatch(batch);
+            if (!settings.format().toQuery().equals(state.format())) { // A new ranking must not stop a restart.
+                RankingCheck.checkBatch(site, batch);
+            }
         }
         var next = new State(source, settings.format().toQuery(), state.producerId(), state.sequence() + 1, cursors);
         if (stateFile != null) {

@@ -130,12 +130,21 @@ final class LineReader {
                     isKnown ? null : "the line was shipped before it was complete; its rest is ignored");
         }
         int limit = Math.min(end, start + maxSize);
-        int linesEnd = isFinal && limit == end ? end : ByteArrays.findLast(buffer, start, limit, '\n') + 1;
+        int linesEnd = end;
+        if (!isFinal || limit < end) {
+            int wholeLinesEnd = ByteArrays.findLast(buffer, start, limit, '\n') + 1;
+            linesEnd = format.trimPartialLines(buffer, start, wholeLinesEnd);
+            if (linesEnd == start && wholeLinesEnd > start) { // The buffer has only the first parts of a line.
+                if (limit - start < maxSize) {
+                    return null;
+                }
+                linesEnd = wholeLinesEnd;
+            }
+        }
         if (linesEnd > start) {
             int lineCount = ByteArrays.count(buffer, start, linesEnd - 1, '\n') + 1;
-            LogFormat startFormat =
-                    position.header() != null && format.acceptsHeader() ? format.withHeader(position.header()) : format;
-            String header = startFormat.advance(buffer, start, linesEnd).header();
+            LogFormat startFormat = position.header() == null ? format : format.withContext(position.header());
+            String header = startFormat.advance(buffer, start, linesEnd).getContext();
             ReadPosition endPosition = position.advance(buffer, start, linesEnd).addLines(lineCount, header);
             return new Batch(buffer, start, linesEnd, startFormat, position, endPosition, null);
         } else if (ByteArrays.find(buffer, start, limit, '\r') < limit - 1) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param head the first consumed bytes after the leading NULs
  * @param tail the last consumed bytes
  * @param checksum the CRC32C of the consumed part, if all of it was read
- * @param header the CSV header or W3C {@code #Fields} line that applies to the next line
+ * @param header the {@link io.edgetopk.records.LogFormat#getContext context} of the next line, such as a CSV header
  */
 record ReadPosition(
         long offset,

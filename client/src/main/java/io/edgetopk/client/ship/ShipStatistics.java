@@ -3,11 +3,15 @@ package io.edgetopk.client.ship;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.client.api.RankingOutcome;
 import io.edgetopk.client.ship.LineReader.Batch;
 import io.edgetopk.records.ByteArrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -19,11 +23,32 @@ public final class ShipStatistics {
     private final Consumer<String> noticeListener;
     private final Map<String, Long> rejectedByCause = new TreeMap<>();
     private final Map<String, Integer> reportedByCause = new HashMap<>();
+    private final Map<String, RankingOutcome> rankings = new TreeMap<>();
+    private long unusedCount;
     private long countedCount;
     private long pendingCount;
 
-    /** {@code pendingCount} lines are in a batch that is not acknowledged yet. Empty lines and headers are left out. */
-    public record Snapshot(long countedCount, long pendingCount, Map<String, Long> rejectedByCause) {
+    /**
+     * Empty lines and headers are left out.
+     *
+     * @param pendingCount the lines in a batch that is not acknowledged yet
+     * @param unusedCount the counted lines of batches that no ranking could use
+     * @param rankings the rankings' outcomes for the batches in which one of them had a problem
+     */
+    public record Snapshot(
+            long countedCount,
+            long pendingCount,
+            Map<String, Long> rejectedByCause,
+            long unusedCount,
+            Map<String, RankingOutcome> rankings) {
+        /** Returns one text for each ranking that has had a problem. */
+        public List<String> describeRankings() {
+            return rankings.entrySet().stream()
+                    .filter(entry -> entry.getValue().countProblems() > 0)
+                    .map(entry -> describeOutcome(entry.getKey(), entry.getValue()))
+                    .toList();
+        }
+
         public long getRejectedCount() {
             return rejectedByCause.values().stream().mapToLong(Long::longValue).sum();
         }
@@ -38,7 +63,12 @@ public final class ShipStatistics {
     }
 
     public synchronized Snapshot getSnapshot() {
-        return new Snapshot(countedCount, pendingCount, Collections.unmodifiableMap(new TreeMap<>(rejectedByCause)));
+        return new Snapshot(
+                countedCount,
+                pendingCount,
+                Collections.unmodifiableMap(new TreeMap<>(rejectedByCause)),
+                unusedCount,
+                Collections.unmodifiableMap(new TreeMap<>(rankings)));
     }
 
     synchronized void addPendingLines(long count) {
@@ -50,7 +80,12 @@ public final class ShipStatistics {
     }
 
     synchronized void addAcknowledgedBatch(String name, Batch batch, IngestAck ack) {
-        countedCount += ack.watermark() - ack.first() + 1;
+        long savedCount = ack.watermark() - ack.first() + 1;
+        countedCount += savedCount;
+        boolean isUnused = !ack.rankings().isEmpty()
+                && ack.rankings().values().stream().allMatch(outcome -> outcome.countUsable() == 0);
+        unusedCount += isUnused ? savedCount : 0;
+        ack.rankings().forEach((ranking, outcome) -> rankings.merge(ranking, outcome, RankingOutcome::add));
         addRejectedLines(name, batch, ack);
     }
 
@@ -71,6 +106,22 @@ public final class ShipStatistics {
             addRejectedLine(name, batch, 1, batch.problem());
         } else if (batch.problem() != null) {
             noticeListener.accept(name + ":" + batch.endPosition().lineCount() + ": " + batch.problem());
+        }
+    }
+
+    static String describeOutcome(String ranking, RankingOutcome outcome) {
+        var text = new StringJoiner(", ", "ranking " + ranking + ": ", "");
+        addProblem(text, outcome.skipped(), "skipped as they lack one of its fields");
+        addProblem(text, outcome.invalid(), "skipped for an unreadable time stamp, number or weight (at most 2^40)");
+        addProblem(text, outcome.tooOld(), "too old for its window (a backlog, or check --time-zone)");
+        addProblem(text, outcome.untimed(), "untimed, and taken as now (check --time-field)");
+        addProblem(text, outcome.future(), "in the future, and taken as now (check --time-zone)");
+        return text.toString();
+    }
+
+    private static void addProblem(StringJoiner text, long lineCount, String description) {
+        if (lineCount > 0) {
+            text.add(String.format(Locale.ROOT, "%,d %s", lineCount, description));
         }
     }
 

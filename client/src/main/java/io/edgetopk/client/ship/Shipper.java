@@ -1,5 +1,6 @@
 package io.edgetopk.client.ship;
 
+import io.edgetopk.client.ApiException;
 import io.edgetopk.client.SiteClient;
 import io.edgetopk.records.BinaryFormats;
 import java.io.Closeable;
@@ -42,7 +43,7 @@ public final class Shipper {
     public record Progress(Path path, double fraction) {}
 
     private interface FollowerTask {
-        void run(FileFollower follower) throws IOException;
+        void run(FileFollower follower, BatchSender sender) throws IOException;
     }
 
     public Shipper(SiteClient site, ShipSettings settings) {
@@ -117,8 +118,20 @@ public final class Shipper {
                     .reportNotice(givenPath + ": continuing " + followedPath + " and its rotations from where --follow"
                             + " stopped (--again counts the file from its start)");
             progress = Optional::empty;
-            runFollower(states, followedPath, FileFollower::readToEnd);
+            runFollower(states, followedPath, this::finishFollowing);
             return 0;
+        }
+    }
+
+    /** The log is now shipped to its end, so the site should no longer miss its follower. */
+    private void finishFollowing(FileFollower follower, BatchSender sender) throws IOException {
+        follower.readToEnd();
+        try {
+            factory.site().forgetSender(sender.getProducerId());
+        } catch (ApiException e) {
+            if (e.getStatusCode() != 404) {
+                throw e;
+            }
         }
     }
 
@@ -161,19 +174,26 @@ public final class Shipper {
 
     private void followFile(Path path) throws IOException {
         try {
-            runFollower(factory.openStateDirectory(), path, follower -> pollUntilStopped(path, follower));
+            runFollower(
+                    factory.openStateDirectory(), path, (follower, sender) -> pollUntilStopped(path, follower, sender));
         } catch (IOException e) {
             throw new IOException("cannot follow " + path, e);
         }
     }
 
-    private void pollUntilStopped(Path path, FileFollower follower) throws IOException {
+    private void pollUntilStopped(Path path, FileFollower follower, BatchSender sender) throws IOException {
+        var lagReporter = new LagReporter(factory.site(), factory.settings(), path);
         try {
             boolean isStopped = false;
             while (!isStopped) {
+                long pollStartNs = System.nanoTime();
                 // Pausing even while lines arrive makes them share the syncs and the request of one batch.
                 boolean isBehind = follower.poll() && follower.hasBacklog();
                 backlogSizes.put(path, follower.getBacklogSize());
+                if (!isBehind) {
+                    lagReporter.markComplete(pollStartNs);
+                }
+                lagReporter.reportIfDue(sender.getProducerId());
                 isStopped = stopSignal.await(isBehind ? 0 : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
             }
         } catch (InterruptedException e) {
@@ -187,7 +207,7 @@ public final class Shipper {
             BatchSender sender = factory.createSender(path.toString(), states.getFollowState(path));
             try (var follower = new FileFollower(
                     path, sender, status -> oneShotShipper.findShippedPosition(states, status), factory.settings())) {
-                task.run(follower);
+                task.run(follower, sender);
                 sender.finish();
             }
         }

@@ -71,6 +71,20 @@ class FileFollowerTest {
     }
 
     @Test
+    void waitsForTheLastPartOfALineThatTheRuntimeSplitAndNeverCountsATail() throws IOException {
+        createFollower(Duration.ofHours(1), "format=keys&wrapper=cri", false);
+        String time = "2027-01-08T10:00:10Z ";
+        log.append(time + "stdout F a\n" + time + "stdout P b\n");
+        assertCounted("a\n");
+        stopFollower();
+        log.append(time + "stdout F c\n" + time + "stdout P head\n" + time + "stderr F d\n");
+        assertCounted("a\nbc\nd\n");
+        stopFollower();
+        log.append(time + "stdout F tail\n" + time + "stdout F e\n");
+        assertCounted("a\nbc\nd\ne\n");
+    }
+
+    @Test
     void leavesOutFilesThatWereRotatedBeforeTheFirstRun() throws IOException {
         log.append("old\n");
         log.rotateByRename();

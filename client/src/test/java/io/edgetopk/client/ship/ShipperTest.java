@@ -154,7 +154,9 @@ class ShipperTest {
                         Map.of(
                                 Rejection.KEY_NOT_UTF8.getDescription(), 1L,
                                 Rejection.KEY_TOO_LONG.getDescription(), 1L,
-                                Rejection.LINE_TOO_LONG.getDescription(), 1L)));
+                                Rejection.LINE_TOO_LONG.getDescription(), 1L),
+                        0,
+                        Map.of()));
         assertThat(notices).hasSize(3).last().asString().contains("input:5: rejected, the line is longer");
     }
 

@@ -1,5 +1,7 @@
 package io.edgetopk.site.ingest;
 
+import io.edgetopk.client.api.RankingOutcome;
+import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.transport.Metrics;
@@ -7,15 +9,21 @@ import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import java.nio.ByteBuffer;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a body on the calling thread, hands its batch to the writer, and counts the outcome. Thread-safe. */
 final class BatchSubmitter {
-    /** {@code saved} is null if every record is invalid. Such a request does not use up its producer sequence. */
-    record Outcome(AppendResult.@Nullable Saved saved, RejectedRecords rejections, int untimedCount) {}
+    /** {@code saved} is null if every record is invalid. Such a request does not use up its producer sequence. {@code rankings} is empty unless there is something to report. */
+    record Outcome(
+            AppendResult.@Nullable Saved saved,
+            RejectedRecords rejections,
+            int untimedCount,
+            Map<String, RankingOutcome> rankings) {}
 
     private final BatchSink sink;
     private final LongAdder rejectedRecords = new LongAdder();
@@ -41,44 +49,66 @@ final class BatchSubmitter {
                 new double[] {0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1});
     }
 
-    /** Completes on the request's thread. Fails with an {@link HttpException} if the store refuses the batch. */
-    CompletableFuture<Outcome> submitBody(Request request, IngestOptions options, ByteBuffer body) {
+    /**
+     * Completes on the request's thread. Fails with an {@link HttpException} if the store refuses the batch.
+     *
+     * @param bodyReader returns the records, with at least the fields that the given projections need
+     */
+    CompletableFuture<Outcome> submitBody(
+            Request request, IngestOptions options, Function<ActiveProjections, ByteBuffer> bodyReader) {
         long startNanos = System.nanoTime();
         Optional<ProducerStamp> producer = ProducerStamp.fromRequest(request);
-        BatchBuilder parsed = BatchBuilder.parseBody(options, sink.getProjections(), body, request::reserveMemory);
+        ActiveProjections active = sink.getProjections();
+        BatchBuilder parsed = BatchBuilder.parseBody(options, active, bodyReader.apply(active), request::reserveMemory);
         EventBatch batch = parsed.getBatch();
         if (batch.getEventCount() == 0 && parsed.getRejections().getCount() > 0) {
-            rejectedRecords.add(parsed.getRejections().getCount());
-            return CompletableFuture.completedFuture(new Outcome(null, parsed.getRejections(), 0));
+            rejectedRecords.add(options.isDryRun() ? 0 : parsed.getRejections().getCount());
+            return CompletableFuture.completedFuture(new Outcome(null, parsed.getRejections(), 0, Map.of()));
+        } else if (options.isDryRun()) {
+            batch.markDryRun();
         }
+        boolean isRetrySafe = producer.isPresent() || options.sourceFields() != null;
         producer.ifPresent(stamp -> batch.setProducer(stamp.id(), stamp.sequence(), stamp.bodyFingerprint()));
         return sink.submitBatch(batch)
+                .exceptionallyCompose(
+                        failure -> CompletableFuture.failedFuture(isRetrySafe ? failure : forbidRetry(failure)))
                 .thenComposeAsync(
                         result -> {
                             parsed.releaseKeys();
                             if (result instanceof AppendResult.Refused refused
                                     && refused.reason() == AppendResult.Reason.STALE_PROJECTIONS) {
-                                return submitBody(
-                                        request, options, body); // A ranking was created while the batch waited.
+                                // A ranking was created while the batch waited.
+                                return submitBody(request, options, bodyReader);
                             }
-                            return CompletableFuture.completedFuture(recordResult(result, parsed, startNanos));
+                            return CompletableFuture.completedFuture(recordResult(result, parsed, options, startNanos));
                         },
                         request.getExecutor());
     }
 
-    private Outcome recordResult(AppendResult result, BatchBuilder parsed, long startNanos) {
+    /** Senders repeat a request after 503, and a batch whose outcome is unknown would then count twice. */
+    private static Throwable forbidRetry(Throwable failure) {
+        return failure instanceof HttpException error && error.getCode().equals("outcome_unknown")
+                ? new HttpException(500, error.getCode(), error.getMessage() + "; do not send it again")
+                : failure;
+    }
+
+    private Outcome recordResult(AppendResult result, BatchBuilder parsed, IngestOptions options, long startNanos) {
         if (!(result instanceof AppendResult.Saved saved)) {
             throw createError((AppendResult.Refused) result);
         }
         ackSeconds.recordValue((System.nanoTime() - startNanos) * 1e-9);
         if (saved.duplicate()) {
             duplicateBatches.increment();
-        } else {
+        } else if (!options.isDryRun()) {
             rejectedRecords.add(parsed.getRejections().getCount());
             untimedRecords.add(parsed.getUntimedCount());
             repeatedEvents.add(saved.repeatedEventCount());
         }
-        return new Outcome(saved, parsed.getRejections(), parsed.getUntimedCount());
+        Map<String, RankingOutcome> rankings = parsed.getBatch().getOutcomes();
+        boolean hasProblem = rankings.values().stream().anyMatch(ranking -> ranking.countProblems() > 0);
+        boolean reportsRankings = options.isDryRun() || (hasProblem && !saved.duplicate());
+        return new Outcome(
+                saved, parsed.getRejections(), parsed.getUntimedCount(), reportsRankings ? rankings : Map.of());
     }
 
     private static HttpException createError(AppendResult.Refused refused) {

@@ -1,10 +1,12 @@
 package io.edgetopk.site.ingest;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet;
+import static io.edgetopk.site.ingest.otlp.OtlpResponses.PROTOBUF_MEDIA_TYPE;
+
 import io.edgetopk.client.api.IngestAck.RecordError;
+import io.edgetopk.client.api.Json;
 import io.edgetopk.site.ingest.BatchSubmitter.Outcome;
 import io.edgetopk.site.ingest.otlp.OtlpLogs;
+import io.edgetopk.site.ingest.otlp.OtlpResponses;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.transport.Metrics;
 import io.edgetopk.transport.http.AccessScope;
@@ -12,7 +14,6 @@ import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletionStage;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -20,8 +21,6 @@ import java.util.function.Supplier;
 /** {@code POST /v1/events} and OTLP's {@code POST /v1/logs}. Each answers when its batch is durable. Thread-safe. */
 public final class IngestApi {
     public static final int MAX_BODY_BYTES = 32 << 20;
-
-    private static final String PROTOBUF_MEDIA_TYPE = "application/x-protobuf";
 
     private final String siteId;
     private final Supplier<String> logId;
@@ -37,13 +36,14 @@ public final class IngestApi {
         router.addAsyncRoute("POST", "/v1/events", AccessScope.INGEST, this::saveEvents)
                 .acceptParameters(IngestOptions.PARAMETER_NAMES)
                 .addAsyncRoute("POST", "/v1/logs", AccessScope.INGEST, this::saveOtlpLogs)
-                .acceptParameters(IngestOptions.PARAMETER_NAMES);
+                .acceptParameters(IngestOptions.PARAMETER_NAMES)
+                .formatErrors(OtlpResponses::createError);
     }
 
     private CompletionStage<Response> saveEvents(Request request) {
         checkLogId(request);
         return submitter
-                .submitBody(request, IngestOptions.fromRequest(request), request.getBody())
+                .submitBody(request, IngestOptions.fromRequest(request), active -> request.getBody())
                 .thenApply(this::createAck);
     }
 
@@ -55,8 +55,16 @@ public final class IngestApi {
             throw IngestOptions.createMediaTypeError(mediaType, PROTOBUF_MEDIA_TYPE + " or application/json");
         }
         IngestOptions options = IngestOptions.fromOtlpRequest(request);
-        ByteBuffer lines = OtlpLogs.convertToJsonLines(request.getBody(), isJson, new ConversionLimit(request));
-        return submitter.submitBody(request, options, lines).thenApply(outcome -> createOtlpResponse(outcome, isJson));
+        return submitter
+                .submitBody(
+                        request,
+                        options,
+                        active -> OtlpLogs.convertToJsonLines(
+                                request.getBody(),
+                                isJson,
+                                options.listFieldNames(active),
+                                new ConversionLimit(request)))
+                .thenApply(outcome -> createOtlpResponse(outcome, isJson));
     }
 
     private void checkLogId(Request request) {
@@ -88,42 +96,23 @@ public final class IngestApi {
                 if (saved.repeatedEventCount() > 0) {
                     json.writeNumberField("repeated", saved.repeatedEventCount());
                 }
+                if (!outcome.rankings().isEmpty()) {
+                    json.writeFieldName("rankings");
+                    Json.MAPPER.writeValue(json, outcome.rankings());
+                }
             }
             outcome.rejections().writeFields(json);
             json.writeEndObject();
         });
     }
 
-    /** Returns an {@code ExportLogsServiceResponse}, or a {@code google.rpc.Status} if no record is valid. */
     private static Response createOtlpResponse(Outcome outcome, boolean isJson) {
         int rejectedCount = outcome.rejections().getCount();
         String message = rejectedCount == 0 ? "" : "record " + describeFirstError(outcome);
-        int status = outcome.saved() == null ? 400 : 200;
-        if (isJson) {
-            return Response.ofJson(status, json -> {
-                json.writeStartObject();
-                if (status != 200) {
-                    json.writeStringField("message", message);
-                } else if (rejectedCount > 0) {
-                    json.writeObjectFieldStart("partialSuccess");
-                    json.writeStringField("rejectedLogRecords", Integer.toString(rejectedCount));
-                    json.writeStringField("errorMessage", message);
-                    json.writeEndObject();
-                }
-                json.writeEndObject();
-            });
+        if (outcome.saved() == null) {
+            throw new HttpException(400, "invalid_records", message);
         }
-        // Both a Status and an ExportLogsPartialSuccess have their text in field 2.
-        var reply = UnknownFieldSet.newBuilder();
-        if (rejectedCount > 0) {
-            reply.mergeLengthDelimitedField(2, ByteString.copyFromUtf8(message));
-        }
-        if (rejectedCount > 0 && status == 200) {
-            ByteString partialSuccess =
-                    reply.mergeVarintField(1, rejectedCount).build().toByteString();
-            reply.clear().mergeLengthDelimitedField(1, partialSuccess);
-        }
-        return Response.of(status, PROTOBUF_MEDIA_TYPE, reply.build().toByteArray());
+        return OtlpResponses.createSuccess(rejectedCount, message, isJson);
     }
 
     private static String describeFirstError(Outcome outcome) {
@@ -146,7 +135,8 @@ public final class IngestApi {
                 throw new HttpException(
                         413,
                         "body_too_large",
-                        "the records, each with its resource, exceed " + MAX_BODY_BYTES + " bytes");
+                        "the records, each with the fields of its resource that are used, exceed " + MAX_BODY_BYTES
+                                + " bytes");
             } else if (byteCount > reservedBytes) {
                 request.reserveMemory(2L * byteCount - reservedBytes);
                 reservedBytes = 2 * byteCount;

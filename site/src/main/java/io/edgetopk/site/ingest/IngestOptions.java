@@ -3,13 +3,17 @@ package io.edgetopk.site.ingest;
 import io.edgetopk.records.ByteArrays;
 import io.edgetopk.records.LogFormat;
 import io.edgetopk.site.ingest.otlp.OtlpLogs;
+import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,11 +24,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isDocument true if the body is a JSON document, and false if it has one record a line
  * @param sourceFields null if records carry no source offsets
+ * @param isDryRun true if the reply says what the batch would do, and nothing is saved
  */
 record IngestOptions(
-        LogFormat format, boolean isDocument, @Nullable SourceFields sourceFields) {
+        LogFormat format, boolean isDocument, @Nullable SourceFields sourceFields, boolean isDryRun) {
     static final List<String> PARAMETER_NAMES = Stream.concat(
-                    LogFormat.PARAMETER_NAMES.stream(), Stream.of("source_field", "offset_field", "length_field"))
+                    LogFormat.PARAMETER_NAMES.stream(),
+                    Stream.of("source_field", "offset_field", "length_field", "dry_run"))
             .toList();
 
     private static final Pattern CHARSET = Pattern.compile(";\\s*charset\\s*=\\s*\"?([^\";\\s]*)");
@@ -60,6 +66,8 @@ record IngestOptions(
     /** Returns the options for the NDJSON form of OTLP logs. A line of another format is the log record's body. */
     static IngestOptions fromOtlpRequest(Request request) {
         Map<String, String> parameters = readParameters(request);
+        // The Collector appends the path to its setting `endpoint` as text, and so to the last parameter's value.
+        parameters.replaceAll((name, value) -> value.replaceFirst("/v1/logs$", ""));
         if (parameters.containsKey("format") || parameters.containsKey("log_format")) {
             parameters.putIfAbsent("line_field", "body");
         } else {
@@ -78,6 +86,10 @@ record IngestOptions(
     static IngestOptions fromParameters(String mediaType, Map<String, String> queryParameters) {
         Map<String, String> parameters = new HashMap<>(queryParameters);
         SourceFields sourceFields = removeSourceFields(parameters);
+        String dryRun = Objects.requireNonNullElse(parameters.remove("dry_run"), "false");
+        if (!dryRun.matches("(?i)true|false")) {
+            throw createError("dry_run='" + dryRun + "' must be true or false");
+        }
         switch (mediaType) {
             case "", "text/plain", "application/x-www-form-urlencoded", "application/octet-stream" -> {}
             case "text/csv" -> parameters.putIfAbsent("format", "csv");
@@ -99,7 +111,15 @@ record IngestOptions(
         } else if (isDocument && parameters.containsKey("wrapper") && !parameters.containsKey("line_field")) {
             throw createError("wrapper needs line_field, or a body with one record a line");
         }
-        return new IngestOptions(format, isDocument, sourceFields);
+        return new IngestOptions(format, isDocument, sourceFields, Boolean.parseBoolean(dryRun));
+    }
+
+    /** Returns every name that is looked up in a record or its envelope while {@code active} is ranked. */
+    Set<String> listFieldNames(ActiveProjections active) {
+        Set<String> names = new HashSet<>(format.listFieldNames());
+        names.addAll(RecordProjector.listFieldNames(active));
+        names.addAll(sourceFields == null ? List.of() : sourceFields.getNames());
+        return names;
     }
 
     private static Map<String, String> readParameters(Request request) {

@@ -1,6 +1,7 @@
 package io.edgetopk.site.ingest;
 
 import static io.edgetopk.site.storage.EventBatch.FILTERED;
+import static io.edgetopk.site.storage.EventBatch.INVALID;
 import static io.edgetopk.site.storage.EventBatch.SKIPPED;
 
 import io.edgetopk.protocol.ranking.Condition;
@@ -11,8 +12,8 @@ import java.nio.charset.StandardCharsets;
 
 /** Applies the conditions and the weight field of one projection to the current record. */
 final class RecordFilter {
-    /** 16 digits. One absurd value therefore cannot take a ranking to the limit of its total. */
-    private static final long MAX_WEIGHT = 9_999_999_999_999_999L;
+    /** 1 TiB, which no response of an edge server reaches. A larger value is a corrupt line or a wrong unit. */
+    private static final long MAX_WEIGHT = 1L << 40;
 
     private final ParsedRecord record;
     private final FieldTest[] tests;
@@ -31,18 +32,21 @@ final class RecordFilter {
         return tests.length == 0 && weightIndex < 0;
     }
 
-    /** Returns the weight; or FILTERED if a condition is false; or else SKIPPED if a field is missing or invalid. */
+    /** Returns the weight; or FILTERED if a condition is false; or else SKIPPED or INVALID, by the worst field. */
     long computeWeight() {
-        boolean isValid = true;
+        long failure = 0;
         for (FieldTest test : tests) {
             long outcome = test.evaluate();
             if (outcome == FILTERED) {
                 return FILTERED;
             }
-            isValid &= outcome != SKIPPED;
+            failure = Math.min(failure, outcome);
         }
-        long weight = weightIndex < 0 ? 1 : record.getUnsignedInteger(weightIndex);
-        return isValid && weight >= 0 && weight <= MAX_WEIGHT ? weight : SKIPPED;
+        long weight = weightIndex < 0 ? 1 : record.getWholeNumber(weightIndex);
+        if (weight < 0 || weight > MAX_WEIGHT) {
+            failure = Math.min(failure, record.isUnset(weightIndex) ? SKIPPED : INVALID);
+        }
+        return failure < 0 ? failure : weight;
     }
 
     private static final class FieldTest {
@@ -60,11 +64,11 @@ final class RecordFilter {
             number = operator.isNumeric() ? Double.parseDouble(condition.value()) : Double.NaN;
         }
 
-        /** Returns 1, FILTERED or SKIPPED. */
+        /** Returns 1, FILTERED, SKIPPED or INVALID. */
         long evaluate() {
             double value = operator.isNumeric() ? record.getNumber(index) : 0;
             if (!record.has(index) || Double.isNaN(value)) {
-                return SKIPPED;
+                return record.isUnset(index) ? SKIPPED : INVALID;
             }
             boolean holds = switch (operator) {
                 case EQUAL -> isEqual();

@@ -194,7 +194,7 @@ final class RecordProjector {
             if (weight >= 0 && !(key == null ? record.has(KEY_INDEX) : key.build())) {
                 weight = SKIPPED;
             }
-            return weight != SKIPPED;
+            return weight >= 0 || weight == EventBatch.FILTERED;
         }
     }
 }

@@ -126,7 +126,8 @@ final class BatchEncoder {
                 filteredCount += weight == EventBatch.FILTERED ? 1 : 0;
                 skippedCount += weight == EventBatch.FILTERED ? 0 : 1;
             } else if (isTooOld(batch, ranking, records[index])) {
-                tooOldCount++;
+                skippedCount += batch.hasUnreadableTime(records[index]) ? 1 : 0;
+                tooOldCount += batch.hasUnreadableTime(records[index]) ? 0 : 1;
             } else if (weight > 0) {
                 long timeMs = batch.getEventTimeMs(records[index]);
                 if (!window.isAllTime() && (timeMs < pane || timeMs >= paneEndMs)) {
@@ -146,7 +147,7 @@ final class BatchEncoder {
         return column.getWeight(record) > 0 && !isTooOld(batch, ranking, record);
     }
 
-    private static boolean isTooOld(EventBatch batch, RankingCounts ranking, int record) {
+    static boolean isTooOld(EventBatch batch, RankingCounts ranking, int record) {
         return batch.getEventTimeMs(record) < ranking.getWindowStartMs();
     }
 }

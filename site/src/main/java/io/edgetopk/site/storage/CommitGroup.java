@@ -65,6 +65,12 @@ final class CommitGroup implements SenderStates {
     }
 
     void addBatch(EventBatch batch, Consumer<AppendResult> callback) throws IOException {
+        batch.setOutcomes(RankingOutcomes.computeAll(batch, state));
+        if (batch.isDryRun()) {
+            long watermark = getEndWatermark();
+            addResult(new AppendResult.Saved(watermark + 1, watermark, false, 0, batch.getTimeMs()), callback);
+            return;
+        }
         String producerId = batch.getProducerId();
         addResult(producerId == null ? writeBatch(batch) : writeProducerBatch(batch, producerId), callback);
     }

@@ -2,6 +2,7 @@ package io.edgetopk.site.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgetopk.client.api.RankingOutcome;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.site.storage.table.KeyColumn;
@@ -22,11 +23,17 @@ public final class EventBatch {
     /** The event time of a record that has none. */
     public static final long NO_TIME = Long.MIN_VALUE;
 
+    /** The event time of a record whose time stamp cannot be read. No window counts it. */
+    public static final long UNREADABLE_TIME = Long.MIN_VALUE + 1;
+
     /** The weight of a record that fails a projection's conditions. */
     public static final long FILTERED = -1;
 
-    /** The weight of a record in which a field of the projection is missing or invalid. */
+    /** The weight of a record in which a field of the projection is missing. */
     public static final long SKIPPED = -2;
+
+    /** The weight of a record that is skipped because a number of the projection is unreadable or out of range. */
+    public static final long INVALID = -3;
 
     /** The offsets {@code [start, end)} that one event occupies in a source, such as a line in a file. */
     record SourceRange(String source, long start, long end) {}
@@ -51,6 +58,8 @@ public final class EventBatch {
     private @Nullable String producerId;
     private long sequence;
     private long fingerprint;
+    private boolean isDryRun;
+    private Map<String, RankingOutcome> outcomes = Map.of();
 
     /** Empties the batch, and sets the array that the slices of {@link #addKey} refer to. */
     public void reset(byte[] keyBytes) {
@@ -60,6 +69,7 @@ public final class EventBatch {
         areEventTimesOmitted = false;
         timeMs = 0;
         producerId = null;
+        isDryRun = false;
         if (hasSourceRanges()) {
             sourceRanges = new SourceRange[0];
         }
@@ -136,6 +146,32 @@ public final class EventBatch {
         producerId = id;
         sequence = producerSequence;
         fingerprint = bodyFingerprint;
+    }
+
+    /** Makes the store compute {@link #getOutcomes}, and save nothing. */
+    public void markDryRun() {
+        isDryRun = true;
+    }
+
+    /** Returns what each ranking does with the records, by its name, once the batch has its result. */
+    public Map<String, RankingOutcome> getOutcomes() {
+        return outcomes;
+    }
+
+    void setOutcomes(Map<String, RankingOutcome> newOutcomes) {
+        outcomes = newOutcomes;
+    }
+
+    boolean isDryRun() {
+        return isDryRun;
+    }
+
+    long @Nullable [] getStatedTimesMs() {
+        return eventTimesMs;
+    }
+
+    boolean hasUnreadableTime(int record) {
+        return eventTimesMs != null && eventTimesMs[record] == UNREADABLE_TIME;
     }
 
     public int getEventCount() {

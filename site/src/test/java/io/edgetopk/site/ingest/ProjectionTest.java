@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.site.Cut;
@@ -19,6 +20,7 @@ import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.HttpLimits;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.HttpSettings;
@@ -36,6 +38,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,7 @@ class ProjectionTest implements BatchSink {
     private final List<RankingCatalog.Entry> rankings = new ArrayList<>();
     private SiteStore store;
     private String url;
+    private HttpException failure;
     private Runnable beforeNextAppend = () -> {};
 
     @BeforeEach
@@ -84,19 +88,23 @@ class ProjectionTest implements BatchSink {
         int errors = addRanking("{'key': ['path'], 'where': ['status>=500', 'method!=HEAD', 'path^=/a']}");
         int clients = addRanking("{'key': ['client'], 'window': '5m'}");
         JsonNode ack = post("format=combined", """
-                h ::1 - - [08/Jan/2027:10:04:59 +0000] "GET /a?1 HTTP/1.1" 500 9007199254740993
+                h ::1 - - [08/Jan/2027:10:04:59 +0000] "GET /a?1 HTTP/1.1" 500 1099511627776
                 h ::1 - - [08/Jan/2027:11:05:00 +0100] "HEAD /a HTTP/1.1" 503 -
                 ::2 - - [08/Jan/2099:10:00:00 +0000] "GET /a HTTP/1.1" 200 5
-                h ::2 - - [yesterday] "GET /b HTTP/1.1" 500 10000000000000000
+                h ::2 - - [yesterday] "GET /b HTTP/1.1" 500 1099511627777
                 h ::3 - - [08/Jan/2027:10:09:00 +0000] "-" 400 0
                 """);
-        assertThat(ack.toString())
-                .contains("\"watermark\":4", "\"time_ms\":" + NOW_MS, "\"untimed\":1", "\"rejected\":1");
+        assertThat(ack.toString()).contains("\"watermark\":4", "\"time_ms\":" + NOW_MS, "\"rejected\":1");
         assertThat(getCounts(objects)).isEqualTo(Map.of("/a?1", 1L, "/a", 2L, "/b", 1L));
-        assertThat(getCounts(recent)).isEqualTo(Map.of("/a", 2L, "/b", 1L));
-        assertThat(getCounts(bytes)).isEqualTo(Map.of("h /a", 9007199254740993L));
+        assertThat(getCounts(recent)).isEqualTo(Map.of("/a", 2L));
+        assertThat(getCounts(bytes)).isEqualTo(Map.of("h /a", 1099511627776L));
         assertThat(getCounts(errors)).isEqualTo(Map.of("/a", 1L));
-        assertThat(getCounts(clients)).isEqualTo(Map.of("::1", 1L, "::2", 2L));
+        assertThat(getCounts(clients)).isEqualTo(Map.of("::1", 1L, "::2", 1L));
+        assertThat(sealCut(recent).getEventCounts()).isEqualTo(new EventCounts(2, 1, 1));
+        assertThat(ack.path("rankings").toString().replace('"', '\''))
+                .isEqualTo("{'r0':{'counted':4},'r1':{'counted':2,'invalid':1,'too_old':1,'future':1},"
+                        + "'r2':{'counted':2,'skipped':1,'invalid':1},'r3':{'counted':1,'filtered':3},"
+                        + "'r4':{'counted':2,'invalid':1,'too_old':1,'future':1}}");
         assertThat(sealCut(bytes).getEventCounts().skipped()).isEqualTo(2);
         assertThat(sealCut(errors).getEventCounts().skipped()).isZero();
     }
@@ -119,6 +127,55 @@ class ProjectionTest implements BatchSink {
                         .get("code")
                         .asText())
                 .isEqualTo("invalid_records");
+    }
+
+    @Test
+    void weightIsAnyWholeNumberUpToTheLimit() throws Exception {
+        int bytes = addRanking("{'weight': 'n'}");
+        String body = "key\tn\n"
+                + Stream.of(
+                                "512.0",
+                                "+243",
+                                "1.048576e+06",
+                                "0, 7",
+                                "1 : 9",
+                                "0.5",
+                                "-1",
+                                "1e13",
+                                "9999999999999999",
+                                "1,024",
+                                "-",
+                                "")
+                        .map(value -> value + "k\t" + value + "\n")
+                        .collect(Collectors.joining());
+        assertThat(post("format=tsv", body).path("rankings").toString())
+                .isEqualTo("{\"r0\":{\"counted\":5,\"skipped\":2,\"invalid\":5}}");
+        assertThat(getCounts(bytes))
+                .isEqualTo(Map.of("512.0k", 512L, "+243k", 243L, "1.048576e+06k", 1048576L, "0, 7k", 7L, "1 : 9k", 9L));
+    }
+
+    @Test
+    void dryRunReportsEachRankingAndSavesNothing() throws Exception {
+        int objects = addRanking("{}");
+        addRanking("{'window': '5m'}");
+        JsonNode ack = post("format=json&time_field=t&dry_run=true", "{\"key\": \"/a\"}");
+        assertThat(ack.path("rankings").path("r1").toString()).isEqualTo("{\"counted\":1,\"untimed\":1}");
+        assertThat(ack.get("watermark").asLong()).isZero();
+        assertThat(getCounts(objects)).isEmpty();
+        assertThat(post("dry_run=yes", "/a").get("code").asText()).isEqualTo("invalid_parameter");
+        assertThat(post("dry_run=false", "/a").has("rankings")).isFalse();
+    }
+
+    /** OTLP exporters and Vector repeat a request after 503, but not after 500. */
+    @Test
+    void unknownOutcomeAsksForARetryOnlyIfThatCountsOnce() throws Exception {
+        failure = new HttpException(503, "outcome_unknown", "no mirror confirms");
+        assertThat(send("", "/a").statusCode()).isEqualTo(500);
+        assertThat(send("", "/a", "Producer-Id", "p", "Producer-Sequence", "1").statusCode())
+                .isEqualTo(503);
+        assertThat(send("format=json&source_field=s&offset_field=o", "{\"key\":1,\"s\":1,\"o\":1}")
+                        .statusCode())
+                .isEqualTo(503);
     }
 
     @Test
@@ -173,6 +230,9 @@ class ProjectionTest implements BatchSink {
 
     @Override
     public synchronized CompletableFuture<AppendResult> submitBatch(EventBatch batch) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
         beforeNextAppend.run();
         beforeNextAppend = () -> {};
         var result = new CompletableFuture<AppendResult>();
@@ -193,6 +253,7 @@ class ProjectionTest implements BatchSink {
         Map<String, ?> fields = parseObject(definition.replace('\'', '"'));
         rankings.add(new RankingCatalog.Entry(id, "r" + id, RankingDefinition.fromFields(fields)));
         store.saveRegistrationAndSync(new Registration(1, 1, false, 1, new RankingCatalog(id + 1, rankings, false)));
+        sealCut(id);
         return id;
     }
 
@@ -215,10 +276,15 @@ class ProjectionTest implements BatchSink {
     }
 
     private JsonNode post(String query, String body) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url + query))
-                .POST(HttpRequest.BodyPublishers.ofString(body, ISO_8859_1))
-                .build();
-        return Json.MAPPER.readTree(
-                client.send(request, HttpResponse.BodyHandlers.ofString()).body());
+        return Json.MAPPER.readTree(send(query, body).body());
+    }
+
+    private HttpResponse<String> send(String query, String body, String... headers)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + query))
+                .POST(HttpRequest.BodyPublishers.ofString(body, ISO_8859_1));
+        return client.send(
+                (headers.length == 0 ? request : request.headers(headers)).build(),
+                HttpResponse.BodyHandlers.ofString());
     }
 }

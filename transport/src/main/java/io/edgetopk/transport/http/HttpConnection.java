@@ -192,7 +192,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 dispatchRequest(current);
             }
         } catch (RuntimeException e) {
-            sendResponse(current, toErrorResponse(e));
+            sendResponse(current, toErrorResponse(current, e));
         }
     }
 
@@ -253,7 +253,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                                 },
                                 server.getLargeBodyWorkers());
         handled.whenComplete((response, failure) -> {
-            Response result = failure == null ? response : toErrorResponse(failure);
+            Response result = failure == null ? response : toErrorResponse(current, failure);
             if (channel.eventLoop().inEventLoop()) {
                 sendResponse(current, result);
             } else {
@@ -336,13 +336,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return target;
     }
 
-    private static Response toErrorResponse(Throwable failure) {
+    private static Response toErrorResponse(Exchange current, Throwable failure) {
+        Router.ErrorFormat format = current.route == null ? Router.ErrorFormat.DEFAULT : current.route.errorFormat();
+        return format.createResponse(
+                toHttpException(failure), current.head.headers().get(HttpHeaderNames.CONTENT_TYPE, ""));
+    }
+
+    private static HttpException toHttpException(Throwable failure) {
         Throwable cause =
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         if (cause instanceof HttpException refusal) {
-            return refusal.toResponse();
+            return refusal;
         }
         LOG.error("HTTP handler failed", cause);
-        return Response.ofError(500, "internal_error", "unexpected failure; see the server's log");
+        return new HttpException(500, "internal_error", "unexpected failure; see the server's log");
     }
 }

@@ -17,6 +17,10 @@ public final class HttpException extends RuntimeException {
         return status;
     }
 
+    public String getCode() {
+        return code;
+    }
+
     public Response toResponse() {
         return Response.ofError(status, code, String.valueOf(getMessage()));
     }

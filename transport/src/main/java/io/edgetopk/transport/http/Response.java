@@ -80,6 +80,10 @@ public final class Response {
         return new Response(status, contentType, body, extended, streamConsumer);
     }
 
+    public Response withBody(String newContentType, byte[] newBody) {
+        return new Response(status, newContentType, newBody, headers, streamConsumer);
+    }
+
     /** Declares that the body is gzip, or makes an event stream compress its events. */
     public Response withGzipEncoding() {
         return withHeader(CONTENT_ENCODING, "gzip");

@@ -30,6 +30,7 @@ public final class Router {
             .withHeader("Access-Control-Max-Age", "600");
 
     private final List<Route> routes = new ArrayList<>();
+    private final Map<String, ErrorFormat> errorFormatsByPath = new HashMap<>();
     private Predicate<String> isOriginAllowed = origin -> false;
 
     /** Returns a result that any thread may complete, and that must complete eventually. */
@@ -38,7 +39,15 @@ public final class Router {
         CompletionStage<Response> handleRequest(Request request);
     }
 
-    record Match(AccessScope scope, Handler handler, Map<String, String> pathParameters) {}
+    /** Gives an error the body that a route's clients expect. */
+    @FunctionalInterface
+    public interface ErrorFormat {
+        ErrorFormat DEFAULT = (error, requestContentType) -> error.toResponse();
+
+        Response createResponse(HttpException error, String requestContentType);
+    }
+
+    record Match(AccessScope scope, Handler handler, Map<String, String> pathParameters, ErrorFormat errorFormat) {}
 
     private record Route(String method, String path, AccessScope scope, Handler handler, List<String> parameterNames) {}
 
@@ -54,6 +63,12 @@ public final class Router {
     /** Declares the query parameters of the route that was added last. A request with any other gets 400. */
     public Router acceptParameters(Collection<String> names) {
         routes.get(routes.size() - 1).parameterNames().addAll(names);
+        return this;
+    }
+
+    /** Sets the format of the errors of the route that was added last. */
+    public Router formatErrors(ErrorFormat format) {
+        errorFormatsByPath.put(routes.get(routes.size() - 1).path(), format);
         return this;
     }
 
@@ -114,7 +129,11 @@ public final class Router {
             Map<String, String> parameters = matchPath(route.path(), path);
             if (parameters != null) {
                 if (route.method().equals(routeMethod)) {
-                    return new Match(route.scope(), selectHandler(route, queryNames), parameters);
+                    return new Match(
+                            route.scope(),
+                            selectHandler(route, queryNames),
+                            parameters,
+                            errorFormatsByPath.getOrDefault(route.path(), ErrorFormat.DEFAULT));
                 }
                 allowedMethods.add(route.method());
             }
@@ -124,7 +143,11 @@ public final class Router {
                 ? Response.ofError(404, "not_found", "no resource at path=" + path)
                 : Response.ofError(405, "method_not_allowed", "method=" + method + " is not allowed; use " + allowed)
                         .withHeader("Allow", allowed);
-        return new Match(AccessScope.PUBLIC, request -> CompletableFuture.completedFuture(refusal), Map.of());
+        return new Match(
+                AccessScope.PUBLIC,
+                request -> CompletableFuture.completedFuture(refusal),
+                Map.of(),
+                ErrorFormat.DEFAULT);
     }
 
     private static Handler selectHandler(Route route, Set<String> queryNames) {
@@ -133,9 +156,9 @@ public final class Router {
             if (!accepted.contains(name)) {
                 String hint =
                         accepted.isEmpty() ? "this resource takes none" : "expected " + String.join(", ", accepted);
-                Response refusal =
-                        Response.ofError(400, "invalid_parameter", "unknown query parameter '" + name + "'; " + hint);
-                return request -> CompletableFuture.completedFuture(refusal);
+                var refusal =
+                        new HttpException(400, "invalid_parameter", "unknown query parameter '" + name + "'; " + hint);
+                return request -> CompletableFuture.failedFuture(refusal);
             }
         }
         return route.handler();

@@ -29,52 +29,69 @@ import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts an {@code ExportLogsServiceRequest} to NDJSON, for the record parser. A log record becomes an object with the
  * attributes of its resource, then its own attributes, {@code body}, {@code severity_text} and {@link #TIME_FIELD}. The
- * entries of a map get dotted names. Arrays and bytes are left out.
+ * entries of a map get dotted names. Arrays and bytes are left out, and so is every field that is not requested: a
+ * resource can be far larger than its records. The fields of a message may come in any order.
  */
 public final class OtlpLogs {
     /** The event's time, or else the time at which it was observed. */
     public static final String TIME_FIELD = "time_unix_nano";
 
-    /** The limit of the record parser, which would reject the whole record. It also bounds the nesting of maps. */
-    private static final int MAX_NAME_BYTES = 1024;
+    private static final int MAX_NESTING_DEPTH = 64;
+
+    private static final int BYTES_PER_HELD_OBJECT = 96;
 
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .build();
 
-    private interface FieldConsumer {
-        void acceptField(String name, byte[] value) throws IOException;
-    }
-
     private final FastByteArrayOutputStream output = new FastByteArrayOutputStream();
     private final OtlpCursor cursor;
     private final JsonGenerator json;
+    private final Set<String> fieldNames;
     private final IntConsumer sizeListener;
-    private int heldAttributeBytes;
 
-    private OtlpLogs(OtlpCursor cursor, IntConsumer sizeListener) throws IOException {
+    /** Each field name, and each of its ends that follows a dot. Only those can be a map's entry that is needed. */
+    private final Set<String> nameSuffixes = new HashSet<>();
+
+    /** The records of the current resource, which can follow them. */
+    private final List<Map<String, byte[]>> heldRecords = new ArrayList<>();
+
+    private int heldBytes;
+
+    private OtlpLogs(OtlpCursor cursor, Set<String> fieldNames, IntConsumer sizeListener) throws IOException {
         this.cursor = cursor;
+        this.fieldNames = fieldNames;
         this.sizeListener = sizeListener;
         json = FACTORY.createGenerator((OutputStream) output).setRootValueSeparator(null);
+        for (String name : fieldNames) {
+            nameSuffixes.add(name);
+            for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1)) {
+                nameSuffixes.add(name.substring(dot + 1));
+            }
+        }
     }
 
     /** Throws 400 if {@code body} is invalid. {@code sizeListener} is told each new size in bytes, and may throw. */
-    public static ByteBuffer convertToJsonLines(ByteBuffer body, boolean isJson, IntConsumer sizeListener) {
+    public static ByteBuffer convertToJsonLines(
+            ByteBuffer body, boolean isJson, Set<String> fieldNames, IntConsumer sizeListener) {
         try {
             if (!isJson) {
-                return new OtlpLogs(new ProtobufCursor(body), sizeListener).convertRequest();
+                return new OtlpLogs(new ProtobufCursor(body), fieldNames, sizeListener).convertRequest();
             }
             try (JsonParser parser =
                     FACTORY.createParser(body.array(), body.arrayOffset() + body.position(), body.remaining())) {
-                return new OtlpLogs(new JsonCursor(parser), sizeListener).convertRequest();
+                return new OtlpLogs(new JsonCursor(parser), fieldNames, sizeListener).convertRequest();
             }
         } catch (IOException e) {
             String cause = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
@@ -91,39 +108,51 @@ public final class OtlpLogs {
     }
 
     private void convertResourceLogs() throws IOException {
-        Map<String, byte[]> resourceAttributes = new LinkedHashMap<>();
-        heldAttributeBytes = 0;
-        boolean hasRecords = false;
+        Map<String, byte[]> resource = null;
         for (OtlpField field; (field = cursor.nextField(RESOURCE, SCOPE_LOGS)) != null; ) {
-            if (field == RESOURCE && hasRecords) {
-                throw new IOException("resource must precede scope_logs");
-            }
-            while (field == RESOURCE && cursor.nextField(RESOURCE_ATTRIBUTES) != null) {
-                readKeyValue("", (name, value) -> {
-                    resourceAttributes.put(name, value);
-                    heldAttributeBytes += MAX_NAME_BYTES + value.length;
-                    sizeListener.accept(output.length + heldAttributeBytes);
-                });
+            if (field == RESOURCE) {
+                resource = resource == null ? new LinkedHashMap<>() : resource;
+                while (cursor.nextField(RESOURCE_ATTRIBUTES) != null) {
+                    readKeyValue(resource, 0);
+                }
             }
             while (field == SCOPE_LOGS && cursor.nextField(LOG_RECORDS) != null) {
-                hasRecords = true;
-                convertRecord(resourceAttributes);
+                Map<String, byte[]> record = readRecord();
+                if (resource == null) {
+                    holdRecord(record);
+                } else {
+                    writeHeldRecords(resource);
+                    writeRecord(resource, record);
+                }
             }
         }
+        writeHeldRecords(resource == null ? Map.of() : resource);
     }
 
-    private void convertRecord(Map<String, byte[]> resourceAttributes) throws IOException {
-        json.writeStartObject();
-        for (Map.Entry<String, byte[]> attribute : resourceAttributes.entrySet()) {
-            writeField(attribute.getKey(), attribute.getValue());
+    private void holdRecord(Map<String, byte[]> record) {
+        heldRecords.add(record);
+        heldBytes += BYTES_PER_HELD_OBJECT;
+        record.values().forEach(value -> heldBytes += BYTES_PER_HELD_OBJECT + value.length);
+        sizeListener.accept(output.length + heldBytes);
+    }
+
+    private void writeHeldRecords(Map<String, byte[]> resource) throws IOException {
+        heldBytes = 0;
+        for (Map<String, byte[]> record : heldRecords) {
+            writeRecord(resource, record);
         }
+        heldRecords.clear();
+    }
+
+    private Map<String, byte[]> readRecord() throws IOException {
+        Map<String, byte[]> record = new LinkedHashMap<>();
         String time = null;
         for (OtlpField field;
                 (field = cursor.nextField(TIME, OBSERVED_TIME, SEVERITY_TEXT, BODY, ATTRIBUTES)) != null; ) {
             switch (field) {
-                case BODY -> readValue("body", this::writeField);
-                case ATTRIBUTES -> readKeyValue("", this::writeField);
-                case SEVERITY_TEXT -> writeField("severity_text", cursor.readString());
+                case BODY -> addEntries("body", readValue(0), record);
+                case ATTRIBUTES -> readKeyValue(record, 0);
+                case SEVERITY_TEXT -> record.put("severity_text", cursor.readString());
                 default -> {
                     String value = cursor.readScalar(field);
                     time = !value.equals("0") && (time == null || field == TIME) ? value : time;
@@ -131,46 +160,70 @@ public final class OtlpLogs {
             }
         }
         if (time != null) {
-            json.writeStringField(TIME_FIELD, time);
+            record.put(TIME_FIELD, time.getBytes(UTF_8));
+        }
+        return record;
+    }
+
+    private void readKeyValue(Map<String, byte[]> target, int depth) throws IOException {
+        String key = "";
+        Map<String, byte[]> entries = Map.of();
+        for (OtlpField field; (field = cursor.nextField(KEY, VALUE)) != null; ) {
+            if (field == KEY) {
+                key = new String(cursor.readString(), UTF_8);
+            } else {
+                entries = readValue(depth);
+            }
+        }
+        addEntries(key, entries, target);
+    }
+
+    /** Returns a scalar under the empty name, or a map's entries. */
+    private Map<String, byte[]> readValue(int depth) throws IOException {
+        if (depth > MAX_NESTING_DEPTH) {
+            throw new IOException("maps are nested more than " + MAX_NESTING_DEPTH + " levels deep");
+        }
+        Map<String, byte[]> entries = Map.of();
+        for (OtlpField field;
+                (field = cursor.nextField(STRING_VALUE, INT_VALUE, BOOL_VALUE, DOUBLE_VALUE, KVLIST_VALUE)) != null; ) {
+            if (field == KVLIST_VALUE) {
+                entries = new LinkedHashMap<>();
+                while (cursor.nextField(KVLIST_VALUES) != null) {
+                    readKeyValue(entries, depth + 1);
+                }
+            } else {
+                entries = Map.of(
+                        "",
+                        field == STRING_VALUE
+                                ? cursor.readString()
+                                : cursor.readScalar(field).getBytes(UTF_8));
+            }
+        }
+        return entries;
+    }
+
+    private void addEntries(String key, Map<String, byte[]> entries, Map<String, byte[]> target) {
+        entries.forEach((suffix, value) -> {
+            String name = suffix.isEmpty() ? key : key + "." + suffix;
+            if (nameSuffixes.contains(name)) {
+                target.put(name, value);
+            }
+        });
+    }
+
+    private void writeRecord(Map<String, byte[]> resource, Map<String, byte[]> record) throws IOException {
+        json.writeStartObject();
+        for (Map<String, byte[]> fields : List.of(resource, record)) {
+            for (Map.Entry<String, byte[]> field : fields.entrySet()) {
+                if (fieldNames.contains(field.getKey())) {
+                    sizeListener.accept(output.length + field.getValue().length);
+                    json.writeFieldName(field.getKey());
+                    json.writeUTF8String(field.getValue(), 0, field.getValue().length);
+                }
+            }
         }
         json.writeEndObject();
         json.writeRaw('\n');
-        sizeListener.accept(output.length + heldAttributeBytes);
-    }
-
-    private void readKeyValue(String namePrefix, FieldConsumer consumer) throws IOException {
-        String name = null;
-        for (OtlpField field; (field = cursor.nextField(KEY, VALUE)) != null; ) {
-            if (field == KEY) {
-                name = namePrefix + new String(cursor.readString(), UTF_8);
-            } else {
-                readValue(name != null && name.getBytes(UTF_8).length <= MAX_NAME_BYTES ? name : null, consumer);
-            }
-        }
-    }
-
-    /** Skips the value if {@code name} is null. */
-    private void readValue(@Nullable String name, FieldConsumer consumer) throws IOException {
-        if (name == null) {
-            cursor.nextField();
-            return;
-        }
-        for (OtlpField field;
-                (field = cursor.nextField(STRING_VALUE, INT_VALUE, BOOL_VALUE, DOUBLE_VALUE, KVLIST_VALUE)) != null; ) {
-            if (field == STRING_VALUE) {
-                consumer.acceptField(name, cursor.readString());
-            } else if (field != KVLIST_VALUE) {
-                consumer.acceptField(name, cursor.readScalar(field).getBytes(UTF_8));
-            }
-            while (field == KVLIST_VALUE && cursor.nextField(KVLIST_VALUES) != null) {
-                readKeyValue(name + ".", consumer);
-            }
-        }
-    }
-
-    private void writeField(String name, byte[] value) throws IOException {
-        sizeListener.accept(output.length + heldAttributeBytes + value.length);
-        json.writeFieldName(name);
-        json.writeUTF8String(value, 0, value.length);
+        sizeListener.accept(output.length);
     }
 }

@@ -7,10 +7,12 @@ import io.edgetopk.transport.http.HttpException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OtlpLogsTest {
+    private static final Set<String> FIELD_NAMES = Set.of("body", "n", OtlpLogs.TIME_FIELD);
     private static final byte[] JSON = """
             {"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1","body":{"stringValue":"x"},
             "attributes":[{"key":"n","value":{"intValue":5}}],"observedTimeUnixNano":"2"}]}]}]}""".getBytes(UTF_8);
@@ -21,7 +23,8 @@ class OtlpLogsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void eventTimeTakesPrecedenceOverObservedTime(boolean isJson) {
-        ByteBuffer lines = OtlpLogs.convertToJsonLines(ByteBuffer.wrap(isJson ? JSON : PROTOBUF), isJson, size -> {});
+        ByteBuffer lines =
+                OtlpLogs.convertToJsonLines(ByteBuffer.wrap(isJson ? JSON : PROTOBUF), isJson, FIELD_NAMES, size -> {});
         assertThat(UTF_8.decode(lines).toString()).isEqualTo("{\"body\":\"x\",\"n\":\"5\",\"time_unix_nano\":\"1\"}\n");
     }
 
@@ -37,7 +40,7 @@ class OtlpLogsTest {
                         random.nextBoolean() ? body[random.nextInt(body.length)] : (byte) random.nextInt(256);
             }
             try {
-                OtlpLogs.convertToJsonLines(ByteBuffer.wrap(body), isJson, size -> {});
+                OtlpLogs.convertToJsonLines(ByteBuffer.wrap(body), isJson, FIELD_NAMES, size -> {});
             } catch (HttpException e) {
                 assertThat(e.getStatus()).isEqualTo(400);
                 refusedCount++;

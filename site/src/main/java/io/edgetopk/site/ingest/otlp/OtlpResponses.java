@@ -1,0 +1,64 @@
+package io.edgetopk.site.ingest.otlp;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.edgetopk.transport.http.HttpException;
+import io.edgetopk.transport.http.JsonWriter;
+import io.edgetopk.transport.http.Response;
+import java.util.Locale;
+
+/** The responses of OTLP/HTTP, which have the encoding of the request. */
+public final class OtlpResponses {
+    public static final String PROTOBUF_MEDIA_TYPE = "application/x-protobuf";
+
+    private static final String JSON_MEDIA_TYPE = "application/json";
+
+    /** The number of the text's field in both a {@code Status} and an {@code ExportLogsPartialSuccess}. */
+    private static final int MESSAGE_FIELD = 2;
+
+    private OtlpResponses() {}
+
+    /** Returns an {@code ExportLogsServiceResponse}. */
+    public static Response createSuccess(int rejectedCount, String message, boolean isJson) {
+        if (isJson) {
+            return Response.ofJson(200, json -> {
+                json.writeStartObject();
+                if (rejectedCount > 0) {
+                    json.writeObjectFieldStart("partialSuccess");
+                    json.writeStringField("rejectedLogRecords", Integer.toString(rejectedCount));
+                    json.writeStringField("errorMessage", message);
+                    json.writeEndObject();
+                }
+                json.writeEndObject();
+            });
+        }
+        var reply = UnknownFieldSet.newBuilder();
+        if (rejectedCount > 0) {
+            ByteString partialSuccess = startMessage(message)
+                    .mergeVarintField(1, rejectedCount)
+                    .build()
+                    .toByteString();
+            reply.mergeLengthDelimitedField(1, partialSuccess);
+        }
+        return Response.of(200, PROTOBUF_MEDIA_TYPE, reply.build().toByteArray());
+    }
+
+    /** Returns a {@code google.rpc.Status}. OTLP does not use its numeric code, so the text starts with ours. */
+    public static Response createError(HttpException error, String requestContentType) {
+        String message = error.getCode() + ": " + error.getMessage();
+        if (requestContentType.toLowerCase(Locale.ROOT).startsWith(PROTOBUF_MEDIA_TYPE)) {
+            return error.toResponse()
+                    .withBody(PROTOBUF_MEDIA_TYPE, startMessage(message).build().toByteArray());
+        }
+        JsonWriter status = json -> {
+            json.writeStartObject();
+            json.writeStringField("message", message);
+            json.writeEndObject();
+        };
+        return error.toResponse().withBody(JSON_MEDIA_TYPE, status.toBytes());
+    }
+
+    private static UnknownFieldSet.Builder startMessage(String text) {
+        return UnknownFieldSet.newBuilder().mergeLengthDelimitedField(MESSAGE_FIELD, ByteString.copyFromUtf8(text));
+    }
+}
