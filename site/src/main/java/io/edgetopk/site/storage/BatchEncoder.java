@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Turns the records of a batch into log records: key ids, and for each ranking which of them it counts, with which
@@ -47,6 +49,11 @@ final class BatchEncoder {
 
     /** Writes the {@code records}, which are indexes into {@code batch}, for each of {@code rankings}. */
     void writeRecords(EventBatch batch, int[] records, List<RankingCounts> rankings) {
+        for (RankingCounts ranking : rankings) {
+            if (ranking.getDefinition().window() instanceof Window.Closing closing) {
+                closeLatePanes(batch, records, ranking, closing);
+            }
+        }
         LogRecords.writeWatermarkIncrement(output, records.length);
         Map<KeyColumn, List<RankingCounts>> rankingsByKeys = new LinkedHashMap<>();
         for (RankingCounts ranking : rankings) {
@@ -67,6 +74,25 @@ final class BatchEncoder {
                 users.forEach(ranking -> writeEvents(batch, chunk, ranking));
             });
         }
+    }
+
+    /**
+     * The first event that is saved after its period's grace closes that period for good, so that the period has exactly
+     * its events up to one watermark, even if the clock goes back.
+     */
+    private void closeLatePanes(EventBatch batch, int[] records, RankingCounts ranking, Window.Closing closing) {
+        long lateBeforeMs =
+                closing.getPaneStartMs(batch.getTimeMs() - closing.calendar().graceMs());
+        Set<Long> panes = new TreeSet<>();
+        for (int record : records) {
+            long timeMs = batch.getEventTimeMs(record);
+            if (timeMs < lateBeforeMs && !isTooOld(batch, ranking, record)) {
+                panes.add(closing.getPaneStartMs(timeMs));
+            }
+        }
+        panes.stream()
+                .filter(pane -> pane > 0 && !ranking.isPaneClosed(pane))
+                .forEach(pane -> LogRecords.writePaneClose(output, ranking.getNumber(), pane));
     }
 
     private static boolean countsEachRecordOnce(EventBatch batch, RankingCounts ranking) {

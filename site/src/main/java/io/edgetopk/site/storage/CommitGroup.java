@@ -208,7 +208,9 @@ final class CommitGroup implements SenderStates {
     private AppendResult.Saved writeRecords(EventBatch batch, int[] newRecords) {
         // After the site's clock has gone back, events without a time would otherwise be too old.
         for (RankingCounts ranking : state.getCounts().getRankings()) {
-            batch.setTimeMs(Math.max(batch.getTimeMs(), ranking.getWindowStartMs()));
+            if (!ranking.isClosing()) {
+                batch.setTimeMs(Math.max(batch.getTimeMs(), ranking.getWindowStartMs()));
+            }
         }
         long first = getEndWatermark() + 1;
         if (newRecords.length > 0) {

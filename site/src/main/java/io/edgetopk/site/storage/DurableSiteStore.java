@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
@@ -164,7 +165,13 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public Cut sealCut(int rankingId, long windowStartMs) {
-        RankingCounts ranking = counts.findById(rankingId)
+        int countsId = getRegistration().stream()
+                .flatMap(registration -> registration.catalog().allEntries().stream())
+                .filter(entry -> entry.id() == rankingId)
+                .mapToInt(RankingCatalog.Entry::getCountsId)
+                .findAny()
+                .orElse(rankingId);
+        RankingCounts ranking = counts.findById(countsId)
                 .orElseThrow(() -> new IllegalArgumentException("the log has no ranking with id=" + rankingId));
         Window window = ranking.getDefinition().window();
         long startMs = window.getPaneStartMs(Math.max(0, windowStartMs));

@@ -56,6 +56,7 @@ final class LogRecords {
     private static final int MERGE_STEP = 17;
     private static final int MERGE_COMMIT = 18;
     private static final int WINDOW_DAMAGE = 19;
+    private static final int PANE_CLOSE = 25;
 
     // Only release 0.1.0 writes these.
     private static final int V1_EVENTS = 2;
@@ -156,6 +157,12 @@ final class LogRecords {
         output.writeVarint(startMs);
     }
 
+    static void writePaneClose(ByteWriter output, int rankingNumber, long pane) {
+        output.writeVarint(PANE_CLOSE);
+        output.writeVarint(rankingNumber);
+        output.writeVarint(pane);
+    }
+
     static void writeRankingStop(ByteWriter output, int rankingNumber) {
         output.writeVarint(RANKING_STOP);
         output.writeVarint(rankingNumber);
@@ -218,6 +225,7 @@ final class LogRecords {
                 case RANKING_STOP ->
                     Optional.ofNullable(counts.findByNumber(input.readVarintAsInt()))
                             .ifPresent(ranking -> ranking.stopAt(state.getWatermark()));
+                case PANE_CLOSE -> applyPaneClose(input.readVarintAsInt(), input.readVarint());
                 case WINDOW_DAMAGE -> applyWindowDamage(input);
                 case MERGE_STEP -> applyMergeStep(input.readLong(), input.readVarint());
                 case MERGE_COMMIT -> applyMergeCommit(input);
@@ -270,6 +278,13 @@ final class LogRecords {
         Registration registration = History.readRegistration(input, Blocks.FORMAT_VERSION);
         state.getHistory().setRegistration(registration);
         state.getCounts().applyCatalog(registration.getCountedRankings(), input.readVarint());
+    }
+
+    private void applyPaneClose(int rankingNumber, long pane) {
+        RankingCounts ranking = state.getCounts().findByNumber(rankingNumber);
+        if (ranking != null) {
+            ranking.closePane(pane, state.getWatermark());
+        }
     }
 
     private void applyWindowDamage(ByteReader input) {

@@ -96,10 +96,11 @@ final class MergeEncoder {
         RankingCatalog catalog =
                 state.getHistory().getRegistration().map(Registration::catalog).orElse(RankingCatalog.INITIAL);
         for (Map.Entry<Integer, Long> start : step.windowStartsMs().entrySet()) {
-            if (!catalog.containsId(start.getKey()) && catalog.version() <= step.catalogVersion()) {
+            if (catalog.allEntries().stream().noneMatch(entry -> entry.getCountsId() == start.getKey())
+                    && catalog.version() <= step.catalogVersion()) {
                 return Optional.of("this site has not adopted every ranking of the directory" + RETRY_ADVICE);
             } else if (findTarget(step, start.getKey())
-                    .filter(ranking -> ranking.getWindowStartMs() < start.getValue())
+                    .filter(ranking -> !ranking.isClosing() && ranking.getWindowStartMs() < start.getValue())
                     .isPresent()) {
                 return Optional.of("a window of this site starts before that of the directory" + RETRY_ADVICE);
             }

@@ -164,12 +164,13 @@ public final class RetiredDirectory implements Closeable {
                 }
             });
             sendChunk(ranking);
-            if (paneTotals.values().stream().reduce(0L, Long::sum) != coverage.total()) {
-                throw new CorruptDataException("the counts in " + disk + " do not have total=" + coverage.total());
+            if (paneTotals.values().stream().reduce(0L, Long::sum) != ranking.getTotal()) {
+                throw new CorruptDataException("the counts in " + disk + " do not have total=" + ranking.getTotal());
             }
             List<Coverage.MergedLog> coveredLogs = new ArrayList<>(coverage.mergedLogs());
-            coveredLogs.add(
-                    new Coverage.MergedLog(logged.getState().getLogId(), coverage.first(), coverage.watermark()));
+            // The cut of a closing period can end before the events of later periods.
+            long watermark = ranking.isClosing() ? getWatermark() : coverage.watermark();
+            coveredLogs.add(new Coverage.MergedLog(logged.getState().getLogId(), coverage.first(), watermark));
             return new MergeStep.RankingTotal(ranking.getRankingId(), paneTotals, ranking.getDamage(), coveredLogs);
         }
 

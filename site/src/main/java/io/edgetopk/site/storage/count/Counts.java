@@ -74,8 +74,8 @@ public final class Counts implements Closeable {
     /** Deletes the rankings that {@code catalog} lacks, and adopts its new ones from the position {@code first} on. */
     public void applyCatalog(RankingCatalog catalog, long first) {
         for (RankingCounts ranking : List.copyOf(getRankings())) {
-            if (catalog.entries().stream()
-                    .noneMatch(entry -> entry.id() == ranking.getRankingId()
+            if (catalog.allEntries().stream()
+                    .noneMatch(entry -> entry.getCountsId() == ranking.getRankingId()
                             && entry.definition().countsSameEvents(ranking.getDefinition()))) {
                 ranking.closeTables();
                 rankingsByNumber.remove(ranking.getNumber());
@@ -83,10 +83,12 @@ public final class Counts implements Closeable {
                 deletedRankings.add(ranking);
             }
         }
-        for (RankingCatalog.Entry entry : catalog.entries()) {
-            if (findById(entry.id()).isEmpty()) {
-                addRanking(nextNumber++, entry.id(), new RankingTotals(entry.definition(), first));
-            }
+        for (RankingCatalog.Entry entry : catalog.allEntries()) {
+            findById(entry.getCountsId())
+                    .ifPresentOrElse(
+                            ranking -> ranking.updateDefinition(entry.definition()),
+                            () -> addRanking(
+                                    nextNumber++, entry.getCountsId(), new RankingTotals(entry.definition(), first)));
         }
     }
 

@@ -9,11 +9,12 @@ import java.util.Set;
  * <p>A pane is named by its start time, which is a whole second, and 0 in a ranking over all time. The counts that a
  * merge adds to it are a pane of their own, named by that time plus the number of the attempt.
  *
+ * @param endPane exclusive; only the cut of a closing period has an end
  * @param mergedPanes those of the merges that are committed
  */
-record CutScope(long watermark, long firstPane, Set<Long> mergedPanes) {
+record CutScope(long watermark, long firstPane, long endPane, Set<Long> mergedPanes) {
     boolean includesPane(long pane) {
-        return pane >= firstPane && (!isFromMerge(pane) || mergedPanes.contains(pane));
+        return pane >= firstPane && pane < endPane && (!isFromMerge(pane) || mergedPanes.contains(pane));
     }
 
     static boolean isFromMerge(long pane) {

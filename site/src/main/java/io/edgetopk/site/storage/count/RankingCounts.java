@@ -3,6 +3,7 @@ package io.edgetopk.site.storage.count;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.disk.BackgroundTask;
@@ -130,6 +131,9 @@ public final class RankingCounts {
 
     /** Counts the events from {@code start} to before {@code end}, of the batch that ends at {@code watermark}. */
     public void addEvents(long watermark, long pane, int[] ids, long @Nullable [] weights, int start, int end) {
+        if (totals.isPaneClosed(pane)) {
+            return;
+        }
         totals.addWeight(
                 pane,
                 weights == null
@@ -145,6 +149,20 @@ public final class RankingCounts {
                 flushBuffer();
             }
         }
+    }
+
+    /** Returns true if these are the counts of a calendar ranking's periods that have no final answer yet. */
+    public boolean isClosing() {
+        return totals.isClosing();
+    }
+
+    public boolean isPaneClosed(long pane) {
+        return totals.isPaneClosed(pane);
+    }
+
+    /** Makes {@code pane} count no event after {@code watermark}, because its grace has ended. */
+    public void closePane(long pane, long watermark) {
+        totals.closePane(pane, watermark);
     }
 
     /** Makes the ranking count no event after {@code watermark}. */
@@ -164,6 +182,7 @@ public final class RankingCounts {
         flushBuffer();
         CutScope next = totals.createScope(watermark);
         if (!next.equals(scope)) {
+            hasUnlistedGrowth |= scope != null && scope.endPane() != next.endPane();
             Map<TableCounts, List<Delta>> added = new LinkedHashMap<>();
             listTables().forEach(counts -> added.put(counts, counts.advanceScope(scope, next)));
             growth = scope == null || hasUnlistedGrowth ? null : new CountView.Growth(cutProgress, added);
@@ -230,6 +249,20 @@ public final class RankingCounts {
 
     public int getRankingId() {
         return rankingId;
+    }
+
+    /** Takes a definition that counts the same events. A later closing period drops the counts of those before it. */
+    synchronized void updateDefinition(RankingDefinition definition) {
+        boolean isNextPeriod = definition.window() instanceof Window.Closing next
+                && getDefinition().window() instanceof Window.Closing previous
+                && next.startMs() > Math.max(previous.startMs(), getWindowStartMs());
+        totals.setDefinition(definition);
+        if (isNextPeriod) {
+            expirePanes(((Window.Closing) definition.window()).startMs() - 1);
+            // No cut is read until that period is due, and these would keep the dropped deltas in memory.
+            listTables().forEach(TableCounts::discardPendingChanges);
+            growth = null;
+        }
     }
 
     RankingTotals getTotals() {

@@ -27,11 +27,14 @@ public final class RankingTotals {
     /** An expired pane stays on disk for at most this fraction of the window, plus the time between two spills. */
     private static final int MERGE_SPANS_PER_WINDOW = 8;
 
-    private final RankingDefinition definition;
+    private RankingDefinition definition;
     private final long first;
     private final NavigableMap<Long, Long> paneTotals = new TreeMap<>();
     /** The panes of committed merges. Those of another are staged. See {@link CutScope}. */
     private final NavigableSet<Long> mergedPanes = new TreeSet<>();
+
+    /** In the counts of a {@link Window.Closing}: for each pane that has had a late event, the watermark before it. */
+    private final NavigableMap<Long, Long> closedWatermarks = new TreeMap<>();
 
     private final List<Coverage.MergedLog> mergedLogs = new ArrayList<>();
     private EventCounts eventCounts = EventCounts.ZERO;
@@ -61,6 +64,9 @@ public final class RankingTotals {
         Arrays.stream(input.readVarintArray()).forEach(totals.mergedPanes::add);
         totals.mergedLogs.addAll(readMergedLogs(input));
         totals.damage = formatVersion < 3 ? WindowDamage.NONE : WindowDamage.readFrom(input);
+        for (int count = totals.isClosing() ? input.readVarintAsInt() : 0; count > 0; count--) {
+            totals.closedWatermarks.put(input.readVarint(), input.readVarint());
+        }
         totals.total = totals.sumCountedPanes(totals.paneTotals);
         return totals;
     }
@@ -101,10 +107,36 @@ public final class RankingTotals {
         if (formatVersion >= 3) {
             damage.writeTo(output);
         }
+        if (isClosing()) {
+            output.writeVarint(closedWatermarks.size());
+            closedWatermarks.forEach((pane, watermark) -> {
+                output.writeVarint(pane);
+                output.writeVarint(watermark);
+            });
+        }
     }
 
     RankingDefinition getDefinition() {
         return definition;
+    }
+
+    /** {@code newDefinition} counts the same events. */
+    void setDefinition(RankingDefinition newDefinition) {
+        definition = newDefinition;
+    }
+
+    boolean isClosing() {
+        return definition.window() instanceof Window.Closing;
+    }
+
+    boolean isPaneClosed(long pane) {
+        return closedWatermarks.containsKey(pane);
+    }
+
+    void closePane(long pane, long watermark) {
+        if (pane >= firstPane) {
+            closedWatermarks.putIfAbsent(pane, watermark);
+        }
     }
 
     EventCounts getEventCounts() {
@@ -199,6 +231,7 @@ public final class RankingTotals {
         total -= sumCountedPanes(paneTotals.headMap(firstPane));
         paneTotals.headMap(firstPane).clear();
         mergedPanes.headSet(firstPane).clear();
+        closedWatermarks.headMap(firstPane).clear();
     }
 
     /** Returns false for a pane that has no count, has expired or is staged. */
@@ -210,12 +243,20 @@ public final class RankingTotals {
         stoppedWatermark = OptionalLong.of(watermark);
     }
 
+    /** The window of a closing period moves to its start when the grace has ended. Before that, a cut is empty. */
     CutScope createScope(long logWatermark) {
-        return new CutScope(stoppedWatermark.orElse(logWatermark), firstPane, Set.copyOf(mergedPanes));
+        long endPane = Long.MAX_VALUE;
+        if (definition.window() instanceof Window.Closing closing) {
+            endPane = firstPane == closing.startMs() ? closing.getEndMs() : firstPane;
+        }
+        return new CutScope(stoppedWatermark.orElse(logWatermark), firstPane, endPane, Set.copyOf(mergedPanes));
     }
 
     Coverage createCoverage(CutScope scope) {
         Window window = definition.window();
+        if (window instanceof Window.Closing closing) {
+            return createClosingCoverage(scope, closing);
+        }
         long startMs = window.isAllTime() ? Coverage.NO_WINDOW : firstPane;
         long endMs = window.isAllTime() || paneTotals.isEmpty() ? startMs : window.getPaneEndMs(paneTotals.lastKey());
         boolean hasOverflow = damage.hasOverflowAt(firstPane);
@@ -241,6 +282,27 @@ public final class RankingTotals {
                         ? sliding.durationMs() / MERGE_SPANS_PER_WINDOW
                         : 0,
                 values -> ColdCount.filterValues(values, isNeeded));
+    }
+
+    /** Later periods do not show in the progress, so that the certificate is exact without guards. */
+    private Coverage createClosingCoverage(CutScope scope, Window.Closing closing) {
+        long watermark = closedWatermarks.getOrDefault(closing.startMs(), scope.watermark());
+        long periodTotal = sumCountedPanes(paneTotals.subMap(scope.firstPane(), scope.endPane()));
+        boolean isReported = scope.firstPane() < scope.endPane();
+        long endMs = closing.getEndMs();
+        if (damage.isMistimedAt(closing.startMs()) || damage.isMistimedAt(endMs)) {
+            endMs = closing.getPaneEndMs(endMs); // Some events may belong to another period.
+        }
+        return new Coverage(
+                Math.min(first, watermark + 1),
+                watermark,
+                periodTotal,
+                periodTotal,
+                definition.projection().weightField() != null,
+                isReported && damage.hasOverflowAt(firstPane),
+                isReported ? firstPane : 0,
+                isReported ? endMs : 0,
+                List.copyOf(mergedLogs));
     }
 
     private boolean isStaged(long pane) {

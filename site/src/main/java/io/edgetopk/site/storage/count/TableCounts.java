@@ -168,6 +168,11 @@ final class TableCounts {
         }
     }
 
+    /** Makes the next update compute the sum from all deltas. */
+    void discardPendingChanges() {
+        pendingChanges = null;
+    }
+
     void retain() {
         references.retain();
     }
