@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -169,11 +170,26 @@ abstract class FaultTestBase {
 
     /** Returns the first answer that {@code coordinatorId} serves. */
     TopK waitUntilServing(String coordinatorId) {
-        return await("answer from " + coordinatorId)
+        return waitForResource(coordinatorId, "/v1/topk", TopK.class);
+    }
+
+    <T> T waitForResource(String nodeId, String path, Class<T> type) {
+        return await(path + " from " + nodeId)
                 .atMost(ProgramRun.TIMEOUT)
                 .pollDelay(Duration.ZERO)
                 .ignoreExceptionsInstanceOf(IOException.class)
-                .until(() -> cluster.fetchResource(coordinatorId, "/v1/topk", TopK.class), any -> true);
+                .until(() -> cluster.fetchResource(nodeId, path, type), any -> true);
+    }
+
+    /** Waits until each of {@code siteIds} reports over {@code path}, which is udp or tls. */
+    void waitForPath(String path, List<String> siteIds) {
+        for (String siteId : siteIds) {
+            await("path=" + path + " at " + siteId)
+                    .atMost(ProgramRun.TIMEOUT)
+                    .pollDelay(Duration.ZERO)
+                    .until(() -> path.equals(
+                            waitForResource(siteId, "/v1/status", Map.class).get("path")));
+        }
     }
 
     /** Waits until the HTTP server of each of {@code coordinatorIds} is up, then expects only 503 for a while. */

@@ -1,14 +1,11 @@
 package io.edgetopk.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import io.edgetopk.cli.process.ProgramRun;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -26,16 +23,6 @@ class PartitionIT extends FaultTestBase {
     @BeforeEach
     void selectPath() {
         waitForPath("udp", List.of("s1", "s2"));
-    }
-
-    void waitForPath(String path, List<String> siteIds) {
-        for (String siteId : siteIds) {
-            await("path=" + path + " at " + siteId)
-                    .atMost(ProgramRun.TIMEOUT)
-                    .pollDelay(Duration.ZERO)
-                    .until(() -> path.equals(cluster.fetchResource(siteId, "/v1/status", Map.class)
-                            .get("path")));
-        }
     }
 
     /** The old leader keeps its site links, so the sites have two coordinators that believe that they lead. */

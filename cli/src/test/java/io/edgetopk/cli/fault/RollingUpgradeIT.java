@@ -2,29 +2,32 @@ package io.edgetopk.cli.fault;
 
 import static io.edgetopk.cli.process.ProgramRun.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.cluster.NodeSpec;
-import io.edgetopk.client.AdminClient;
-import io.edgetopk.client.ApiException;
-import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.workload.check.RankingStatistics;
 import io.edgetopk.workload.stream.WorkloadKind;
+import io.edgetopk.workload.stream.WorkloadSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Upgrades a cluster of the previous release under load, in the documented order, and stays in each mixed state. Site s1
- * has two mirrors, s2 has none, and a shipper feeds s3. The flash crowd changes the ranking in every tick, so both
- * versions of the leader exchange plans, rounds and new keys with both versions of the sites.
+ * has two mirrors, s2 has none, and a shipper feeds s3. The flash crowd changes the rankings in every tick, so both
+ * versions of the leader exchange plans, rounds and new keys with both versions of the sites, as datagrams.
+ *
+ * <p>The load does not know the times and fields of the shipper's events. So the shipper is idle while the named
+ * rankings exist, and every version of those is recounted.
  */
 @Tag("system")
 class RollingUpgradeIT extends FaultTestBase {
@@ -34,8 +37,8 @@ class RollingUpgradeIT extends FaultTestBase {
     /** Each election has two candidates. This bound only ends a test in which one version never wins. */
     private static final int MAX_ELECTION_COUNT = 40;
 
-    private static final String NEW_RANKING = "new";
-
+    private final List<String> rankingNames = new ArrayList<>(List.of("default"));
+    private final Map<String, TopK> storedAnswersByPath = new TreeMap<>();
     private FollowedLog followedLog;
 
     RollingUpgradeIT() {
@@ -45,6 +48,11 @@ class RollingUpgradeIT extends FaultTestBase {
     @Override
     ClusterSettings.Builder customizeCluster(ClusterSettings.Builder settings) {
         return settings.siteCount(3).mirrorCount(2);
+    }
+
+    @Override
+    WorkloadSettings customizeWorkload(WorkloadSettings settings) {
+        return settings.withRecords(/* newSingleUseShare= */ 0.1);
     }
 
     @Override
@@ -68,12 +76,20 @@ class RollingUpgradeIT extends FaultTestBase {
         try (var log = new FollowedLog(cluster, load, "s3")) {
             followedLog = log;
             log.startShipper(PreviousRelease.JAR);
+            shipLines();
+            createRanking("recent", "--window=10s", "--step=1s");
+            createRanking("bytes", "--weight=bytes", "--window=12s", "--step=2s", "--k=20");
+            createRanking("errors", "--key=path", "--where=status>=500", "--window=10s", "--k=5");
+            createRanking("clients", "--key=client", "--k=20", "--exact-counts");
+            createRanking("today", "--window=day", "--time-zone=Europe/Berlin", "--k=20");
             checkSteadyState();
             upgradeCoordinators();
-            checkNewRankingListsOldSitesAsStale();
-            upgradeMirrorsAndSites();
-            load.waitUntilLive(NEW_RANKING);
-            upgradeShipper();
+            createRanking("for-old-sites", "--window=10s", "--k=10");
+            checkSteadyState();
+            upgradeMirrorsAndFedSites();
+            restartLoad(this::checkAndDeleteNamedRankings, getFedSiteIds());
+            log.setLoad(load);
+            upgradeShipperAndItsSite();
             killAndRestartLeader();
             checkSteadyState();
         }
@@ -93,61 +109,68 @@ class RollingUpgradeIT extends FaultTestBase {
                 checkSteadyState();
             }
             if (remaining.size() == 1) {
-                checkNewRankingIsRefused(upgraded);
+                electLeader(upgraded);
+                createRanking("for-old-replica", "--k=10");
                 emptyReplicaDisk(remaining.get(0)); // The previous release replays what the current one has logged.
+                checkSteadyState();
             }
         }
     }
 
-    private void checkNewRankingIsRefused(List<String> upgradedIds) throws Exception {
-        electLeader(upgradedIds);
-        assertThatExceptionOfType(ApiException.class)
-                .isThrownBy(this::createRanking)
-                .matches(refusal -> refusal.getStatusCode() == 409);
+    private void createRanking(String name, String... options) throws Exception {
+        Stream<String> arguments = Stream.concat(Stream.of("rankings", "create", name), Stream.of(options));
+        cluster.runAdminCommand(cluster.waitForLeader(), arguments.toArray());
+        rankingNames.add(name);
     }
 
-    private void checkNewRankingListsOldSitesAsStale() {
-        await("the feature level to rise")
-                .atMost(TIMEOUT)
-                .ignoreExceptionsInstanceOf(ApiException.class)
-                .until(() -> createRanking() != null);
-        TopK answer = load.waitForRanking(NEW_RANKING, "has an answer", any -> true);
-        assertThat(answer.status()).isNotEqualTo(TopK.Status.LIVE);
-        assertThat(answer.sites()).hasSize(3).allMatch(site -> site.stale() && site.watermark() == 0);
+    private void checkAndDeleteNamedRankings() throws Exception {
+        assertThat(load.getReport().rankings())
+                .allMatch(ranking -> ranking.checkedVersionCount() > 0 && ranking.skippedVersionCount() == 0)
+                .extracting(RankingStatistics::name)
+                .containsAll(rankingNames);
+        while (rankingNames.size() > 1) {
+            cluster.runAdminCommand(cluster.waitForLeader(), "rankings", "delete", rankingNames.remove(1));
+        }
+        storedAnswersByPath.keySet().removeIf(path -> !path.startsWith("/v1/rankings/default/"));
     }
 
-    /** The shipper's events have no time that the load knows, so this ranking is over all time, from each site's upgrade. */
-    private Object createRanking() throws IOException {
-        return new AdminClient(cluster.getUrls(List.of(cluster.waitForLeader())), ClientOptions.createDefault())
-                .put("/v1/admin/rankings/" + NEW_RANKING, Map.of("k", 10), Object.class);
-    }
-
-    private void upgradeMirrorsAndSites() throws Exception {
-        for (String id : List.of("s1.m1", "s1.m2", "s1", "s2", "s3")) {
+    private void upgradeMirrorsAndFedSites() throws Exception {
+        for (String id : List.of("s1.m1", "s1.m2", "s1", "s2")) {
             upgradeNode(id);
             waitUntilMirrorsAreInSync();
             checkSteadyState();
-            if (id.equals("s2")) {
-                killAndRestartLeader();
-            }
         }
+        killAndRestartLeader();
+        checkSteadyState();
     }
 
     /** Lines arrive while no shipper runs, so the new one must start from the position that the old one stored. */
-    private void upgradeShipper() throws IOException {
-        followedLog.rotateFile();
+    private void upgradeShipperAndItsSite() throws IOException {
+        shipLines();
+        cluster.stopNode("s3");
         followedLog.appendLines();
-        followedLog.waitUntilCounted();
+        startCurrentRelease("s3");
+        shipLines();
+        followedLog.rotateFile();
+        shipLines();
         followedLog.appendLines();
         followedLog.close();
         followedLog.appendLines();
         followedLog.startShipper(PreviousRelease.CURRENT_JAR);
-        checkSteadyState();
+        shipLines();
+    }
+
+    private void shipLines() throws IOException {
+        followedLog.appendLines();
+        followedLog.waitUntilCounted();
     }
 
     private void upgradeNode(String id) throws IOException {
         cluster.stopNode(id);
-        followedLog.appendLines();
+        startCurrentRelease(id);
+    }
+
+    private void startCurrentRelease(String id) throws IOException {
         cluster.startNode(PreviousRelease.withJar(cluster.getSpec(id), PreviousRelease.CURRENT_JAR));
     }
 
@@ -170,16 +193,34 @@ class RollingUpgradeIT extends FaultTestBase {
         waitUntilServing(id);
     }
 
-    /** Every replica must serve the newest version, whose content the load compares between them. */
+    /** Every replica must serve the newest versions, whose content the load compares between them. */
     private void checkSteadyState() throws IOException {
+        waitForPath("udp", cluster.getSiteIds());
         for (int count = 0; count < ANSWERS_PER_STATE; count++) {
-            followedLog.appendLines();
             long version = load.waitUntilLive().version();
             for (String id : cluster.getCoordinatorIds()) {
                 assertThat(waitUntilServing(id).version()).isGreaterThanOrEqualTo(version);
             }
         }
-        followedLog.waitUntilCounted();
+        rankingNames.forEach(load::waitUntilLive);
+        checkHistory();
+    }
+
+    /** Every replica, of either release, must serve the same stored answers as any did in an earlier state. */
+    private void checkHistory() {
+        String leader = cluster.waitForLeader();
+        for (String name : rankingNames) {
+            String path = "/v1/rankings/" + name + "/history?at="
+                    + load.waitForRanking(name, "has an answer", any -> true).asOf();
+            storedAnswersByPath.put(path, waitForResource(leader, path, TopK.class));
+        }
+        for (String id : cluster.getCoordinatorIds()) {
+            storedAnswersByPath.forEach((path, expected) -> assertThat(waitForResource(id, path, TopK.class))
+                    .as("%s from %s", path, id)
+                    .usingRecursiveComparison()
+                    .comparingOnlyFields("version", "status", "asOf", "ranking")
+                    .isEqualTo(expected));
+        }
     }
 
     private void waitUntilMirrorsAreInSync() {

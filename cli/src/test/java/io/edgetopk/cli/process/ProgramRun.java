@@ -35,10 +35,14 @@ public final class ProgramRun implements AutoCloseable {
 
     /** Starts the runnable jar with the string forms of {@code arguments}. */
     public static ProgramRun startEdgetopk(Path directory, Object... arguments) throws IOException {
+        return new ProgramRun(createEdgetopkCommand(arguments), directory);
+    }
+
+    static ProcessBuilder createEdgetopkCommand(Object... arguments) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         var command = new ArrayList<>(List.of(java, "-jar", System.getProperty("edgetopk.jar")));
         Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
-        return new ProgramRun(new ProcessBuilder(command), directory);
+        return new ProcessBuilder(command);
     }
 
     /** Runs the runnable jar, expects success and returns stdout. */

@@ -3,47 +3,61 @@ package io.edgetopk.cli.process;
 import static io.edgetopk.cli.process.ProgramRun.runEdgetopk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.cli.cluster.ClusterManifest;
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.cluster.LocalCluster;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Opens the directory that release 0.1.0 wrote for {@code cluster --sites 2 --coordinators 1 --mirrors 1}, after {@code
- * load} with the options below. The archive also has that cluster's last answer. It lacks {@code tls/}, which expires.
- */
+/** Opens whole cluster directories that earlier releases wrote. The archives lack {@code tls/}, which expires. */
 class ReleasedDirectoryIT {
     @TempDir
     private Path directory;
 
+    /** What release 0.2.0 served at {@code time}, just before it stopped. */
+    record Served(Instant time, Map<String, ServedRanking> rankings) {}
+
+    record ServedRanking(TopK answer, TopK stored, KeyHistory points) {}
+
+    /**
+     * The directory is that of {@code cluster --sites 2 --coordinators 1 --mirrors 1}, after {@code load} with the options
+     * below. The archive also has that cluster's last answer.
+     */
     @Test
-    void keepsEveryEventAndVersionAndCountsMore() throws Exception {
+    void release01KeepsEveryEventAndVersionAndCountsMore() throws Exception {
         extractArchive("/cluster-0.1.0.zip");
         TopK before = Json.MAPPER.readValue(directory.resolve("answer.json").toFile(), TopK.class);
 
         try (LocalCluster cluster = LocalCluster.start(
                 ClusterSettings.builder(directory.resolve("data")).basePort(0).build())) {
             var urls = List.of(cluster.getManifest().coordinators().get(0).url());
-            TopK after = new TopKReader(urls, ClientOptions.createDefault()).getTopK();
-            assertThat(after.version()).isGreaterThan(before.version());
-            assertThat(after.status()).isEqualTo(TopK.Status.LIVE);
-            assertThat(listKeys(after)).hasSize(100).isEqualTo(listKeys(before));
-            assertThat(after.sites())
-                    .extracting(TopK.Site::generation, TopK.Site::watermark)
-                    .isEqualTo(before.sites().stream()
-                            .map(site -> tuple(site.generation(), site.watermark()))
-                            .toList());
+            checkContinuation(before, new TopKReader(urls, ClientOptions.createDefault()).getTopK());
 
             assertThat(runEdgetopk(
                             directory,
@@ -57,6 +71,117 @@ class ReleasedDirectoryIT {
         }
     }
 
+    /**
+     * {@code generate-cluster-0.2.0.py} wrote the archive, with five rankings, dormant keys in a coordinator's snapshot,
+     * history, mirrors and a shipper's state. The processes run with the clock of that day, so that nothing has expired.
+     */
+    @Test
+    @Tag("system")
+    void release02KeepsRankingsHistoryMirrorsAndShipperPositions() throws Exception {
+        extractArchive("/cluster-0.2.0.zip");
+        Served served = Json.MAPPER.readValue(directory.resolve("expected.json").toFile(), Served.class);
+        relocateShipperStates();
+        Files.move(directory.resolve("data/s2"), directory.resolve("lost-s2")); // Only its mirror has its events.
+
+        try (ProgramRun cluster = startAt(served.time(), "cluster", "--data-dir=data", "--base-port=0")) {
+            cluster.waitForStdout("Cluster ready");
+            ClusterManifest manifest = ClusterManifest.read(directory.resolve("data"));
+            var urls = List.of(manifest.coordinators().get(0).url());
+            for (var entry : served.rankings().entrySet()) {
+                var reader = new TopKReader(urls, ClientOptions.createDefault(), entry.getKey());
+                ServedRanking before = entry.getValue();
+                checkContinuation(
+                        before.answer(),
+                        waitForLiveAnswer(reader, answer -> answer.asOf().isAfter(served.time())));
+                assertThat(reader.getTopKAt(served.time()))
+                        .usingRecursiveComparison()
+                        .comparingOnlyFields("version", "status", "asOf", "ranking")
+                        .isEqualTo(before.stored());
+                assertThat(reader.getKeyHistory("/k290", served.time().minus(Duration.ofDays(1)), served.time()))
+                        .isEqualTo(before.points());
+            }
+
+            // The first keys are dormant. Only with their offsets at both sites does /k1 pass /k290, and /k2 /k280.
+            Files.writeString(
+                    directory.resolve("s1.log"),
+                    "{\"key\": \"/k1\"}\n".repeat(59) + "{\"key\": \"/k2\"}\n".repeat(57),
+                    StandardOpenOption.APPEND);
+            URI siteUrl = manifest.sites().get(0).url();
+            runEdgetopk(directory, "ship", "--url=" + siteUrl, "--format=json", "--state-dir=ship", "s1.log");
+            long lineCount = Files.readAllLines(directory.resolve("s1.log")).size();
+            for (String name : List.of("default", "week", "today")) {
+                TopK answer = waitForLiveAnswer(
+                        new TopKReader(urls, ClientOptions.createDefault(), name),
+                        latest -> latest.sites().get(0).watermark() >= lineCount);
+                assertThat(answer.sites().get(0).watermark()).isEqualTo(lineCount);
+                assertThat(listKeys(answer)).startsWith("/k1", "/k290", "/k2").isEqualTo(rankLoggedKeys(answer.k()));
+            }
+        }
+    }
+
+    /** A state has its log's absolute path. Each record is the CRC32C of its JSON in eight digits, and that JSON. */
+    private void relocateShipperStates() throws IOException {
+        String source = Matcher.quoteReplacement("\"source\":\"" + directory.toRealPath() + "/");
+        try (Stream<Path> files = Files.walk(directory.resolve("ship"))) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".state")).toList()) {
+                List<String> lines = Files.readAllLines(file);
+                lines.subList(1, lines.size()).replaceAll(line -> {
+                    String json = line.substring(8).replaceFirst("\"source\":\"[^\"]*/", source);
+                    var checksum = new CRC32C();
+                    checksum.update(json.getBytes(StandardCharsets.UTF_8));
+                    return "%08x%s".formatted(checksum.getValue(), json);
+                });
+                Files.write(file, lines);
+            }
+        }
+    }
+
+    private static void checkContinuation(TopK before, TopK after) {
+        assertThat(after.version()).isGreaterThan(before.version());
+        assertThat(after.status()).isEqualTo(TopK.Status.LIVE);
+        assertThat(listKeys(after)).hasSize(before.k()).isEqualTo(listKeys(before));
+        assertThat(after.sites())
+                .extracting(TopK.Site::generation, TopK.Site::first, TopK.Site::watermark)
+                .isEqualTo(before.sites().stream()
+                        .map(site -> tuple(site.generation(), site.first(), site.watermark()))
+                        .toList());
+    }
+
+    private static TopK waitForLiveAnswer(TopKReader reader, Predicate<TopK> condition) {
+        return await().atMost(ProgramRun.TIMEOUT)
+                .until(reader::getTopK, condition.and(answer -> answer.status() == TopK.Status.LIVE));
+    }
+
+    private List<String> rankLoggedKeys(int k) throws IOException {
+        var counts = new TreeMap<String, Integer>();
+        for (String file : List.of("s1.log", "s2.log")) {
+            for (String line : Files.readAllLines(directory.resolve(file))) {
+                counts.merge(Json.MAPPER.readTree(line).get("key").asText(), 1, Integer::sum);
+            }
+        }
+        return counts.keySet().stream()
+                .sorted(Comparator.comparing(counts::get, Comparator.reverseOrder()))
+                .limit(k)
+                .toList();
+    }
+
+    /** Starts the runnable jar with a wall clock that runs on from {@code time}, as do those of its child processes. */
+    private ProgramRun startAt(Instant time, String... arguments) throws IOException {
+        ProcessBuilder builder = ProgramRun.createEdgetopkCommand((Object[]) arguments);
+        builder.environment()
+                .putAll(Map.of(
+                        "LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1",
+                        "FAKETIME",
+                                "%+d"
+                                        .formatted(Duration.between(Instant.now(), time)
+                                                        .toSeconds()
+                                                + 1),
+                        "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+                        "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
+        return new ProgramRun(builder, directory);
+    }
+
     private static List<String> listKeys(TopK answer) {
         return answer.ranking().stream().map(TopK.Entry::key).toList();
     }
@@ -67,6 +192,7 @@ class ReleasedDirectoryIT {
                 if (entry.isDirectory()) {
                     Files.createDirectories(directory.resolve(entry.getName()));
                 } else {
+                    Files.createDirectories(directory.resolve(entry.getName()).getParent());
                     Files.copy(archive, directory.resolve(entry.getName()));
                 }
             }

@@ -1,0 +1,83 @@
+"""Writes cluster-0.2.0.zip. Usage: generate-cluster-0.2.0.py JAR, the jar of release 0.2.0 (15f7ca6). Takes 3 minutes."""
+
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+PROGRAM = ["java", "-jar", str(Path(sys.argv[1]).resolve())]
+SITES = ["s1", "s2"]
+RANKINGS = {
+    "week": "--window=7d --k=20",
+    "today": "--window=day --time-zone=Europe/Berlin --k=20 --exact-counts",
+    "heavy": "--weight=bytes --window=1h --k=20",
+    "errors": "--key=client --where=status>=500 --k=5",
+}
+TIED_KEY_COUNT = 6000
+
+
+def fetch_json(url: str) -> Any:
+    with urllib.request.urlopen(url) as response:
+        return json.load(response)
+
+
+def ship_keys(root: Path, site: str, url: str, indexes: list[int]) -> None:
+    with open(root / f"{site}.log", "a") as log:
+        for index in indexes:
+            record = {"key": f"/k{index}", "client": f"c{index % 37}", "bytes": 1000 + index}
+            print(json.dumps(record | {"status": 503 if index % 3 == 0 else 200}), file=log)
+    arguments = ["ship", f"--url={url}", "--format=json", "--state-dir=ship", f"{site}.log"]
+    subprocess.run([*PROGRAM, *arguments], cwd=root, check=True)
+
+
+def write_cluster(root: Path) -> None:
+    manifest = json.loads((root / "data/cluster.json").read_text())
+    url = manifest["coordinators"][0]["url"]
+    site_urls = {site["id"]: site["url"] for site in manifest["sites"]}
+    for name, options in RANKINGS.items():
+        subprocess.run([*PROGRAM, "rankings", "create", name, f"--url={url}", *options.split()], check=True)
+    # The keys tie at rank k, so the sites track them all, and make the oldest dormant as more arrive.
+    for start in range(0, TIED_KEY_COUNT, 1000):
+        for number, site in enumerate(SITES):
+            indexes = [index for index in range(start, start + 1000) for _ in range(1 + (index + number) % 2)]
+            ship_keys(root, site, site_urls[site], indexes)
+        time.sleep(5)
+    # Enough entries for a snapshot of the coordinator, which then has the dormant keys.
+    while not list(root.glob("data/c1/raft/*/sm/snapshot.*")):
+        urllib.request.urlopen(urllib.request.Request(f"{url}/v1/admin/rankings/errors", method="PUT", data=json.dumps(
+            {"key": ["client"], "where": ["status>=500"], "k": 5}).encode())).close()
+    for site in SITES:
+        ship_keys(root, site, site_urls[site], [index for index in range(0, 300, 10) for _ in range(index // 10)])
+    time.sleep(65)
+    now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    expected = {
+        name: {
+            "answer": fetch_json(f"{url}/v1/rankings/{name}"),
+            "stored": fetch_json(f"{url}/v1/rankings/{name}/history?at={now}"),
+            "points": fetch_json(f"{url}/v1/rankings/{name}/history?key=/k290&to={now}"),
+        }
+        for name in ["default", *RANKINGS]
+    }
+    assert all(ranking["answer"]["status"] == "live" for ranking in expected.values())
+    (root / "expected.json").write_text(json.dumps({"time": now, "rankings": expected}))
+
+
+with tempfile.TemporaryDirectory() as directory:
+    root = Path(directory)
+    arguments = ["cluster", "--data-dir=data", "--sites=2", "--coordinators=1", "--mirrors=1", "--base-port=0"]
+    with subprocess.Popen([*PROGRAM, *arguments], cwd=root) as cluster:
+        try:
+            while not (root / "data/cluster.json").exists():
+                time.sleep(0.2)
+            write_cluster(root)
+        finally:
+            cluster.terminate()
+    for path in (root / "data").iterdir():
+        if path.name not in ["c1", "layout.json", *SITES, *(f"{site}.m1" for site in SITES)]:
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.make_archive(str(Path(__file__).with_name("cluster-0.2.0")), "zip", root)
