@@ -56,3 +56,18 @@ streams on the leader, 400 sites, the builds alternately at a load average of 39
 | 32 at a time | 17, 18, 22 | 169, 201, 248 | 486, 262, 447 |
 
 Streams pay 50 to 100 ms for it. The first phase opens the streams and raises the rate fivefold on a young JVM, and is no better.
+
+## Readers that share nothing
+
+One pending write for each connection bounds the memory only if readers share their bodies. Each scrape of `/metrics/rankings`,
+and each `limit`, has its own. With k = 10,000, 200 stalled scrapes or 1,000 streams ended a coordinator with `OutOfMemoryError`.
+
+| Option | Outcome |
+|---|---|
+| Share more: cache the scrape, and slice one encoding for all limits | Not built. It bounds nothing: stalled readers still hold a version each, and gzip cannot be sliced |
+| Answer 503 above a limit | Not built: stalled readers would then lock out the others |
+| One budget for the server, which closes the slowest | Dropped on paper. A close on another I/O thread waits behind that thread's queued requests, and each of those builds a response first |
+| **One budget for each I/O thread** | Chosen. The close is immediate, and needs no lock. A body that readers share counts once on each thread |
+
+A write that the socket takes at once never enters the budget. A pending one is also charged the 128 KiB that its connection can
+hold in direct memory. The cached encodings of a version are soft references, since 16 versions of 64 rankings can have nine each.

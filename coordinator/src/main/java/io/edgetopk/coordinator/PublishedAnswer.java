@@ -2,6 +2,7 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,10 @@ final class PublishedAnswer {
     private static final int MAX_CACHED_LIMIT_COUNT = 8;
 
     private final Answer answer;
-    private final Map<Integer, EncodedJson> encodings = new HashMap<>();
+
+    /** Soft, because many versions of many rankings are kept, and each encoding can be computed again. */
+    private final Map<Integer, SoftReference<EncodedJson>> encodings = new HashMap<>();
+
     private @Nullable TopK topK;
 
     PublishedAnswer(Answer answer) {
@@ -37,10 +41,17 @@ final class PublishedAnswer {
     /** Returns the encodings of this answer with its first {@code limit} keys. */
     synchronized EncodedJson getEncoding(int limit) {
         if (encodings.size() > MAX_CACHED_LIMIT_COUNT) {
-            encodings.keySet().removeIf(keyCount -> keyCount < answer.ranking().size());
+            encodings
+                    .keySet()
+                    .removeIf(cachedCount -> cachedCount < answer.ranking().size());
         }
-        return encodings.computeIfAbsent(
-                Math.min(limit, answer.ranking().size()),
-                keyCount -> new EncodedJson(getTopK().limitRanking(keyCount)));
+        int keyCount = Math.min(limit, answer.ranking().size());
+        SoftReference<EncodedJson> cached = encodings.get(keyCount);
+        EncodedJson encoding = cached == null ? null : cached.get();
+        if (encoding == null) {
+            encoding = new EncodedJson(getTopK().limitRanking(keyCount));
+            encodings.put(keyCount, new SoftReference<>(encoding));
+        }
+        return encoding;
     }
 }

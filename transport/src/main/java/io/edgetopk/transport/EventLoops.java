@@ -19,11 +19,14 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 
 /** A group of I/O threads: epoll on Linux, NIO elsewhere. Closing it closes all of its connections. */
 public final class EventLoops implements AutoCloseable {
@@ -49,6 +52,10 @@ public final class EventLoops implements AutoCloseable {
     /** Returns one of the threads, in round-robin order. */
     public EventLoop getNextLoop() {
         return group.next();
+    }
+
+    public List<EventExecutor> listLoops() {
+        return StreamSupport.stream(group.spliterator(), false).toList();
     }
 
     /** Returns a client bootstrap whose connections run on {@code loop}. */

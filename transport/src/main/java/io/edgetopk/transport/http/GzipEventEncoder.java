@@ -24,7 +24,7 @@ final class GzipEventEncoder {
 
     ByteBuf encodeEvent(ServerEvent event) {
         plainByteCount += event.updateChecksum(checksum);
-        return event.getDeflateBlocks();
+        return Unpooled.wrappedBuffer(event.getDeflateBlocks());
     }
 
     ByteBuf encodeTrailer() {

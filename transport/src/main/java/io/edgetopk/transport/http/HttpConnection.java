@@ -116,6 +116,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        server.getPendingWrites(channel).recordProgress(channel);
+    }
+
+    @Override
     public void channelInactive(ChannelHandlerContext context) {
         timer.cancel(false);
         pipelinedMessages.forEach(ReferenceCountUtil::release);
@@ -293,9 +298,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (streamConsumer != null && !current.head.method().equals(HttpMethod.HEAD)) {
             timer.cancel(false);
             current.isStreaming = true;
-            streamConsumer.accept(new ServerEventStream(channel, response.isGzip(), timeoutNanos));
+            streamConsumer.accept(
+                    new ServerEventStream(channel, server.getPendingWrites(channel), response.isGzip(), timeoutNanos));
             return;
         }
+        server.getPendingWrites(channel).addWrite(response.getBody(), written);
         written.addListener(result -> {
             current.isResponseWritten = true;
             current.keepsAlive &= result.isSuccess();

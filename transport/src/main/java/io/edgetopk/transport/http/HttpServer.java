@@ -14,8 +14,11 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.stream.ChunkedWriteHandler;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -25,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 server, and the state that its connections share. */
 public final class HttpServer {
-    private static final int MAX_REQUEST_LINE_BYTES = 8192;
+    /** The longest key takes 24 KiB if each of its bytes is percent-encoded. */
+    private static final int MAX_REQUEST_LINE_BYTES = 32_768;
+
     private static final int MAX_HEADER_BYTES = 16_384;
 
     /** Connections above the limit that are kept briefly to receive a 503; further ones are closed at once. */
@@ -39,15 +44,20 @@ public final class HttpServer {
     private final @Nullable SslContext tlsContext;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final MemoryBudget budget;
+    private final PendingWrites.Totals writeTotals = new PendingWrites.Totals(new LongAdder(), new LongAdder());
+    private final Map<EventExecutor, PendingWrites> pendingWrites = new HashMap<>();
     private final Map<Integer, LongAdder> responseCounts = new ConcurrentHashMap<>();
 
     /** Its queue is bounded by the connections, each of which has one request in progress. */
     private final Executor largeBodyWorkers = ThreadPools.createOnDemandPool("large-body", MAX_LARGE_BODY_THREADS);
 
-    private HttpServer(HttpSettings settings, Router router, Metrics metrics) throws IOException {
+    private HttpServer(EventLoops loops, HttpSettings settings, Router router, Metrics metrics) throws IOException {
         this.settings = settings;
         this.router = router;
         budget = new MemoryBudget(settings.limits().maxBufferedBytes());
+        long loopLimitBytes =
+                settings.limits().maxPendingBytes() / loops.listLoops().size();
+        loops.listLoops().forEach(loop -> pendingWrites.put(loop, new PendingWrites(loopLimitBytes, writeTotals)));
         tlsContext =
                 settings.https().isPresent() ? createTlsContext(settings.https().get(), metrics) : null;
     }
@@ -67,7 +77,7 @@ public final class HttpServer {
                     "refusing to serve HTTP on non-loopback address " + Addresses.format(settings.address())
                             + " without --https and a token; add both, or --allow-insecure-http on a trusted network");
         }
-        var server = new HttpServer(settings, router, metrics);
+        var server = new HttpServer(loops, settings, router, metrics);
         server.registerMetrics(metrics);
         return loops.listen(settings.address(), server::acceptConnection);
     }
@@ -82,6 +92,10 @@ public final class HttpServer {
 
     RequestBody createBody(HttpRequest request, Runnable stallHandler) {
         return new RequestBody(request, settings.limits(), budget, stallHandler);
+    }
+
+    PendingWrites getPendingWrites(Channel channel) {
+        return Objects.requireNonNull(pendingWrites.get(channel.eventLoop()));
     }
 
     Executor getLargeBodyWorkers() {
@@ -115,6 +129,14 @@ public final class HttpServer {
     private void registerMetrics(Metrics metrics) {
         metrics.addGauge("edgetopk_http_connections", "Open HTTP connections.", connectionCount::get);
         metrics.addGauge("edgetopk_http_buffered_bytes", "Memory held by requests in progress.", budget::getUsedBytes);
+        metrics.addGauge(
+                "edgetopk_http_pending_bytes",
+                "Memory held by responses that readers have yet to accept.",
+                writeTotals.pendingBytes()::sum);
+        metrics.addCounter(
+                "edgetopk_http_slow_readers_closed",
+                "Connections closed to bound that memory.",
+                writeTotals.closedCount()::sum);
         metrics.addCounter("edgetopk_http_responses", "HTTP responses by status code.", "status", () -> {
             Map<String, LongAdder> counts = new TreeMap<>();
             responseCounts.forEach((status, count) -> counts.put(status.toString(), count));

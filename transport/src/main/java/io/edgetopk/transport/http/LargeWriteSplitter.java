@@ -13,7 +13,7 @@ import io.netty.handler.stream.ChunkedWriteHandler;
  * the socket copy all that they are given to direct memory, so each slow reader would hold a copy of a shared body.
  */
 final class LargeWriteSplitter extends ChannelOutboundHandlerAdapter {
-    private static final int CHUNK_BYTES = 64 << 10;
+    static final int CHUNK_BYTES = 64 << 10;
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The result is the caller's promise.

@@ -89,6 +89,10 @@ public final class Response {
         return withHeader(CONTENT_ENCODING, "gzip");
     }
 
+    byte[] getBody() {
+        return body;
+    }
+
     boolean isGzip() {
         return headers.containsKey(CONTENT_ENCODING);
     }

@@ -13,22 +13,30 @@ import org.jspecify.annotations.Nullable;
 
 /** One server-sent event. Any number of streams share it, and it is compressed at most once. Thread-safe. */
 public final class ServerEvent {
-    /** A comment line, so that either end can tell a quiet stream from a dead peer. */
-    static final ServerEvent HEARTBEAT = new ServerEvent(new byte[] {':', '\n', '\n'});
-
     private static final byte[] TERMINATOR = {'\n', '\n'};
+
+    /** A comment line, so that either end can tell a quiet stream from a dead peer. */
+    static final ServerEvent HEARTBEAT = new ServerEvent(new byte[] {':'}, new byte[0]);
+
     private static final int DEFLATER_BUFFER_BYTES = 8192;
 
+    private final byte[] data;
     private final byte[][] parts;
     private byte @Nullable [] deflateBlocks;
 
-    private ServerEvent(byte[]... parts) {
-        this.parts = parts;
+    private ServerEvent(byte[] prefix, byte[] data) {
+        this.data = data;
+        parts = new byte[][] {prefix, data, TERMINATOR};
     }
 
     /** {@code data} is one line without a terminator. It is not copied. */
     public static ServerEvent of(long id, byte[] data) {
-        return new ServerEvent(("id: " + id + "\ndata: ").getBytes(StandardCharsets.US_ASCII), data, TERMINATOR);
+        return new ServerEvent(("id: " + id + "\ndata: ").getBytes(StandardCharsets.US_ASCII), data);
+    }
+
+    /** Returns the array that a pending write of this event keeps in memory. */
+    byte[] getBody(boolean isCompressed) {
+        return isCompressed ? getDeflateBlocks() : data;
     }
 
     ByteBuf getPlainBytes() {
@@ -39,11 +47,11 @@ public final class ServerEvent {
      * Returns non-final deflate blocks that end on a byte boundary and refer to no earlier data. The blocks of any
      * events can therefore follow each other in one deflate stream.
      */
-    synchronized ByteBuf getDeflateBlocks() {
+    synchronized byte[] getDeflateBlocks() {
         if (deflateBlocks == null) {
             deflateBlocks = deflateParts();
         }
-        return Unpooled.wrappedBuffer(deflateBlocks);
+        return deflateBlocks;
     }
 
     /** Adds the plain bytes to {@code checksum}, and returns their number. */

@@ -3,6 +3,7 @@ package io.edgetopk.transport.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel, which close listeners observe.
 public final class ServerEventStream {
     private final Channel channel;
+    private final PendingWrites pendingWrites;
     private final long writeTimeoutNanos;
     private final @Nullable GzipEventEncoder gzipEncoder;
     private @Nullable Supplier<Optional<ServerEvent>> waitingEvent;
@@ -30,8 +32,9 @@ public final class ServerEventStream {
     private boolean isEnded;
 
     /** @param writeTimeoutNanos a reader that takes longer to accept one event is disconnected */
-    ServerEventStream(Channel channel, boolean usesGzip, long writeTimeoutNanos) {
+    ServerEventStream(Channel channel, PendingWrites pendingWrites, boolean usesGzip, long writeTimeoutNanos) {
         this.channel = channel;
+        this.pendingWrites = pendingWrites;
         this.writeTimeoutNanos = writeTimeoutNanos;
         gzipEncoder = usesGzip ? new GzipEventEncoder() : null;
         if (usesGzip) {
@@ -96,8 +99,10 @@ public final class ServerEventStream {
     private void writeEvent(ServerEvent event) {
         startWrite();
         ByteBuf bytes = gzipEncoder == null ? event.getPlainBytes() : gzipEncoder.encodeEvent(event);
-        channel.writeAndFlush(new DefaultHttpContent(bytes)).addListener(written -> {
-            if (written.isSuccess()) {
+        ChannelFuture written = channel.writeAndFlush(new DefaultHttpContent(bytes));
+        pendingWrites.addWrite(event.getBody(gzipEncoder != null), written);
+        written.addListener(result -> {
+            if (result.isSuccess()) {
                 isWriting = false;
                 continueWriting();
             } else {

@@ -170,7 +170,7 @@ class HttpServerTest {
 
     @Test
     void closesStalledRequestAndReleasesItsMemory() throws Exception {
-        startServer(PLAIN.withLimits(new HttpLimits(1000, 1500, 10, Duration.ofMillis(500))));
+        startServer(PLAIN.withLimits(new HttpLimits(1000, 1500, 1000, 10, Duration.ofMillis(500))));
         assertThat(exchangeRaw("POST /echo HTTP/1.1\r\nContent-Length: 900\r\n\r\nx"))
                 .isEmpty();
         waitUntilBuffered(0);

@@ -105,7 +105,7 @@ class ServerEventStreamTest {
     private InputStream openStream(Response streamResponse, Duration idleTimeout) throws Exception {
         var router = new Router().addRoute("GET", "/", AccessScope.PUBLIC, request -> streamResponse);
         HttpSettings settings = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"))
-                .withLimits(new HttpLimits(1000, 1000, 10, idleTimeout));
+                .withLimits(new HttpLimits(1000, 1000, 1000, 10, idleTimeout));
         String address = Addresses.format(
                 HttpServer.start(loops, settings, router, new Metrics()).getAddress());
         return HttpClient.newHttpClient()
