@@ -9,7 +9,7 @@ with message loss and a delayed thread. Each was read in the source and in its u
 |---|---|---|---|
 | RATIS-2644: an append changes the log after the lock of its term check is released | A follower acknowledges an entry, and also elects a candidate that lacks it | Raft requests run one at a time, and the append stays on the request's thread. A reply from a past term becomes a refusal | `AppendGuardTest`, first test |
 | RATIS-2906: after a truncation, the old indexes still count as synced | An entry is acknowledged before its sync | A reply waits until the flush index has reached its entries | `AppendGuardTest`, second test |
-| RATIS-2902: a snapshot's installation drops the queued writes | Their request never ends, and a follower with an open request starts no election | The snapshot waits for the queued writes | None: read from the source only |
+| RATIS-2902: a snapshot's installation drops the queued writes | Their request never ends, and a follower with an open request starts no election | The snapshot waits for the queued writes | `AppendGuardTest`, third test |
 | RATIS-2645: a candidate's failed write of its term ends its election thread | The replica never campaigns again | A candidate that stays in one term for two election timeouts becomes a follower | `DiskFaultTest` |
 | RATIS-2761: the election thread locks the wrong object | See below | None needed | |
 

@@ -6,17 +6,23 @@ import static org.awaitility.Awaitility.await;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -31,6 +37,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,20 +72,9 @@ class AppendGuardTest {
         client = new PeerClient(settings);
         address = settings.peers().get("a");
         appendStream = RaftServerProtocolServiceGrpc.newStub(client.getChannel(address))
-                .appendEntries(new StreamObserver<>() {
-                    @Override
-                    public void onNext(AppendEntriesReplyProto reply) {
-                        pendingReplies.remove().complete(reply);
-                    }
-
-                    @Override
-                    public void onError(Throwable error) {
-                        pendingReplies.forEach(reply -> reply.completeExceptionally(error));
-                    }
-
-                    @Override
-                    public void onCompleted() {}
-                });
+                .appendEntries(createObserver(
+                        reply -> pendingReplies.remove().complete(reply),
+                        error -> pendingReplies.forEach(reply -> reply.completeExceptionally(error))));
     }
 
     @AfterEach
@@ -138,6 +134,64 @@ class AppendGuardTest {
 
         assertThat(List.of(first.get().getResult(), second.get().getResult())).containsOnly(AppendResult.SUCCESS);
         assertThat(unsyncedAcknowledgements).isEmpty();
+    }
+
+    /** RATIS-2902. Ratis clears the queue of the log's thread when it installs a snapshot. */
+    @Test
+    void snapshotLeavesNoQueuedAppendUnanswered() throws Exception {
+        sendEntries(1, -1, 1, 1).get();
+        CompletableFuture<AppendEntriesReplyProto> queued;
+        CompletableFuture<InstallSnapshotReplyProto> installation;
+        synchronized (readField(readField(follower.getDivision().getRaftLog(), "fileLogWorker"), "writeTasks")) {
+            var unused = sendEntries(1, 0, 1, 1);
+            queued = sendEntries(1, 1, 1, 1);
+            await().until(() -> follower.getLastEntry().equals(new LogPosition(1, 2)));
+            installation = sendSnapshot(TermIndex.valueOf(1, 10));
+            installation.copy().completeOnTimeout(null, 2, TimeUnit.SECONDS).get();
+        }
+
+        assertThat(installation.get().getResult()).isEqualTo(InstallSnapshotResult.SUCCESS);
+        assertThat(queued).succeedsWithin(Duration.ofMillis(CALL_TIMEOUT_MS));
+        assertThat(sendEntries(1, 10, 1, 1).get().getResult()).isEqualTo(AppendResult.SUCCESS);
+    }
+
+    /** Sends the snapshot of an empty state, in one chunk. */
+    private CompletableFuture<InstallSnapshotReplyProto> sendSnapshot(TermIndex lastEntry) {
+        byte[] file = {1, 0, 0, 0, 0, 0, 0, 0, 0};
+        var request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader())
+                .setLeaderTerm(lastEntry.getTerm());
+        request.getSnapshotChunkBuilder()
+                .setRequestId(UUID.randomUUID().toString())
+                .setTermIndex(lastEntry.toProto())
+                .setDone(true)
+                .addFileChunksBuilder()
+                .setFilename("sm/" + SnapshotStore.getSnapshotFileName(lastEntry.getTerm(), lastEntry.getIndex()))
+                .setData(ByteString.copyFrom(file))
+                .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(file)))
+                .setDone(true);
+        var reply = new CompletableFuture<InstallSnapshotReplyProto>();
+        RaftServerProtocolServiceGrpc.newStub(client.getChannel(address))
+                .installSnapshot(createObserver(reply::complete, reply::completeExceptionally))
+                .onNext(request.build());
+        return reply;
+    }
+
+    private static <R> StreamObserver<R> createObserver(Consumer<R> replyHandler, Consumer<Throwable> errorHandler) {
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(R reply) {
+                replyHandler.accept(reply);
+            }
+
+            @Override
+            public void onError(Throwable error) {
+                errorHandler.accept(error);
+            }
+
+            @Override
+            public void onCompleted() {}
+        };
     }
 
     private CompletableFuture<AppendEntriesReplyProto> sendEntries(
