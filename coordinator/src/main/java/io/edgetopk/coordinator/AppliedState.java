@@ -11,8 +11,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,10 @@ record AppliedState(
                 .flatMap(ranking -> ranking.findAnswer().stream())
                 .map(Answer::version)
                 .toList();
+    }
+
+    Set<Integer> collectRankingIds() {
+        return rankings.values().stream().map(ranking -> ranking.view().id()).collect(Collectors.toSet());
     }
 
     Optional<Answer> findAnswer(String rankingName) {

@@ -208,6 +208,9 @@ public final class CoordinatorServer implements Closeable {
             if (!current.collectVersions().equals(previous.collectVersions())) {
                 streams.announceVersions(current.logIndex());
             }
+            if (current.isFromSnapshot() || !current.collectRankingIds().containsAll(previous.collectRankingIds())) {
+                replica.eraseDeletedData(); // The entries that a snapshot replaces may have deleted a ranking too.
+            }
             answerLogs.keySet().retainAll(current.rankings().keySet());
             if (replica.getLeadership().isSelf()) {
                 current.rankings()

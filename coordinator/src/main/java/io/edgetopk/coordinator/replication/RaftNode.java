@@ -125,6 +125,16 @@ final class RaftNode implements Closeable {
         return LogPosition.of(entry == null && snapshot != null ? snapshot.getTermIndex() : entry);
     }
 
+    /** Returns the index of the latest snapshot, or -1. */
+    long getSnapshotIndex() {
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        return snapshot == null ? -1 : snapshot.getIndex();
+    }
+
+    void scheduleSnapshot(long logIndex) {
+        stateMachine.scheduleSnapshot(logIndex);
+    }
+
     long getOriginEpochMs() {
         return stateMachine.getOriginEpochMs();
     }

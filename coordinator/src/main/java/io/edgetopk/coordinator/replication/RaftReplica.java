@@ -66,6 +66,7 @@ public final class RaftReplica implements Closeable {
     private final RoleMonitor role;
     private final PeerMonitor monitor;
     private final ReadIndex readIndex;
+    private final LogEraser eraser;
     private final Set<Consumer<Throwable>> readCancellers = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService leadershipThread = createScheduler("raft-leadership");
     private final ScheduledExecutorService probeThread = createScheduler("raft-probe");
@@ -113,6 +114,7 @@ public final class RaftReplica implements Closeable {
         role = new RoleMonitor(settings, node, candidacyGuard, diskSpace, this::handleLeadershipChanged);
         monitor = new PeerMonitor(settings, node, client, blockingExecutor);
         readIndex = new ReadIndex(settings, node, gate, client);
+        eraser = new LogEraser(node, this::submitBarrier);
     }
 
     /** Loads the latest snapshot, listens for peers and begins recovery. The caller closes the replica on failure. */
@@ -210,6 +212,11 @@ public final class RaftReplica implements Closeable {
     /** Commits the barrier command after this call began, and returns its index once it is applied locally. */
     public CompletableFuture<Long> awaitBarrier() {
         return barrier.awaitNext();
+    }
+
+    /** Removes from this replica's disk, within about 30 s, whatever its applied state no longer has. */
+    public void eraseDeletedData() {
+        eraser.scheduleErasure(MonotonicClock.getNowMs());
     }
 
     /** Replaces the membership with {@code addresses}. The added replicas must be running. */
@@ -358,13 +365,19 @@ public final class RaftReplica implements Closeable {
         recovery.handleReports(self, reports, startMs);
         if (!recovery.isRecovered()) {
             // The entry also starts the catch-up: an idle Ratis leader does not repair a shortened log.
-            Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("Not caught up", error));
+            submitBarrier();
+        } else {
+            eraser.runDueWork(MonotonicClock.getNowMs());
         }
         boolean isSettled = recovery.isRecovered()
                 && getLeadership().leaderId() != null
                 && reports.size() + 1 >= self.collectMembers().size();
         long delayMs = isSettled ? PROBE_INTERVAL_MS : RECOVERY_PROBE_INTERVAL_MS;
         var unused = probeThread.schedule(() -> runOrFail(this::runProbeRound), delayMs, TimeUnit.MILLISECONDS);
+    }
+
+    private void submitBarrier() {
+        Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("A barrier failed", error));
     }
 
     private void checkProgress(ReplicaReport self, Map<String, ReplicaReport> peers) {

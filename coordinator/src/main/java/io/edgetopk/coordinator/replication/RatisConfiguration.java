@@ -71,7 +71,7 @@ final class RatisConfiguration {
         Log.setSegmentCacheSizeMax(properties, toSize(4 * MAX_ENTRY_MIB));
         // RatisStateMachine decides when to take a snapshot. A replica that is down does not hold the log back.
         RaftServerConfigKeys.Snapshot.setCreationGap(properties, 1);
-        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 1);
         Log.setPurgeUptoSnapshotIndex(properties, true);
         Log.setPurgeGap(properties, 1);
         Log.setPurgePreservationLogNum(properties, 64);

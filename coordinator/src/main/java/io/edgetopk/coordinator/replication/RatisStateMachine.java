@@ -59,6 +59,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private long bytesSinceSnapshot;
     private long applyNanosSinceSnapshot;
     private volatile long replayLimitNanos = MAX_REPLAY_NANOS;
+    private volatile long scheduledSnapshotIndex = Long.MAX_VALUE;
     private volatile long lastCommandIndex = -1;
     private volatile long originEpochMs;
     private volatile boolean isPaused;
@@ -93,6 +94,11 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Returns the index of the last applied command, or of a snapshot that follows it. */
     long getLastCommandIndex() {
         return lastCommandIndex;
+    }
+
+    /** Takes a snapshot at the first command from {@code logIndex} on, however little has been applied since the last. */
+    void scheduleSnapshot(long logIndex) {
+        scheduledSnapshotIndex = logIndex;
     }
 
     @Override
@@ -181,9 +187,11 @@ final class RatisStateMachine extends BaseStateMachine {
 
         bytesSinceSnapshot += command.length + ENTRY_OVERHEAD_BYTES;
         applyNanosSinceSnapshot += System.nanoTime() - startNanos;
-        boolean isSnapshotDue =
-                bytesSinceSnapshot > snapshotThresholdBytes || applyNanosSinceSnapshot > replayLimitNanos;
+        boolean isSnapshotDue = bytesSinceSnapshot > snapshotThresholdBytes
+                || applyNanosSinceSnapshot > replayLimitNanos
+                || entry.getIndex() >= scheduledSnapshotIndex;
         if (isSnapshotDue && pendingSnapshot.isDone()) {
+            scheduledSnapshotIndex = Long.MAX_VALUE;
             bytesSinceSnapshot = 0;
             applyNanosSinceSnapshot = 0;
             Supplier<List<byte[]>> state = delegate.captureSnapshot();

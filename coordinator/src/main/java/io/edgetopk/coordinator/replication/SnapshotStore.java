@@ -23,6 +23,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +46,17 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     /** Outside the snapshot directory, which Ratis replaces when it installs the leader's snapshot. */
     private @Nullable Path stagingFile;
 
+    /** Ratis leaves the files of an interrupted installation here. */
+    private @Nullable File installationDirectory;
+
     private @Nullable Staged staged;
 
     @Override
     public void init(RaftStorage storage) throws IOException {
         super.init(storage);
         stagingFile = storage.getStorageDir().getRoot().toPath().resolve("snapshot.staged");
+        installationDirectory = storage.getStorageDir().getTmpDir();
+        FileUtils.deleteFully(installationDirectory);
     }
 
     /** Reads the latest snapshot, and throws if its checksum is wrong. */
@@ -83,6 +89,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
             syncPath(directory);
             syncPath(Objects.requireNonNull(directory.getParent()));
         }
+        FileUtils.deleteFully(Objects.requireNonNull(installationDirectory));
     }
 
     synchronized void stageAndSync(TermIndex lastEntry, long originEpochMs, List<byte[]> stateChunks)
