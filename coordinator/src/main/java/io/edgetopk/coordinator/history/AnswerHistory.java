@@ -2,7 +2,6 @@ package io.edgetopk.coordinator.history;
 
 import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.TopK;
-import io.edgetopk.coordinator.replication.FeatureLevels;
 import io.edgetopk.coordinator.replication.PeerCalls;
 import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
@@ -214,7 +213,7 @@ public final class AnswerHistory implements AutoCloseable {
         mergedPeers.keySet().retainAll(rankings);
     }
 
-    /** Merges a peer's files once each time it becomes reachable. A peer of release 0.1 has no history. */
+    /** Merges a peer's files once each time it becomes reachable. */
     private void mergePeerFiles(String ranking, long oldestMs)
             throws IOException, ExecutionException, InterruptedException {
         Map<String, Set<String>> merged = mergedPeers;
@@ -222,7 +221,7 @@ public final class AnswerHistory implements AutoCloseable {
         Map<String, ReplicaReport> peers = replica.getPeerReports();
         peerIds.retainAll(peers.keySet());
         for (ReplicaReport peer : peers.values()) {
-            if (peer.featureLevels().supported() > FeatureLevels.INITIAL_LEVEL && peerIds.add(peer.id())) {
+            if (peerIds.add(peer.id())) {
                 Map<Long, Integer> localDigests = files.computeDigests(ranking);
                 NavigableMap<Long, Integer> peerDigests =
                         listHours.sendTo(peer.id(), ranking).get().hours();

@@ -12,11 +12,6 @@ import java.util.OptionalInt;
  * @param applied the level of its applied state
  */
 public record FeatureLevels(int supported, int applied) {
-    /** The level of release 0.1, whose reports name none. */
-    public static final int INITIAL_LEVEL = 1;
-
-    static final FeatureLevels INITIAL = new FeatureLevels(INITIAL_LEVEL, INITIAL_LEVEL);
-
     /** Returns the highest level that every member supports, or empty unless {@code peers} has all their reports. */
     static OptionalInt findGroupLevel(ReplicaReport self, Map<String, ReplicaReport> peers) {
         int level = self.featureLevels().supported();

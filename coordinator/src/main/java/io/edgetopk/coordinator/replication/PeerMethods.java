@@ -36,7 +36,7 @@ final class PeerMethods {
     /** Takes the id of the replica that the caller expects. */
     static final MethodDescriptor<String, ReadState> READ = describeMethod("Read", String.class, ReadState.class);
 
-    /** Carries the {@link PeerCalls}. Release 0.1 lacks it. */
+    /** Carries the {@link PeerCalls}. */
     static final MethodDescriptor<PeerCalls.Envelope, JsonNode> CALL =
             describeMethod("Call", PeerCalls.Envelope.class, JsonNode.class);
 

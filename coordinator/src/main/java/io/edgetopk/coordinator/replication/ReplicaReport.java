@@ -28,7 +28,8 @@ public record ReplicaReport(
         JsonNode details) {
 
     public ReplicaReport {
-        featureLevels = Objects.requireNonNullElse(featureLevels, FeatureLevels.INITIAL);
+        Objects.requireNonNull(
+                featureLevels, "feature_levels is absent: upgrade a replica of release 0.1 to 0.2 first");
     }
 
     public Map<String, String> collectMembers() {

@@ -102,7 +102,7 @@ class FenceTest {
                 role != Role.RECOVERING,
                 null,
                 Membership.fromConfigurations(addresses),
-                FeatureLevels.INITIAL,
+                new FeatureLevels(1, 1),
                 NullNode.getInstance());
     }
 }

@@ -13,7 +13,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     final List<String> values = new CopyOnWriteArrayList<>();
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     volatile boolean isRestored;
-    volatile FeatureLevels featureLevels = FeatureLevels.INITIAL;
+    volatile FeatureLevels featureLevels = new FeatureLevels(1, 1);
     volatile int groupFeatureLevel;
 
     @Override

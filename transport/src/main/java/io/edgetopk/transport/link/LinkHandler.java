@@ -106,11 +106,12 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
             var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
             NodeIdentity peer = NodeIdentity.fromCertificate(certificate);
             boolean hasDatagrams = NodeCredentials.DATAGRAM_LINK_PROTOCOL.equals(tls.applicationProtocol());
-            if (!hasDatagrams && !NodeCredentials.LINK_PROTOCOL.equals(tls.applicationProtocol())) {
+            if (!hasDatagrams && !NodeCredentials.MIRROR_LINK_PROTOCOL.equals(tls.applicationProtocol())) {
                 exceptionCaught(
                         context,
                         new SSLHandshakeException(
-                                peer + " does not speak the link protocol there, so it may be its Raft or HTTPS port"));
+                                peer
+                                        + " does not speak the link protocol there, so it may be its Raft or HTTPS port, or run release 0.1"));
                 return;
             }
             var opened = new Link(context.channel(), pacer, peer, counters);

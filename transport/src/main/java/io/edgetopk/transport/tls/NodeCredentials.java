@@ -31,10 +31,10 @@ public final class NodeCredentials {
     public static final String CERTIFICATE_FILE = "node.crt";
     public static final String KEY_FILE = "node.key";
 
-    /** The ALPN name of links. It tells a node's link port from its Raft and HTTPS ports, which use the same certificate. */
-    public static final String LINK_PROTOCOL = "etk1";
+    /** The ALPN name of links to a mirror. It tells a link port from a Raft or HTTPS port with the same certificate. */
+    public static final String MIRROR_LINK_PROTOCOL = "etk1";
 
-    /** The ALPN name of links between a site and a coordinator that can also use datagrams. */
+    /** The ALPN name of links to a coordinator, which can also use datagrams. */
     public static final String DATAGRAM_LINK_PROTOCOL = "etk2";
 
     private static final String PROTOCOL = "TLSv1.3";
@@ -123,9 +123,7 @@ public final class NodeCredentials {
                 ApplicationProtocolConfig.Protocol.ALPN,
                 ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
                 ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                serverRole == NodeRole.COORDINATOR
-                        ? List.of(DATAGRAM_LINK_PROTOCOL, LINK_PROTOCOL)
-                        : List.of(LINK_PROTOCOL));
+                serverRole == NodeRole.COORDINATOR ? DATAGRAM_LINK_PROTOCOL : MIRROR_LINK_PROTOCOL);
     }
 
     private static X509TrustManager createChainValidator(List<X509Certificate> authorities)

@@ -163,7 +163,7 @@ class LinkTest {
     }
 
     @Test
-    void peerOfTheFirstReleaseGetsBareFramesAndNoOffer() throws Exception {
+    void siteOfRelease01IsDisconnected() throws Exception {
         InetSocketAddress address = startLeader(ANY_PORT).getAddress();
         NodeCredentials credentials = issueCredentials("ca", NodeRole.SITE, "s1");
         SSLContext tls = SSLContext.getInstance("TLSv1.3");
@@ -175,12 +175,8 @@ class LinkTest {
             SSLParameters parameters = socket.getSSLParameters();
             parameters.setApplicationProtocols(new String[] {"etk1"});
             socket.setSSLParameters(parameters);
-            socket.getOutputStream().write(new byte[] {2, 5, 6});
-            assertThat(serverEvents.frames.take()).containsExactly(5, 6);
-            Link accepted = serverEvents.links.take();
-            accepted.expectFrame(0);
-            accepted.send(new byte[] {9}, Delivery.ROUTINE, 32_000);
-            assertThat(socket.getInputStream().readNBytes(2)).containsExactly(1, 9);
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(serverEvents.links).isEmpty();
         }
     }
 

@@ -98,9 +98,7 @@ final class SiteFeeder {
         }
         long latencyUs = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs);
         long nowMs = RunClock.getTimeMs();
-        long siteTimeMs =
-                ack.timeMs() > 0 ? ack.timeMs() : nowMs; // A site of release 0.1 gives no time, and has no windows.
-        long eventTimeMs = Math.min(encoder.getLineTimeMs(createdAtMs), siteTimeMs);
+        long eventTimeMs = Math.min(encoder.getLineTimeMs(createdAtMs), ack.timeMs());
         history.accept(new HistoryEntry.Acknowledgement(
                 nowMs, site.index(), ack.first(), ack.watermark(), eventCount, latencyUs, eventTimeMs));
         position += eventCount;
