@@ -101,7 +101,7 @@ class LeaderRateFaults(BurstFaults):
         self.measure_burst()
         self.sample_wan_counters()
         sent_bytes = sum(samples[-1].bytes_sent - samples[0].bytes_sent for samples in self.history.wan_samples.values())
-        min_bytes = 3 * compute_leader_budget(MIN_WINDOW_SECONDS, len(self.cluster.sites))
+        min_bytes = 3 * compute_leader_budget(MIN_WINDOW_SECONDS)
         if sent_bytes < min_bytes:
             raise RuntimeError(f"the sites sent {sent_bytes} bytes, and the rule leader-rate needs {min_bytes:.0f}")
 

@@ -5,16 +5,14 @@ from collections.abc import Iterator
 
 from history import Finding, History, WanSample
 
-LEADER_BYTES_PER_SECOND = 2**23
+LEADER_BYTES_PER_SECOND = 8_000_000
 TICK_SECONDS = 1.5  # A site may spend the budget of a whole tick at once.
 LINK_BURST_BYTES = 3 * 1500  # One packet on the link to each replica.
 MIN_WINDOW_SECONDS = 2.0
 
 
-def compute_leader_budget(seconds: float, site_count: int) -> float:
-    """The sites get equal shares, rounded up to a power of two, so together 8 to 16 MB/s."""
-    site_bytes_per_second = LEADER_BYTES_PER_SECOND >> (site_count.bit_length() - 1)
-    return site_count * site_bytes_per_second * (seconds + TICK_SECONDS)
+def compute_leader_budget(seconds: float) -> float:
+    return LEADER_BYTES_PER_SECOND * (seconds + TICK_SECONDS)
 
 
 def list_windows(series: list[list[WanSample]]) -> Iterator[tuple[float, int, int]]:
@@ -43,5 +41,5 @@ def check_rates(history: History) -> Iterator[Finding]:
             if max(sent, received) > 125 * history.link_kbit * seconds + LINK_BURST_BYTES:
                 yield Finding("safety", "link-rate", f"{site} sent {sent} and received {received} bytes in {seconds:.2f} s")
     for seconds, sent, _ in list_windows(list(history.wan_samples.values())):
-        if sent > compute_leader_budget(seconds, len(history.sites)):
+        if sent > compute_leader_budget(seconds):
             yield Finding("safety", "leader-rate", f"the sites sent {sent} bytes in {seconds:.2f} s")

@@ -1,0 +1,27 @@
+package io.edgetopk.protocol.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class FlowControllerTest {
+    private final FlowController controller = new FlowController();
+
+    @Test
+    void sharesSumToAtMostEightMegabytesPerSecond() {
+        for (int siteCount = 1; siteCount <= SiteRegistry.MAX_SITES; siteCount++) {
+            assertThat(siteCount * controller.getSiteBytesPerSecond(siteCount))
+                    .as("siteCount=%d", siteCount)
+                    .isBetween(7_000_000, 8_000_000);
+        }
+    }
+
+    @Test
+    void fewNewSitesChangeTheShare() {
+        assertThat(IntStream.rangeClosed(2000, 4000)
+                        .map(controller::getSiteBytesPerSecond)
+                        .distinct())
+                .hasSizeLessThan(10);
+    }
+}
