@@ -312,6 +312,16 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return output;
     }
 
+    /** Call when a site's datagrams come from a new address. The site then probes its links, which its NAT may have dropped. */
+    public Output handleLinkSuspected(long linkId) {
+        Output output = Output.create();
+        SiteLink link = links.get(linkId);
+        if (link != null) {
+            link.send(new Probe(), output);
+        }
+        return output;
+    }
+
     private void removeClosedLinks(Output output) {
         output.closes().forEach(close -> removeLink(close.linkId()));
     }

@@ -37,6 +37,19 @@ public final class SiteEnd extends LinkEnd {
         return hasTimedOut;
     }
 
+    /**
+     * Returns true while no request by datagram has had to be repeated. If TCP times out meanwhile, a firewall has dropped only
+     * that connection, so a new one reaches the coordinator and no relay is needed.
+     */
+    public boolean isAnsweredByDatagram() {
+        return usesDatagrams() && !isPeerSilent() && !hasTimedOut;
+    }
+
+    /** Returns true while the coordinator leaves repeated requests unanswered. */
+    public boolean isPeerSilent() {
+        return usesDatagrams() && getUnansweredRequestCount() > 1;
+    }
+
     @Override
     public void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond, long nowMs) {
         super.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);

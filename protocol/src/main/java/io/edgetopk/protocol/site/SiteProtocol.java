@@ -125,6 +125,11 @@ public final class SiteProtocol implements LinkProtocol {
         });
     }
 
+    /** Call when a link shows signs of failure. Its cause may have dropped the other links too. */
+    public Output handleLinkSuspected(long nowMs) {
+        return runStep(nowMs, this::probeAllLinks);
+    }
+
     public Output handleTaskCompleted(StoreTask task, long nowMs) {
         return runStep(nowMs, output -> {
             try {
@@ -200,7 +205,7 @@ public final class SiteProtocol implements LinkProtocol {
         } else if (message instanceof FollowerNotice notice) {
             locator.handleFollowerNotice(linkId, notice, nowMs);
         } else if (message instanceof Probe) {
-            locator.getLinkIds().forEach(id -> send(id, message, Delivery.PROBE, output));
+            probeAllLinks(output);
         } else if (message instanceof ForkCheck check) {
             if (!log.containsHistory(check.incarnationId(), check.watermark())) {
                 send(linkId, new ForkFound(), Delivery.STREAM, output);
@@ -339,6 +344,10 @@ public final class SiteProtocol implements LinkProtocol {
             reporter.close();
             reporter = null;
         }
+    }
+
+    private void probeAllLinks(Output output) {
+        locator.getLinkIds().forEach(id -> send(id, new Probe(), Delivery.PROBE, output));
     }
 
     private void sendHellos(List<Long> linkIds, Output output) {

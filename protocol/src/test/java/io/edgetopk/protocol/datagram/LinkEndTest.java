@@ -119,6 +119,18 @@ final class LinkEndTest {
     }
 
     @Test
+    void coordinatorCountsAsAnsweringUntilARequestIsRepeated() {
+        link.site.send(new byte[1], Delivery.PROBE);
+        assertThat(link.siteEnd.isAnsweredByDatagram()).isTrue();
+        link.runTicks(2);
+        assertThat(link.siteEnd.isAnsweredByDatagram()).isTrue();
+        link.coordinator.cutOff();
+        link.site.send(new byte[1], Delivery.PROBE);
+        link.runFor(1000);
+        assertThat(link.siteEnd.isAnsweredByDatagram()).isFalse();
+    }
+
+    @Test
     void siteNoticesMissingHeartbeat() {
         link.coordinator.cutOff();
         link.runTicks(9);

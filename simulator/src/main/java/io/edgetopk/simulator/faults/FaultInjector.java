@@ -124,6 +124,7 @@ final class FaultInjector {
             case PARTITION -> partitionHosts(siteHost, drawPeers(site, siteHost, server, replica), random);
             case CONNECTION_RESET -> runOnce(() -> breakConnections(siteHost, Socket::reset));
             case CONNECTION_BLACK_HOLE -> runOnce(() -> breakConnections(siteHost, Socket::dropSilently));
+            case NAT_RESTART -> runOnce(() -> breakConnections(siteHost, Socket::dropWithAddressChange));
             case SLOW_LINK -> slowDown(siteHost);
             case DATAGRAMS_BLOCKED -> {
                 int directions = random.nextInt(1, 4);

@@ -18,8 +18,10 @@ enum FaultKind {
     /** One or both directions between a site and some replicas, or only the leader. */
     PARTITION,
     CONNECTION_RESET,
-    /** A connection loses all packets from now on, and neither end is told. */
+    /** A connection loses all packets from now on, and neither end is told. Its datagrams still pass. */
     CONNECTION_BLACK_HOLE,
+    /** The same, and the site's datagrams get another source address. */
+    NAT_RESTART,
     /** Packet loss, long and variable delays and little bandwidth. */
     SLOW_LINK,
     /** A firewall drops UDP in one or both directions. */

@@ -22,28 +22,37 @@ final class IdleMessageCheck {
     /** One schedule for a new tick length, and one for a new round trip. */
     private static final int MAX_RECEIVED_COUNT = 2;
 
+    /** A session starts with a resume, a plan and a rate limit, and then measures the round trip for a schedule. */
+    private static final int MAX_RECEIVED_COUNT_PER_SESSION = 3;
+
+    /** A session has started within this time of the connection of its link. */
+    private static final long SESSION_START_US = 2 * SECOND_US;
+
     private final SimulatedSite site;
     private final Host host;
     private final int replicaCount;
     private final long initialReceivedCount;
     private final List<Socket> initialBrokenLinks;
     private final int initialMissingLinkCount;
+    private final boolean needsSession;
     private final List<Message> sentMessages = new ArrayList<>();
 
-    private IdleMessageCheck(SimulatedSite site, int replicaCount) {
+    private IdleMessageCheck(SimulatedSite site, int replicaCount, Host leader) {
         this.site = site;
         this.replicaCount = replicaCount;
         host = site.getNode().getHost();
         initialReceivedCount = host.getReceived().getMessageCount();
         initialBrokenLinks = site.findBrokenLinks();
         initialMissingLinkCount = Math.max(0, replicaCount - host.getSockets().size());
+        needsSession = host.getSockets().stream().noneMatch(link -> link.hasBeenIntactTo(leader, SESSION_START_US));
     }
 
     /** Runs {@code context} for the time of the observation, and checks every site. */
     static void checkSites(SimulationContext context) {
         int replicaCount = context.cluster.getCoordinators().size();
         List<IdleMessageCheck> checks = context.sites.stream()
-                .map(site -> new IdleMessageCheck(site, replicaCount))
+                .map(site -> new IdleMessageCheck(
+                        site, replicaCount, context.getLeader().getHost()))
                 .toList();
         long initialTickUs = getTickUs(context);
         context.setFrameListener((sender, frame) -> checks.forEach(check -> check.recordFrame(sender, frame)));
@@ -63,7 +72,7 @@ final class IdleMessageCheck {
         }
     }
 
-    /** A site that finds a link broken probes its other links, reconnects and sends a hello. */
+    /** A site that finds a link broken probes its other links, reconnects and sends a hello. If that was its link to the leader, which datagrams can outlive, it starts one session, with one report outside the ticks. */
     private void checkCounts(long maxTickCount) {
         List<Socket> brokenLinks = site.findBrokenLinks();
         long endedLinkCount = initialBrokenLinks.stream()
@@ -72,12 +81,17 @@ final class IdleMessageCheck {
         long reportCount = countSent(Message.Report.class);
         long probeCount = countSent(Message.Probe.class);
         long helloCount = countSent(Message.Hello.class);
-        checkCount("reports", reportCount, maxTickCount);
+        long sessionCount = countSent(Message.Resumed.class);
+        checkCount("new sessions", sessionCount, needsSession ? 1 : 0);
+        checkCount("reports", reportCount, maxTickCount + sessionCount);
         checkCount("probes", probeCount, 1 + endedLinkCount * (replicaCount - 1));
         checkCount("hellos", helloCount, endedLinkCount + initialMissingLinkCount);
-        checkCount("other sent messages", sentMessages.size() - reportCount - probeCount - helloCount, 0);
         checkCount(
-                "received messages", host.getReceived().getMessageCount() - initialReceivedCount, MAX_RECEIVED_COUNT);
+                "other sent messages", sentMessages.size() - reportCount - probeCount - helloCount - sessionCount, 0);
+        checkCount(
+                "received messages",
+                host.getReceived().getMessageCount() - initialReceivedCount,
+                MAX_RECEIVED_COUNT + sessionCount * MAX_RECEIVED_COUNT_PER_SESSION);
     }
 
     private long countSent(Class<? extends Message> type) {

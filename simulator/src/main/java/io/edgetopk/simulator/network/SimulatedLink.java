@@ -103,8 +103,9 @@ public final class SimulatedLink {
 
     private void handleSocketClosed() {
         isClosing = true;
+        boolean isPeerReachable = end instanceof SiteEnd site && site.isAnsweredByDatagram();
         callEnd(end::handleStreamClosed);
-        listener.handleClosed(hasTimedOut || socket.hasTimedOut());
+        listener.handleClosed((hasTimedOut || socket.hasTimedOut()) && !isPeerReachable);
     }
 
     private void callEnd(LongConsumer handler) {

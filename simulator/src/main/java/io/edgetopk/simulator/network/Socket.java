@@ -30,6 +30,8 @@ public final class Socket {
     public static final long USER_TIMEOUT_US = 4 * SECOND_US;
     public static final long KEEPALIVE_IDLE_US = 120 * SECOND_US;
     private static final long PASSIVE_KEEPALIVE_IDLE_US = 900 * SECOND_US;
+    private static final long KEEPALIVE_INTERVAL_US = 2 * SECOND_US;
+    private static final int MAX_KEEPALIVE_COUNT = 5;
     private static final long MIN_RETRANSMISSION_TIMEOUT_US = 200 * MILLISECOND_US;
     private static final long NOT_WAITING = -1;
 
@@ -41,6 +43,7 @@ public final class Socket {
     private final Route route;
     private final Socket peer;
     private final boolean isClient;
+    private final long createdAtUs;
     private final ArrayDeque<Segment> sendQueue = new ArrayDeque<>();
     private @Nullable Listener listener;
     private ObjIntConsumer<byte[]> datagramListener = (datagram, sourceAddress) -> {};
@@ -49,6 +52,7 @@ public final class Socket {
     private boolean blackHoled;
     private boolean timedOut;
     private long lastReceivedUs;
+    private int unansweredKeepaliveCount;
     private long unacknowledgedSinceUs = NOT_WAITING;
 
     /** Creates both ends of a connection. */
@@ -57,6 +61,7 @@ public final class Socket {
         this.random = random;
         this.route = route;
         this.isClient = peer == null;
+        this.createdAtUs = scheduler.getNowUs();
         this.lastReceivedUs = scheduler.getNowUs();
         this.peer = peer != null ? peer : new Socket(scheduler, random, route.reverse(), this);
     }
@@ -152,16 +157,26 @@ public final class Socket {
         }
     }
 
-    /** Drops all later packets of this connection in both directions, as a NAT does that has forgotten it. The client's datagrams get a new mapping, and so a new address. */
+    /** Drops all later packets of this connection in both directions, as a firewall does that has forgotten it. */
     public void dropSilently() {
         blackHoled = true;
         peer.blackHoled = true;
+    }
+
+    /** Like {@link #dropSilently}, at a NAT that also gives the client's datagrams a new mapping, and so a new address. */
+    public void dropWithAddressChange() {
+        dropSilently();
         (isClient ? route.source() : route.destination()).changeAddress();
     }
 
     /** Returns true if the connection can no longer carry frames, whether or not this end knows that. */
     public boolean isBroken() {
         return blackHoled || peer.closed;
+    }
+
+    /** Returns true if this is an intact connection to {@code host}, and at least {@code minAgeUs} old. */
+    public boolean hasBeenIntactTo(Host host, long minAgeUs) {
+        return route.destination() == host && !isBroken() && scheduler.getNowUs() - createdAtUs >= minAgeUs;
     }
 
     /** Returns true if the user timeout is running. A later frame then waits for the next retransmission. */
@@ -270,14 +285,35 @@ public final class Socket {
         if (closed) {
             return;
         }
-        long nowUs = scheduler.getNowUs();
-        if (nowUs - lastReceivedUs >= keepaliveIdleUs) {
-            lastReceivedUs = nowUs;
-            enqueue(
-                    route.transmit(nowUs, WireCost.PACKET_HEADER_BYTES),
-                    () -> peer.route.transmit(scheduler.getNowUs(), WireCost.PACKET_HEADER_BYTES));
+        long idleUs = scheduler.getNowUs() - lastReceivedUs;
+        if (idleUs < keepaliveIdleUs || !sendQueue.isEmpty()) {
+            unansweredKeepaliveCount = 0;
+            scheduler.schedule(Math.max(keepaliveIdleUs - idleUs, KEEPALIVE_INTERVAL_US), this::handleKeepaliveTimer);
+        } else if (unansweredKeepaliveCount++ < MAX_KEEPALIVE_COUNT) {
+            sendKeepalive();
+            scheduler.schedule(KEEPALIVE_INTERVAL_US, this::handleKeepaliveTimer);
+        } else {
+            timedOut = true;
+            abort();
         }
-        scheduler.scheduleAt(lastReceivedUs + keepaliveIdleUs, this::handleKeepaliveTimer);
+    }
+
+    /** A keepalive and its acknowledgement are not data, so TCP does not retransmit them. */
+    private void sendKeepalive() {
+        sendPacket(() -> {
+            if (peer.closed) {
+                peer.sendReset();
+            } else {
+                peer.sendPacket(() -> lastReceivedUs = scheduler.getNowUs());
+            }
+        });
+    }
+
+    private void sendPacket(Runnable delivery) {
+        long arrivalUs = route.transmit(scheduler.getNowUs(), WireCost.PACKET_HEADER_BYTES);
+        if (isRouteOpen() && !route.drawLoss(random, scheduler.getNowUs())) {
+            scheduler.scheduleAt(arrivalUs, delivery);
+        }
     }
 
     private void sendReset() {

@@ -14,6 +14,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SocketTest {
     private static final LinkProfile LINK = new LinkProfile(40 * MILLISECOND_US, 0, 32_000, 0);
@@ -79,6 +81,17 @@ final class SocketTest {
     void idleConnectionCostsProbes() {
         assertThat(measureWireBytes(() -> {}, 10 * Socket.KEEPALIVE_IDLE_US)).isBetween(10 * 104L, 20 * 104L);
         assertThat(client.closed).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, false", "11, true"})
+    void idleConnectionEndsOnlyIfFiveKeepalivesAreLost(long lossSeconds, boolean isClosed) {
+        scheduler.runFor(Socket.KEEPALIVE_IDLE_US - SECOND_US);
+        client.host.setBlocked(server.host, true);
+        scheduler.runFor(lossSeconds * SECOND_US);
+        client.host.setBlocked(server.host, false);
+        scheduler.runFor(10 * SECOND_US);
+        assertThat(client.socket.hasTimedOut()).isEqualTo(isClosed);
     }
 
     @Test

@@ -103,6 +103,9 @@ final class DatagramPath {
 
     void handleStreamClosed() {
         isClosed = true;
+        if (end instanceof SiteEnd site && site.isAnsweredByDatagram()) {
+            link.markPeerResponsive();
+        }
         callEnd(end::handleStreamClosed);
     }
 

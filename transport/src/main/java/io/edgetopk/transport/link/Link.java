@@ -144,6 +144,11 @@ public final class Link {
         close("the connection timed out");
     }
 
+    /** Records that the peer still answered datagrams when the connection ended. */
+    void markPeerResponsive() {
+        hasTimedOut = false;
+    }
+
     void setDatagramPath(DatagramPath path) {
         datagramPath = path;
     }
