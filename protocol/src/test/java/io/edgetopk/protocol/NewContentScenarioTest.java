@@ -160,6 +160,60 @@ class NewContentScenarioTest {
                 .containsExactly(null, "s0", "s0");
     }
 
+    @Test
+    void mergedSiteLeavesNoOffsetInTheRanking() {
+        playSegments(250);
+        cluster.disconnect(last);
+        cluster.runFor(3000);
+        cluster.commit(Commands.retire("s2"));
+        first.mergedSites.add(last);
+        cluster.runFor(20_000);
+        assertCurrent();
+    }
+
+    @Test
+    void resetOfTheReceiverGivesUpTheMergedSiteUntilTheReceiverReturns() {
+        mergeRetiredSite();
+        cluster.disconnect(first);
+        cluster.runFor(3000);
+        cluster.commit(Commands.reset("s0"));
+        cluster.runFor(3000);
+        assertThat(cluster.getAnswer().sites().get(2))
+                .extracting(Answer.Site::generation, Answer.Site::watermark, Answer.Site::mergedInto)
+                .containsExactly(2, 0L, null);
+
+        cluster.restart(first);
+        cluster.runFor(5000);
+        assertCurrent();
+    }
+
+    @Test
+    void receiverThatLosesAMergeDegradesTheAnswer() {
+        mergeRetiredSite();
+        first.mergedSites.clear();
+        first.journal.clear();
+        cluster.restart(first);
+        cluster.runFor(5000);
+        assertThat(cluster.getAnswer().status()).isEqualTo(Status.DEGRADED);
+        assertThat(cluster.getAnswer().sites().get(2))
+                .extracting(Answer.Site::generation, Answer.Site::watermark)
+                .containsExactly(2, 0L);
+    }
+
+    @Test
+    void mergedSiteCannotBeReset() {
+        mergeRetiredSite();
+        assertThat(cluster.commit(Commands.reset("s2"))).get().asString().contains("merged into site s0");
+        cluster.runFor(2500);
+        assertCurrent();
+    }
+
+    private void mergeRetiredSite() {
+        blockByRetiredSite();
+        first.mergedSites.add(last);
+        cluster.runFor(2500);
+    }
+
     /** Only the retired site's untracked count of "new" can decide rank 2. */
     private void blockByRetiredSite() {
         cluster.sites.forEach(site -> Map.of("a", 9000L, "b", 2000L).forEach(site::add));

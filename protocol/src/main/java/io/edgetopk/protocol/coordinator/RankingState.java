@@ -15,6 +15,7 @@ import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -220,6 +221,42 @@ final class RankingState {
         }
     }
 
+    /**
+     * A merged site's offsets would stay in the totals of the dormant keys for ever. Without them its certificate is no
+     * longer true, so {@link #discardMergedSites} must precede any later use of it.
+     */
+    private void removeOffsetsOfMergedSites() {
+        for (MergedSites.Merge merge : MergedSites.find(sites.values()).merges().values()) {
+            if (!merge.merged().isReachable()) {
+                merge.merged().endStream();
+                dormantKeys.removeHolder(merge.merged().getId());
+            }
+        }
+    }
+
+    /** Returns the logs that the site's certificate includes besides its own. */
+    List<Coverage.MergedLog> getMergedLogs(SiteRecord site) {
+        return sites.containsKey(site.id)
+                ? getSite(site.id).certificate.coverage().mergedLogs()
+                : List.of();
+    }
+
+    /** Discards the certificates of the sites whose {@code logs} a receiver no longer counts, and returns those sites. */
+    List<SiteRecord> discardMergedSites(List<Coverage.MergedLog> logs) {
+        List<SiteRecord> discarded = new ArrayList<>();
+        for (Coverage.MergedLog log : logs) {
+            for (RankedSite ranked : List.copyOf(sites.values())) {
+                if (ranked.site.logId == log.logId()) {
+                    List<Coverage.MergedLog> nestedLogs = getMergedLogs(ranked.site);
+                    resetSite(ranked.site);
+                    discarded.add(ranked.site);
+                    discarded.addAll(discardMergedSites(nestedLogs));
+                }
+            }
+        }
+        return discarded;
+    }
+
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
     void forgetSealTimes() {
         sites.values().forEach(site -> site.sealedAtMs = RankedSite.UNKNOWN_TIME);
@@ -233,6 +270,9 @@ final class RankingState {
         boolean changed = needsVerification;
         needsVerification = false;
         if (changed) {
+            if (context.featureLevel() > 2) {
+                removeOffsetsOfMergedSites();
+            }
             verifyScopes(context.settings());
             if (context.mayPublish() && context.isRosterComplete()) {
                 publication.acceptIfProved(allScope, context);

@@ -215,6 +215,12 @@ final class ReplicatedState {
             return "site " + siteId + " is not registered";
         } else if (command instanceof Retire) {
             return sites.retire(site);
+        } else if (featureLevel > 2) {
+            String refusal = sites.findResetRefusal(site);
+            if (refusal != null) {
+                return refusal;
+            }
+            sites.resetMergedSites(site);
         }
         sites.reset(site, featureLevel, versionEra, stamp.epochMs());
         return null;

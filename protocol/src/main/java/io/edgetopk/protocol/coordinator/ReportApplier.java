@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ final class ReportApplier {
         final Certify certify;
         final SiteRecord site;
         long watermark;
+        List<Coverage.MergedLog> lostLogs = List.of();
 
         @Nullable
         String error;
@@ -59,6 +61,9 @@ final class ReportApplier {
             if (report.error == null) {
                 state.sites.handleCertified(
                         report.site, report.certify.streamId().incarnationId(), report.watermark);
+                if (state.featureLevel > 2 && !report.lostLogs.isEmpty()) {
+                    state.sites.handleMergesLost(state.rankings.get(report.certify.rankingId()), report.lostLogs);
+                }
             } else {
                 rejectedSites.putIfAbsent(report.site.id, report.error);
             }
@@ -71,8 +76,13 @@ final class ReportApplier {
         ranking.needsVerification = true;
         try {
             checkRange("generation", report.certify.generation(), report.site.generation, report.site.generation);
+            List<Coverage.MergedLog> previousLogs = ranking.getMergedLogs(report.site);
             report.watermark =
                     ranking.applyReport(report.certify, state.monotonicMs).watermark();
+            if (!previousLogs.isEmpty()) {
+                report.lostLogs = new ArrayList<>(previousLogs);
+                report.lostLogs.removeAll(ranking.getMergedLogs(report.site));
+            }
         } catch (MalformedDataException exception) {
             report.error = String.valueOf(exception.getMessage());
             if (state.featureLevel > 1 && report.certify.generation() == report.site.generation) {

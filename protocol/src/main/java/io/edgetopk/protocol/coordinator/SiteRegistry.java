@@ -1,10 +1,12 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.VersionEra;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -161,6 +163,40 @@ final class SiteRegistry {
         site.state = SiteState.RETIRED;
         site.awaited = false;
         return null;
+    }
+
+    /** Returns why {@code site} cannot be reset, or null. No listed site would cover the events that its receiver counts. */
+    @Nullable
+    String findResetRefusal(SiteRecord site) {
+        MergedSites merged =
+                MergedSites.find(rankings.get(RankingCatalog.BUILT_IN_ID).sites.values());
+        MergedSites.Merge merge = merged.merges().get(site.id);
+        return merge == null
+                ? null
+                : "site " + site.id + " is merged into site " + merge.receiver().getId()
+                        + ", which counts its events: give a new site another id";
+    }
+
+    /**
+     * Gives up the events of the sites whose {@code logs} a receiver has lost with a restored backup. Each starts a
+     * generation, and is no longer retired, so that the answer is degraded until an operator acts.
+     */
+    void handleMergesLost(RankingState ranking, List<Coverage.MergedLog> logs) {
+        for (SiteRecord merged : ranking.discardMergedSites(logs)) {
+            merged.generation++;
+            if (ranking.id == RankingCatalog.BUILT_IN_ID) {
+                merged.state = SiteState.ACTIVE;
+                rankings.invalidateAll();
+            }
+        }
+    }
+
+    /** Gives up the events that were merged into {@code receiver}. They count again if it returns with them. */
+    void resetMergedSites(SiteRecord receiver) {
+        rankings.getAll().stream()
+                .flatMap(ranking -> ranking.discardMergedSites(ranking.getMergedLogs(receiver)).stream())
+                .distinct()
+                .forEach(merged -> merged.generation++);
     }
 
     /** At feature level 1 this makes a retired site active, as the replicas of release 0.1 do. */
