@@ -6,6 +6,7 @@ import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import io.edgetopk.benchmarks.wan.traffic.ModelledLog;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -20,8 +21,10 @@ import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
+import io.edgetopk.simulator.network.WireCost;
 import io.edgetopk.simulator.network.WireCounters;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +58,7 @@ final class ProtocolRun implements ClusterObserver {
     private final Map<String, RankingMonitor> monitors = new LinkedHashMap<>();
     private final List<ModelledLog> logs = new ArrayList<>();
     private final Totals totals = new Totals();
+    private final Attribution attribution = new Attribution();
     private final Cluster cluster;
     private final Traffic traffic;
     private final long startUs;
@@ -94,6 +98,7 @@ final class ProtocolRun implements ClusterObserver {
      * @throws IllegalStateException on a wrong answer or a failed invariant
      */
     RunResult run() {
+        WireAccounting.setListener(attribution);
         try {
             startNodes();
             scheduleActions();
@@ -121,6 +126,8 @@ final class ProtocolRun implements ClusterObserver {
                             .toList());
         } catch (RuntimeException e) {
             throw new IllegalStateException("at second=" + getNowSeconds() + ": " + e.getMessage(), e);
+        } finally {
+            WireAccounting.setListener(null);
         }
     }
 
@@ -254,6 +261,13 @@ final class ProtocolRun implements ClusterObserver {
         totals.set(Totals.UP_BYTES, sumConnectedSites(host -> host.getSent().getPayloadBytes()));
         totals.set(
                 Totals.DOWN_BYTES, sumConnectedSites(host -> host.getReceived().getPayloadBytes()));
+        Map<Integer, String> rankingNames = new HashMap<>();
+        leader.getProtocol().getRankings().forEach((name, status) -> {
+            if (scenario.rankings.stream().anyMatch(ranking -> ranking.name().equals(name))) {
+                rankingNames.put(status.id(), name);
+            }
+        });
+        attribution.drainTo(totals, rankingNames);
         return totals.copy();
     }
 
@@ -321,6 +335,7 @@ final class ProtocolRun implements ClusterObserver {
 
     @Override
     public void handleFrameSent(Host sender, long linkId, byte[] frame) {
+        totals.add(Totals.PACKET_HEADER_BYTES, (double) (WireCost.getDatagramLinkBytes(frame.length) - frame.length));
         if (!coordinatorHosts.contains(sender)) {
             computation.countSiteFrame();
         }

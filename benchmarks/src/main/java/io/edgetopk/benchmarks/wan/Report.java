@@ -25,7 +25,7 @@ final class Report {
             if (intervalSeconds > 0) {
                 text.append(formatIntervals(result, intervalSeconds));
             }
-            text.append(formatRankings(result));
+            text.append(formatRankings(result)).append(new AttributionReport(result).format());
             addSummaryRow(summary, result);
         }
         return text + summary.format();

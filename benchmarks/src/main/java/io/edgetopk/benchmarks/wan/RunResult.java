@@ -19,6 +19,14 @@ record RunResult(Scenario scenario, long seed, List<Totals> totalsBySecond, List
         return getTotals(scenario.warmUpSeconds, scenario.getEndSecond());
     }
 
+    /** Returns the bytes per site and second of retransmissions, acknowledgements, heartbeats and idle links. */
+    double getUpkeepRate() {
+        return getSiteRate(Totals.IP_BYTES)
+                - getSiteRate(Totals.UP_BYTES)
+                - getSiteRate(Totals.DOWN_BYTES)
+                - getSiteRate(Totals.PACKET_HEADER_BYTES);
+    }
+
     /** Returns the mean of a counter of {@link Totals} per site and second, after the warm-up. */
     double getSiteRate(String name) {
         return getMeasuredTotals().get(name) / scenario.getConnectedSiteCount() / scenario.durationSeconds;

@@ -14,6 +14,9 @@ final class Totals {
     static final String UP_BYTES = "payload up";
     static final String DOWN_BYTES = "payload down";
 
+    /** What the frames would cost beyond their payload if no packet were lost, each as a datagram if it fits in one. */
+    static final String PACKET_HEADER_BYTES = "packet headers";
+
     /** Of the cluster. */
     static final String ROUNDS = "rounds";
 

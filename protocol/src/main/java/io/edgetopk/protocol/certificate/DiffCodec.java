@@ -9,6 +9,7 @@ import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.WireAccounting.Cause;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class DiffCodec {
         if (!isVersion1) {
             CoverageCodec.writeChange(writer, base.coverage(), diff.coverage());
         }
+        writer.accountBits(Cause.COVERAGE, 1);
         writer.writeBoolean(diff.changesKeys());
         if (diff.changesKeys()) {
             writeBacklog(writer, diff.backlog(), base);
@@ -64,14 +66,19 @@ public final class DiffCodec {
                 writeDormantKeys(writer, diff, draft);
             }
         }
+        writer.accountBits(Cause.ENTRY_CHANGE, diff.evictedIndexes().size());
         List<Integer> violations = diff.exactCounts().stream()
                 .map(IndexedCount::index)
                 .filter(index -> !draft.isCountDue(draft.entries().get(index)))
                 .toList();
         writeIndexes(writer, violations, draft.entries().size());
+        writer.accountBits(draft.expiredShare() > 0 ? Cause.EXPIRY : Cause.REPAIR, 0);
         CountCodec counts = new CountCodec(draft);
         for (IndexedCount exact : diff.exactCounts()) {
-            counts.writeCount(writer, draft.entries().get(exact.index()), exact.count());
+            Entry entry = draft.entries().get(exact.index());
+            counts.writeCount(writer, entry, exact.count());
+            Cause cause = draft.isCountDue(entry) ? Cause.EXACT_COUNT : Cause.REPAIR;
+            writer.accountBits(draft.expiredShare() > 0 ? Cause.EXPIRY : cause, 1);
         }
         if (!isVersion1) {
             writer.writeBits(
@@ -183,7 +190,9 @@ public final class DiffCodec {
     }
 
     private static void writeAddedKeys(BitWriter writer, List<AddedKey> addedKeys, Certificate draft) {
+        writer.accountBits(Cause.ENTRY_CHANGE, 0);
         KeyListCodec.writeKeys(writer, addedKeys.stream().map(AddedKey::key).toList(), draft.getKeys());
+        writer.accountBits(Cause.KEY_NAME_UP, addedKeys.size());
         long previous = draft.getPlannedBorder();
         long step = previous >> BORDER_EXCESS_BITS;
         for (AddedKey added : addedKeys) {

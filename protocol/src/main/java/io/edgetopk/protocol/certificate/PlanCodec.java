@@ -6,6 +6,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
+import io.edgetopk.protocol.codec.WireAccounting.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +30,9 @@ public final class PlanCodec {
         if (limits != null) {
             writeLimits(writer, limits, draft.formatVersion());
         }
+        writer.accountBits(Cause.PLAN, 0);
         KeyListCodec.writeKeys(writer, plan.newKeys(), draft.namedKeys());
+        writer.accountBits(Cause.KEY_NAME_DOWN, plan.newKeys().size());
         writer.writeUnsigned(plan.assignments().size());
         long previous = -1L - plan.newKeys().size();
         for (Plan.Assignment assignment : plan.assignments()) {
@@ -37,6 +40,7 @@ public final class PlanCodec {
             writeRule(writer, assignment.rule(), assignment.reference(), draft.formatVersion());
             previous = assignment.reference();
         }
+        writer.accountBits(Cause.PLAN, plan.assignments().size());
         return writer.toByteArray();
     }
 

@@ -12,6 +12,7 @@ public final class BitWriter {
 
     private byte[] buffer = new byte[32];
     private long bitCount;
+    private long accountedBitCount;
 
     /** Writes the low {@code width} bits of {@code value}. */
     public void writeBits(long value, int width) {
@@ -104,6 +105,12 @@ public final class BitWriter {
     public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {
         writeUnsigned(elements.size());
         elements.forEach(elementWriter);
+    }
+
+    /** Tells {@link WireAccounting} of the bits since the previous call, which hold {@code itemCount} items. */
+    public void accountBits(WireAccounting.Cause cause, int itemCount) {
+        WireAccounting.getListener().addBits(cause, bitCount - accountedBitCount, itemCount);
+        accountedBitCount = bitCount;
     }
 
     /** Returns the number of bits that remain in the last byte. */

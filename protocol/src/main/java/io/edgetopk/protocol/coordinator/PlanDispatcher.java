@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
@@ -34,6 +35,7 @@ final class PlanDispatcher {
 
         @Override
         public void run() {
+            WireAccounting.getListener().selectRanking(ranking.state.id);
             RankingPlanner.Decision decision = ranking.planner.update(settings, nowMs);
             isUrgent = decision.isUrgent();
             for (Session session : sessions) {
@@ -109,6 +111,7 @@ final class PlanDispatcher {
     void startSession(Session session, long nowMs, Output output) {
         for (RankingLeader ranking : rankings.values()) {
             if (session.hasRanking(ranking.state.id)) {
+                WireAccounting.getListener().selectRanking(ranking.state.id);
                 session.addFirstPlan(ranking.state.id, ranking.planner.getFirstDecision());
             }
         }
@@ -145,6 +148,7 @@ final class PlanDispatcher {
 
     private void addPlans(PlannerRun run, long nowMs) {
         run.plans.forEach((session, plan) -> session.addPlan(run.ranking.state.id, plan, run.isUrgent));
+        WireAccounting.getListener().addPlans(run.ranking.state.id, run.isUrgent, run.plans.size());
         if (!run.plans.isEmpty() && run.isUrgent) {
             run.plans.keySet().forEach(session -> awaitReport(run.ranking, session, nowMs));
             roundCount++;

@@ -4,6 +4,8 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
+import io.edgetopk.protocol.codec.WireAccounting;
+import io.edgetopk.protocol.codec.WireAccounting.RoundCause;
 import io.edgetopk.protocol.planner.SlackAllocator.Allocation;
 import io.edgetopk.protocol.planner.SlackAllocator.Constraints;
 import io.edgetopk.protocol.planner.Targets.Target;
@@ -65,6 +67,7 @@ public final class Planner {
             return new Decision(targets, false, Set.of());
         }
         updatedAtMs = input.nowMs();
+        WireAccounting.getListener().setRoundCause(findRoundCause(input.reachableResult()));
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasResolving = resolving;
@@ -118,6 +121,15 @@ public final class Planner {
             borderPolicy.recordPlan(allocation.newKeysPerSite(), input.nowMs());
         }
         return new Decision(targets, roundNeeded || resolving, exactKeys);
+    }
+
+    private RoundCause findRoundCause(VerificationResult result) {
+        if (!result.borderProved()) {
+            return RoundCause.BORDER;
+        } else if (!targets.watchList().keySet().containsAll(result.unprovedKeys())) {
+            return RoundCause.UNWATCHED_KEY;
+        }
+        return result.unprovedKeys().stream().allMatch(this::isExact) ? RoundCause.LATE_SITE : RoundCause.SLACK;
     }
 
     /** The ranking over all sites is left out if it is the same, or if the lost sites' borders alone leave it unproved. */

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.site;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
@@ -153,6 +154,7 @@ final class RankingReporter {
         SiteCertificate base = stream.certificates.getLatest();
         output.tasks().add(StoreTask.createRead(() -> {
             try {
+                WireAccounting.getListener().selectRanking(ranking.id());
                 CertificateBuilder.Result result = builder.build(plans, source, kind, elapsedTicks, byteBudget);
                 stream.journal.addReport(baseSequence, base, plans, result);
                 return (nowMs, unused) -> handleBuilt(result, sealTick, plans.size(), nowMs);

@@ -1,0 +1,75 @@
+package io.edgetopk.protocol.codec;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a benchmark for which ranking and cause the calling thread encodes bits and sends plans. Without a listener it
+ * does nothing. The bits of a frame that no encoder accounts for are its header.
+ */
+public final class WireAccounting {
+    public enum Cause {
+        /** The watermark, the totals and the window. */
+        COVERAGE,
+        /** A count that is due in every tick, or that a round asks for. */
+        EXACT_COUNT,
+        /** A count that has broken its rule, with its index. */
+        REPAIR,
+        /** An exact count or a repair, in a report in which a pane has expired. */
+        EXPIRY,
+        /** The indexes of evicted and dormant entries, and the counts of added ones. */
+        ENTRY_CHANGE,
+        KEY_NAME_UP,
+        KEY_NAME_DOWN,
+        PLAN
+    }
+
+    /** Why a ranking is unproved. */
+    public enum RoundCause {
+        BORDER,
+        UNWATCHED_KEY,
+        SLACK,
+        /** The leader has asked for every unproved key, but a site's certificate does not have them exactly yet. */
+        LATE_SITE
+    }
+
+    public interface Listener {
+        /** The calls that follow are for this ranking. */
+        void selectRanking(int rankingId);
+
+        /** {@code itemCount} is the number of counts, keys or rules in those bits. */
+        void addBits(Cause cause, long bitCount, int itemCount);
+
+        /** Applies to the ranking's next round. */
+        void setRoundCause(RoundCause cause);
+
+        /** Plans go to {@code siteCount} sites. They start a round if {@code isUrgent}. */
+        void addPlans(int rankingId, boolean isUrgent, int siteCount);
+    }
+
+    private static final Listener NO_LISTENER = new Listener() {
+        @Override
+        public void selectRanking(int rankingId) {}
+
+        @Override
+        public void addBits(Cause cause, long bitCount, int itemCount) {}
+
+        @Override
+        public void setRoundCause(RoundCause cause) {}
+
+        @Override
+        public void addPlans(int rankingId, boolean isUrgent, int siteCount) {}
+    };
+
+    private static final ThreadLocal<Listener> LISTENER = ThreadLocal.withInitial(() -> NO_LISTENER);
+
+    private WireAccounting() {}
+
+    public static Listener getListener() {
+        return LISTENER.get();
+    }
+
+    /** Sets the listener of the calling thread, or removes it if {@code listener} is null. */
+    public static void setListener(@Nullable Listener listener) {
+        LISTENER.set(listener == null ? NO_LISTENER : listener);
+    }
+}
