@@ -244,6 +244,47 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/RetryLater"}
 
+  /v1/rankings/{name}/current:
+    get:
+      operationId: getCurrentView
+      tags: [coordinator]
+      summary: Get the best exact answer that is fresh; scope says what it covers
+      security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/RankingName"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Rates"
+      responses:
+        "200": {$ref: "#/components/responses/Ranking"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
+  /v1/rankings/{name}/current/stream:
+    get:
+      operationId: streamCurrentView
+      tags: [coordinator]
+      summary: Stream new versions of the current view as server-sent events
+      security: [{readToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/RankingName"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Rates"
+        - {name: changes, in: query, description: "Send a RankingChange whenever keys enter or leave, or the status or scope changes.", schema: {type: boolean, default: false}}
+        - {name: Last-Event-ID, in: header, description: Only answers above this version are sent., schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: Each event has the version as its id, and a TopK or a RankingChange as its data. A comment comes every second.
+          content: {text/event-stream: {schema: {type: string}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
   /v1/rankings/{name}/reachable:
     get:
       operationId: getReachableRanking
@@ -348,12 +389,14 @@ paths:
     get:
       operationId: getKeyMetrics
       tags: [coordinator]
-      summary: Get the ranked keys' ranks and counts in the Prometheus text format
+      summary: Get the ranks, counts and shares of the current views in the Prometheus text format
       security: [{readToken: []}]
       parameters:
         - $ref: "#/components/parameters/Limit"
+        - {name: ranking, in: query, description: Names with commas between them. At least one must exist. By default all., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Text"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -611,6 +654,7 @@ components:
   parameters:
     RankingName: {name: name, in: path, required: true, schema: {type: string}, example: default}
     Limit: {name: limit, in: query, description: Only the first keys., schema: {type: integer, minimum: 1}}
+    Rates: {name: rates, in: query, description: "Add rates, and raise count_min by earlier versions.", schema: {type: boolean, default: false}}
     SiteId: {name: id, in: path, required: true, schema: {type: string}, example: s1}
 
   responses:

@@ -20,12 +20,24 @@ groups:
         annotations:
           summary: The cluster has published nothing. It waits for init, or for the sites of a rebuild.
 
-      - alert: EdgetopkRankingBlocked
+      - record: ranking:edgetopk_blocked
         expr: max by (ranking) (edgetopk_ranking_status{status="blocked"} == 1 and on (instance) instance:edgetopk_serving_leader)
+
+      - alert: EdgetopkRankingBlocked
+        expr: ranking:edgetopk_blocked
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Ranking {{ $labels.ranking }} cannot be proved over all sites. Its current view omits sites or ranks.
+
+      - alert: EdgetopkRankingStalled
+        expr: |
+          ranking:edgetopk_blocked
+            unless on (ranking) (edgetopk_ranking_advancing == 1 and on (instance) instance:edgetopk_serving_leader)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Ranking {{ $labels.ranking }} cannot be proved at newer watermarks.
+          summary: Ranking {{ $labels.ranking }} is blocked and its current view does not advance, so alerts on its keys cannot fire.
 
       - alert: EdgetopkRankingOmitsRecords
         expr: |
@@ -43,6 +55,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Recent events of site {{ $labels.site }} may be missing from the rankings.
+
+      - alert: EdgetopkSendersLagging
+        expr: max by (site) (edgetopk_answer_site_lagging_senders > 0 and on (instance) instance:edgetopk_serving_leader)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shippers of site {{ $labels.site }} that have stopped or are behind: {{ $value }}."
 
       - alert: EdgetopkSiteForked
         expr: max by (site) (edgetopk_site_forked == 1 and on (instance) instance:edgetopk_serving_leader)

@@ -2,6 +2,7 @@
 groups:
   - name: edgetopk-traffic
     rules:
+      # The metrics follow the current view, so this also fires while sites are down.
       # count_min is a proved lower bound, so the alert is never false. 30 million in 5 minutes is 100,000 a second.
       - alert: EdgetopkHotKey
         expr: max by (ranking, key) (edgetopk_key_count_min{ranking="hot"}) > 30e6

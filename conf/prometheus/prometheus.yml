@@ -18,10 +18,11 @@ scrape_configs:
     static_configs: &coordinators
       - targets: [c1.example.org:7000, c2.example.org:7000, c3.example.org:7000]
 
-  # Each key that enters a ranking starts new series, so this takes only the first ten.
+  # Keys become label values, so name only rankings whose keys Prometheus may store: none by client address, for example.
+  # Each key that enters a ranking starts new series, so this takes only the 20 that the Grafana panel shows.
   - job_name: edgetopk-rankings
     metrics_path: /metrics/rankings
-    params: {limit: ["10"]}
+    params: {ranking: ["default,hot"], limit: ["20"]}
     scheme: https
     tls_config: *tls
     authorization: *authorization

@@ -17,6 +17,7 @@ import (
 type answer struct {
 	Version int64
 	Status  string
+	Scope   string
 	Ranking []struct {
 		Rank int
 		Key  string
@@ -52,12 +53,12 @@ func main() {
 		log.Fatal("usage: print_ranking RANKING COORDINATOR_URL...")
 	}
 	for _, baseURL := range os.Args[2:] {
-		result, err := fetchAnswer(baseURL + "/v1/rankings/" + os.Args[1])
+		result, err := fetchAnswer(baseURL + "/v1/rankings/" + os.Args[1] + "/current")
 		if err != nil {
 			log.Print(err)
 			continue
 		}
-		fmt.Printf("version %d, %s\n", result.Version, result.Status)
+		fmt.Printf("version %d, %s, scope %s\n", result.Version, result.Status, result.Scope)
 		for _, entry := range result.Ranking {
 			fmt.Printf("%d %q %d..%d\n", entry.Rank, entry.Key, entry.CountMin, entry.CountMax)
 		}

@@ -2,6 +2,7 @@
 """Prints each key that enters a ranking, as a cache pre-warmer would fetch it.
 
 Usage: watch_entries.py RANKING COORDINATOR_URL...
+It follows the current view, which also advances while sites are down.
 After a reconnect, every ranked key enters again. For HTTPS, set SSL_CERT_FILE=ca.crt and EDGETOPK_TOKEN.
 """
 
@@ -16,7 +17,7 @@ import urllib.request
 
 
 def print_entries(coordinator_url: str, ranking: str) -> None:
-    request = urllib.request.Request(f"{coordinator_url}/v1/rankings/{ranking}/stream?changes=true")
+    request = urllib.request.Request(f"{coordinator_url}/v1/rankings/{ranking}/current/stream?changes=true")
     if token := os.environ.get("EDGETOPK_TOKEN"):
         request.add_header("Authorization", f"Bearer {token}")
     with urllib.request.urlopen(request, timeout=5) as response:  # A healthy stream has a heartbeat every second.

@@ -58,6 +58,7 @@ tests:
       - {series: 'edgetopk_raft_leader{instance="c1"}', values: 1x30}
       - {series: 'edgetopk_raft_available{instance="c1"}', values: 1x30}
       - {series: 'edgetopk_ranking_status{instance="c1", ranking="default", status="blocked"}', values: 0 1 0 1x27}
+      - {series: 'edgetopk_ranking_advancing{instance="c1", ranking="default"}', values: 1x30}
       - {series: 'edgetopk_answer_site_stale{instance="c1", site="s1"}', values: 0 1x29}
       - {series: 'edgetopk_answer_site_stale{instance="c1", site="s2"}', values: 0 1x29}
       - {series: 'edgetopk_site_unreachable{instance="c1", site="s1"}', values: 0 1x29}
@@ -75,6 +76,26 @@ tests:
           - {labels: '{alertname="EdgetopkRankingBlocked"}', value: 1}
           - {labels: '{alertname="EdgetopkSiteStale", site="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkSiteLogLost"}', value: 1}
+
+  - name: a blocked ranking is critical only once its current view stops, and a stopped shipper is named
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_raft_leader{instance="c1"}', values: 1x30}
+      - {series: 'edgetopk_raft_available{instance="c1"}', values: 1x30}
+      - {series: 'edgetopk_ranking_status{instance="c1", ranking="hot", status="blocked"}', values: 1x30}
+      - {series: 'edgetopk_ranking_advancing{instance="c1", ranking="hot"}', values: 1x10 0x19}
+      - {series: 'edgetopk_answer_site_lagging_senders{instance="c1", site="s1"}', values: 0x10 1x19}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkRankingBlocked", severity="warning"}', value: 1}
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkRankingBlocked", severity="warning"}', value: 1}
+          - {labels: '{alertname="EdgetopkRankingStalled", severity="critical"}', value: 1}
+          - {labels: '{alertname="EdgetopkSendersLagging", severity="warning", site="s1"}', value: 1}
 
   - name: flat traffic and repeated elections
     interval: 1m

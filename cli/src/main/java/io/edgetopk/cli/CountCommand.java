@@ -1,5 +1,6 @@
 package io.edgetopk.cli;
 
+import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.KeyHistory;
@@ -11,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -84,17 +86,19 @@ final class CountCommand implements Callable<Integer> {
         listing.printListing(total, output -> {
             output.println(formatCount(total.countMin(), total.countMax()));
             if (total.groups() != null) {
-                var table = new TextTable("GROUP", "SITES", "COUNT");
+                var table = new TextTable("GROUP", "SITES", "COUNT", "TOTAL", "SHARE");
                 total.groups()
                         .forEach(group -> table.addRow(
                                 group.value() == null ? null : TerminalText.escape(group.value()),
                                 group.siteCount(),
-                                formatCount(group.countMin(), group.countMax())));
+                                formatCount(group.countMin(), group.countMax()),
+                                group.total(),
+                                formatShare(group.countMin(), group.total())));
                 output.println();
                 table.printTo(output);
             }
             if (showsSites) {
-                var table = new TextTable("SITE", "COUNT", "WATERMARK", "LABELS");
+                var table = new TextTable("SITE", "COUNT", "WATERMARK", "TOTAL", "SHARE", "STALE", "LABELS");
                 total.sites().stream()
                         .sorted(Comparator.comparingLong(KeyTotal.SiteCount::countMin)
                                 .reversed())
@@ -102,6 +106,9 @@ final class CountCommand implements Callable<Integer> {
                                 site.id(),
                                 formatCount(site.countMin(), site.countMax()),
                                 site.watermark(),
+                                site.total(),
+                                formatShare(site.countMin(), site.total()),
+                                site.stale(),
                                 formatLabels(site.labels())));
                 output.println();
                 table.printTo(output);
@@ -113,7 +120,13 @@ final class CountCommand implements Callable<Integer> {
         return countMin == countMax ? Long.toString(countMin) : countMin + ".." + countMax;
     }
 
-    private static String formatLabels(Map<String, String> labels) {
+    private static @Nullable String formatShare(long countMin, @Nullable Long total) {
+        return total == null || total == 0
+                ? null
+                : RankingText.formatShare(OptionalDouble.of((double) countMin / total));
+    }
+
+    static String formatLabels(Map<String, String> labels) {
         return TerminalText.escape(
                 labels.entrySet().stream().map(Object::toString).collect(Collectors.joining(",")));
     }

@@ -6,6 +6,8 @@ import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,6 +55,13 @@ final class RankingsCommand {
                 description = "Of a calendar period, such as Europe/Berlin. Default: UTC.")
         private String timeZone;
 
+        @Option(
+                names = "--sites",
+                split = ",",
+                paramLabel = "LABEL=VALUE",
+                description = "Rank only the sites with all of these labels, such as region=asia. Default: all sites.")
+        private List<String> siteLabels;
+
         @Option(names = "--k", paramLabel = "K", description = "The number of ranked keys. Default: 100.")
         private Integer k;
 
@@ -77,7 +86,8 @@ final class RankingsCommand {
                 options.step,
                 options.timeZone,
                 options.k,
-                options.exactCounts);
+                options.exactCounts,
+                options.siteLabels == null ? null : parseLabels(options.siteLabels));
         coordinators
                 .getOutput()
                 .println(coordinators
@@ -103,7 +113,8 @@ final class RankingsCommand {
     void listRankings(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
         RankingList list = coordinators.createClient().get("/v1/rankings", RankingList.class);
         var table = new TextTable(
-                "NAME", "KEY", "WHERE", "WEIGHT", "WINDOW", "K", "STATUS", "COUNTED", "SKIPPED", "TOO_OLD");
+                "NAME", "KEY", "WHERE", "WEIGHT", "WINDOW", "K", "STATUS", "COUNTED", "SKIPPED", "TOO_OLD", "SCOPE",
+                "SITES");
         for (RankingList.Ranking ranking : list.rankings()) {
             RankingSpec definition = ranking.definition();
             table.addRow(
@@ -116,9 +127,24 @@ final class RankingsCommand {
                     ranking.status(),
                     ranking.counted(),
                     ranking.skipped(),
-                    ranking.tooOld());
+                    ranking.tooOld(),
+                    ranking.scope(),
+                    definition.sites() == null ? null : CountCommand.formatLabels(definition.sites()));
         }
         listing.printListing(list, table::printTo);
+    }
+
+    /** A repeated name is an error: keeping its last value would silently rank one region in place of two. */
+    private static Map<String, String> parseLabels(List<String> texts) {
+        var labels = new TreeMap<String, String>();
+        for (String text : texts) {
+            String[] parts = text.split("=", 2);
+            if (parts.length < 2 || labels.put(parts[0], parts[1]) != null) {
+                throw new IllegalArgumentException(
+                        "--sites has '" + text + "'; expected LABEL=VALUE, with each label once");
+            }
+        }
+        return labels;
     }
 
     private static @Nullable String joinTexts(String separator, @Nullable List<String> texts) {

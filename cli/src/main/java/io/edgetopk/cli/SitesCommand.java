@@ -1,24 +1,27 @@
 package io.edgetopk.cli;
 
 import io.edgetopk.client.AdminClient;
-import io.edgetopk.client.ApiException;
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "sites", description = "List, retire or reset sites.")
 final class SitesCommand {
-    @Command(name = "list", description = "List every registered site, as of the latest answer.")
+    @Command(name = "list", description = "List every registered site, as of its latest report.")
     void listSites(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
         List<TopK.Site> sites = fetchSites(coordinators.createClient());
-        var table = new TextTable("SITE", "STATE", "GENERATION", "WATERMARK", "REACHABLE", "STALE", "LAG_MS");
+        var table = new TextTable(
+                "SITE", "STATE", "GENERATION", "WATERMARK", "REACHABLE", "STALE", "LAG_MS", "LAGGING_SENDERS");
         for (TopK.Site site : sites) {
             Long lagMs = site.lagMs() < 0 ? null : site.lagMs();
             table.addRow(
@@ -28,7 +31,8 @@ final class SitesCommand {
                     site.watermark(),
                     site.reachable(),
                     site.stale(),
-                    lagMs);
+                    lagMs,
+                    site.laggingSenders());
         }
         listing.printListing(Map.of("sites", sites), table::printTo);
     }
@@ -57,20 +61,30 @@ final class SitesCommand {
         coordinators.postCommand(resource + "/reset", null);
     }
 
-    /** Every ranking lists all sites, so another one serves if {@code default} has been deleted. */
+    /**
+     * Reads prefixes, which have each site's latest report also while a ranking is blocked. One ranking over all sites
+     * suffices. In that of a region, a site that has moved to another is retired.
+     */
     private static List<TopK.Site> fetchSites(AdminClient client) throws IOException {
-        try {
-            return client.get("/v1/topk", TopK.class).sites();
-        } catch (ApiException e) {
-            List<RankingList.Ranking> rankings = e.getStatusCode() == 404
-                    ? client.get("/v1/rankings", RankingList.class).rankings()
-                    : List.of();
-            if (rankings.isEmpty()) {
-                throw e;
-            }
-            return client.get("/v1/rankings/" + rankings.get(0).name(), TopK.class)
-                    .sites();
+        List<RankingList.Ranking> rankings = client.get("/v1/rankings", RankingList.class).rankings().stream()
+                .sorted(Comparator.comparing((RankingList.Ranking ranking) ->
+                                ranking.definition().sites() != null)
+                        .thenComparing(ranking -> !ranking.name().equals(RankingDefinition.DEFAULT_NAME)))
+                .toList();
+        if (rankings.isEmpty()) {
+            throw new IOException("the cluster has no ranking, whose answer would list the sites");
         }
+        var sites = new TreeMap<String, TopK.Site>();
+        for (RankingList.Ranking ranking :
+                rankings.get(0).definition().sites() == null ? rankings.subList(0, 1) : rankings) {
+            client.get("/v1/rankings/" + ranking.name() + "/prefix?limit=1", TopK.class)
+                    .sites()
+                    .forEach(site -> sites.merge(
+                            site.id(),
+                            site,
+                            (first, second) -> first.state() == TopK.SiteState.RETIRED ? second : first));
+        }
+        return List.copyOf(sites.values());
     }
 
     private static String getResource(String siteId) {

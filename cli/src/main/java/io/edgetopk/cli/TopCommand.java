@@ -2,6 +2,7 @@ package io.edgetopk.cli;
 
 import static io.edgetopk.cli.ErrorReporter.describeFailure;
 
+import io.edgetopk.cli.terminal.RankingCsv;
 import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.cli.terminal.Section;
@@ -14,6 +15,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +28,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-@Command(name = "top", description = "Print a ranking, or watch it.")
+@Command(name = "top", description = "Print a ranking's current view, or watch it.")
 final class TopCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(TopCommand.class);
+
+    /** The reachable ranking and the prefix have no stream. */
+    private static final long POLL_INTERVAL_MS = 500;
 
     enum Output {
         TABLE,
@@ -87,34 +92,36 @@ final class TopCommand implements Callable<Integer> {
         // Also with --watch, so that a wrong URL or token is an error and not an endless retry.
         TopK answer = readAnswer(reader);
         if (output == Output.CSV) {
-            out.println(RankingText.CSV_HEADER);
+            out.println(RankingCsv.HEADER);
         }
         if (time != null && output == Output.TABLE) {
             out.println("HISTORY  This is a stored answer, with the status that it had then.");
         }
         if (!watch) {
-            printSections(
-                    out, showsPartialRankings() ? TopSections.readSections(reader, answer) : createSections(answer));
+            explainScope(reader, answer).forEach(out::println);
+            printAnswer(out, answer);
             if (out.checkError()) {
                 throw new IOException("cannot write to standard output");
             }
         } else if (output == Output.TABLE) {
             try (var display = RankingDisplay.open(out, limit, Thread.currentThread()::interrupt)) {
-                watchSections(
-                        out, display::showSections, failure -> display.showConnectionError(describeFailure(failure)));
+                watchAnswers(
+                        out,
+                        next -> {
+                            display.showNotes(explainScope(reader, next));
+                            display.showSections(List.of(new Section(rankingName, next)));
+                        },
+                        failure -> display.showConnectionError(describeFailure(failure)));
             }
         } else {
-            watchSections(
-                    out,
-                    next -> printSections(out, next),
-                    failure -> LOG.warn("Retrying: {}", describeFailure(failure)));
+            watchAnswers(
+                    out, next -> printAnswer(out, next), failure -> LOG.warn("Retrying: {}", describeFailure(failure)));
         }
         return 0;
     }
 
     /** Returns when the user quits or the reader of {@code out} has closed it. */
-    private void watchSections(
-            PrintWriter out, Consumer<List<Section>> sectionListener, Consumer<IOException> retryListener)
+    private void watchAnswers(PrintWriter out, Consumer<TopK> answerListener, Consumer<IOException> retryListener)
             throws IOException {
         ClientOptions options = coordinators
                 .createBuilder()
@@ -123,11 +130,8 @@ final class TopCommand implements Callable<Integer> {
                 .build();
         var reader = new TopKReader(coordinators.getUrls(), options, rankingName);
         Thread watcher = Thread.currentThread();
-        Consumer<List<Section>> listener = sections -> {
-            sectionListener.accept(sections.stream()
-                    .map(section ->
-                            new Section(section.title(), section.answer().limitRanking(limit)))
-                    .toList());
+        Consumer<TopK> listener = answer -> {
+            answerListener.accept(answer.limitRanking(limit));
             if (out.checkError()) {
                 watcher.interrupt();
             }
@@ -135,12 +139,10 @@ final class TopCommand implements Callable<Integer> {
         try {
             if (reachable || prefix) {
                 pollAnswers(reader, listener);
-            } else if (showsPartialRankings()) {
-                try (var sections = new TopSections(reader, listener)) {
-                    reader.streamTopK(sections::setAnswer);
-                }
+            } else if (output == Output.TABLE) {
+                reader.streamCurrentWithRates(listener);
             } else {
-                reader.streamTopK(answer -> listener.accept(createSections(answer)));
+                reader.streamCurrent(listener);
             }
         } catch (IOException e) {
             if (!Thread.interrupted()) {
@@ -151,13 +153,12 @@ final class TopCommand implements Callable<Integer> {
         }
     }
 
-    private void pollAnswers(TopKReader reader, Consumer<List<Section>> listener)
-            throws IOException, InterruptedException {
-        for (long shownVersion = -1; ; Thread.sleep(TopSections.POLL_INTERVAL_MS)) {
+    private void pollAnswers(TopKReader reader, Consumer<TopK> listener) throws IOException, InterruptedException {
+        for (long shownVersion = -1; ; Thread.sleep(POLL_INTERVAL_MS)) {
             TopK answer = readAnswer(reader);
             if (answer.version() > shownVersion) {
                 shownVersion = answer.version();
-                listener.accept(createSections(answer));
+                listener.accept(answer);
             }
         }
     }
@@ -166,26 +167,33 @@ final class TopCommand implements Callable<Integer> {
         if (time != null) {
             return reader.getTopKAt(time);
         }
-        return reachable ? reader.getReachableTopK() : prefix ? reader.getPrefix() : reader.getTopK();
+        return reachable ? reader.getReachableTopK() : prefix ? reader.getPrefix() : reader.getCurrent();
     }
 
-    /** JSON and CSV are read by programs, which get only the ranking that they asked for. */
-    private boolean showsPartialRankings() {
-        return output == Output.TABLE && !reachable && !prefix && time == null;
+    /** Returns why the table is only a prefix, which the main answer states. Missing sites explain themselves. */
+    private List<String> explainScope(TopKReader reader, TopK answer) {
+        if (output != Output.TABLE || time != null || answer.scope() != TopK.Scope.PREFIX) {
+            return List.of();
+        }
+        try {
+            TopK complete = reader.getTopK();
+            return complete.status() == TopK.Status.BLOCKED
+                    ? List.of("The complete ranking is blocked: " + RankingText.explainBlockage(complete))
+                    : List.of();
+        } catch (IOException e) {
+            return List.of("The complete ranking cannot be read: " + describeFailure(e));
+        }
     }
 
-    private List<Section> createSections(TopK answer) {
-        return List.of(new Section(rankingName, answer));
-    }
-
-    private void printSections(PrintWriter out, List<Section> sections) {
-        TopK answer = sections.get(0).answer().limitRanking(limit);
+    private void printAnswer(PrintWriter out, TopK fullAnswer) {
+        TopK answer = fullAnswer.limitRanking(limit);
         List<String> lines = switch (output) {
-            case TABLE -> RankingText.formatTables(sections, limit);
+            case TABLE -> RankingText.formatTables(List.of(new Section(rankingName, answer)), limit);
             case JSON -> List.of(ListingOptions.formatJson(answer));
             case CSV -> {
-                RankingText.formatWarnings(answer).forEach(LOG::warn); // CSV has no field for them.
-                yield RankingText.formatCsvRows(answer);
+                RankingText.formatWarnings(answer).forEach(LOG::warn); // An empty ranking has no row for them.
+                TopK.Scope requested = reachable ? TopK.Scope.REACHABLE : prefix ? TopK.Scope.PREFIX : TopK.Scope.ALL;
+                yield RankingCsv.formatRows(rankingName, Objects.requireNonNullElse(answer.scope(), requested), answer);
             }
         };
         lines.forEach(line -> out.append(line).append('\n'));

@@ -31,6 +31,7 @@ public final class TopKReader {
     private final String answerPath;
 
     private final AtomicLong newestVersion = new AtomicLong(-1);
+    private final AtomicLong newestCurrentVersion = new AtomicLong(-1);
     private final AtomicLong newestReachableVersion = new AtomicLong(-1);
     private final AtomicLong newestPrefixVersion = new AtomicLong(-1);
 
@@ -52,7 +53,17 @@ public final class TopKReader {
         return endpoints.get("/v1/rankings", RankingList.class);
     }
 
-    /** Returns the current ranking over all sites. */
+    /** Returns the best exact answer that is fresh, also while sites are down. Its {@link TopK#scope} says what it covers. */
+    public TopK getCurrent() throws IOException {
+        return getNewest(rankingPath + "/current", newestCurrentVersion);
+    }
+
+    /** Like {@link #getCurrent}, with {@link TopK#eventRate} and {@link TopK.Entry#rate}. */
+    public TopK getCurrentWithRates() throws IOException {
+        return getNewest(rankingPath + "/current?rates=true", newestCurrentVersion);
+    }
+
+    /** Returns the last ranking that was proved over all sites. A lost site can block it. */
     public TopK getTopK() throws IOException {
         return getNewest(answerPath, newestVersion);
     }
@@ -98,13 +109,27 @@ public final class TopKReader {
      *     served the stream for the retry timeout
      */
     public void streamTopK(Consumer<TopK> listener) throws IOException {
+        streamAnswers(answerPath + "/stream", newestVersion, listener);
+    }
+
+    /** Like {@link #streamTopK}, for the answers of {@link #getCurrent}. */
+    public void streamCurrent(Consumer<TopK> listener) throws IOException {
+        streamAnswers(rankingPath + "/current/stream", newestCurrentVersion, listener);
+    }
+
+    /** Like {@link #streamTopK}, for the answers of {@link #getCurrentWithRates}. */
+    public void streamCurrentWithRates(Consumer<TopK> listener) throws IOException {
+        streamAnswers(rankingPath + "/current/stream?rates=true", newestCurrentVersion, listener);
+    }
+
+    private void streamAnswers(String path, AtomicLong newestSeen, Consumer<TopK> listener) throws IOException {
         long deliveredVersion = -1;
         while (true) {
             // The stream is opened without Last-Event-ID: its first event proves that the replica is current.
-            try (EventStream stream = endpoints.retry(Endpoints::isTransient, this::openStream)) {
+            try (EventStream stream = endpoints.retry(Endpoints::isTransient, baseUrl -> openStream(baseUrl + path))) {
                 while (true) {
                     TopK answer = Json.MAPPER.readValue(stream.takeLatestEvent(), TopK.class);
-                    long newest = newestVersion.accumulateAndGet(answer.version(), Math::max);
+                    long newest = newestSeen.accumulateAndGet(answer.version(), Math::max);
                     if (answer.version() == newest && newest > deliveredVersion) {
                         deliveredVersion = newest;
                         listener.accept(answer);
@@ -117,9 +142,9 @@ public final class TopKReader {
         }
     }
 
-    private EventStream openStream(String baseUrl) throws IOException {
+    private EventStream openStream(String url) throws IOException {
         HttpRequest request = endpoints
-                .createRequest(baseUrl + answerPath + "/stream")
+                .createRequest(url)
                 .header("Accept", "text/event-stream")
                 .build();
         return EventStream.open(options.httpClient, request, endpoints.getRequestTimeout());

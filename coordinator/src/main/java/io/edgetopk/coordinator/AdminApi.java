@@ -109,7 +109,19 @@ final class AdminApi {
                 // The barrier makes this replica apply the command, if another one has committed it.
                 .thenCompose(response -> HttpFailures.mapUnavailable(replica.awaitBarrier(), 504, "outcome_unknown")
                         .thenCompose(ignored -> awaitAdoption(name))
-                        .thenApply(ignored -> response));
+                        .thenApply(ignored -> hasNoSite(name, definition)
+                                ? createResponse("defined ranking " + name + ", but no site has the labels "
+                                        + definition.siteLabels() + " yet")
+                                : response));
+    }
+
+    private boolean hasNoSite(String name, RankingDefinition definition) {
+        return !definition.siteLabels().isEmpty()
+                && appliedState
+                        .get()
+                        .findAnswer(name)
+                        .filter(answer -> answer.sites().isEmpty())
+                        .isPresent();
     }
 
     private CompletableFuture<Boolean> awaitAdoption(String name) {

@@ -3,19 +3,23 @@ package io.edgetopk.coordinator;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts an answer of the protocol to the form that readers receive. */
 public final class AnswerConverter {
     private AnswerConverter() {}
 
+    /** Converts an answer without the creation time of its ranking. */
     public static TopK convertAnswer(Answer answer) {
-        List<TopK.Entry> ranking = new ArrayList<>();
-        for (Answer.RankedKey key : answer.ranking()) {
-            ranking.add(new TopK.Entry(ranking.size() + 1, key.key().toString(), key.countMin(), key.countMax()));
-        }
+        return convertAnswer(answer, RankingCatalog.UNKNOWN_TIME);
+    }
+
+    static TopK convertAnswer(Answer answer, long createdAtMs) {
+        Answer.Scope scope = answer.scope();
         Answer.BlockedReason blockedReason = answer.blockedReason();
         return new TopK(
                 answer.version(),
@@ -24,9 +28,25 @@ public final class AnswerConverter {
                 Instant.ofEpochMilli(answer.asOfEpochMs()),
                 answer.blockedBy(),
                 blockedReason == null ? null : TopK.BlockedReason.valueOf(blockedReason.name()),
-                ranking,
+                convertRanking(answer),
                 answer.sites().stream().map(AnswerConverter::convertSite).toList(),
-                answer.excludedSites());
+                answer.excludedSites(),
+                scope == null ? null : TopK.Scope.valueOf(scope.name()),
+                answer.total() == Coverage.UNKNOWN_TOTAL ? null : answer.total(),
+                convertCreationTime(createdAtMs),
+                null);
+    }
+
+    static @Nullable Instant convertCreationTime(long createdAtMs) {
+        return createdAtMs == RankingCatalog.UNKNOWN_TIME ? null : Instant.ofEpochMilli(createdAtMs);
+    }
+
+    static List<TopK.Entry> convertRanking(Answer answer) {
+        List<TopK.Entry> ranking = new ArrayList<>();
+        for (Answer.RankedKey key : answer.ranking()) {
+            ranking.add(new TopK.Entry(ranking.size() + 1, key.key().toString(), key.countMin(), key.countMax()));
+        }
+        return ranking;
     }
 
     private static TopK.Site convertSite(Answer.Site site) {
@@ -43,6 +63,7 @@ public final class AnswerConverter {
                 site.windowStartMs() == Coverage.NO_WINDOW ? null : Instant.ofEpochMilli(site.windowStartMs()),
                 site.mergedInto(),
                 site.forked() ? true : null,
-                site.clockOffsetMs() == 0 ? null : site.clockOffsetMs());
+                site.clockOffsetMs() == 0 ? null : site.clockOffsetMs(),
+                site.laggingSenders());
     }
 }

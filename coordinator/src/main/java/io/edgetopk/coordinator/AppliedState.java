@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,10 +68,10 @@ record AppliedState(
         return isReady ? Optional.empty() : Optional.of(unavailableReason);
     }
 
-    /** Returns the version of each ranking's main answer. */
+    /** Returns the version of each answer that has a stream. */
     List<Long> collectVersions() {
         return rankings.values().stream()
-                .flatMap(ranking -> ranking.findAnswer().stream())
+                .flatMap(ranking -> Stream.concat(ranking.findAnswer().stream(), ranking.findCurrentAnswer().stream()))
                 .map(Answer::version)
                 .toList();
     }

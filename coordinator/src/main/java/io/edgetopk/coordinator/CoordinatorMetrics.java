@@ -1,11 +1,11 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.CoordinatorStatus.Statistics;
-import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Metrics;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Defines the Prometheus metrics of the answer, the protocol and the replica. They show local state. */
 final class CoordinatorMetrics {
@@ -39,33 +37,6 @@ final class CoordinatorMetrics {
         instance.addReplicaMetrics(replica);
     }
 
-    /** Returns the metrics of the first {@code limit} keys of each ranking. */
-    static Metrics createKeyMetrics(AppliedState state, int limit) {
-        var entries = new HashMap<List<String>, TopK.Entry>();
-        for (PublishedRanking ranking : state.rankings().values()) {
-            if (ranking.answer() != null) {
-                ranking.answer().getTopK().ranking().stream()
-                        .limit(limit)
-                        .forEach(entry -> entries.put(List.of(ranking.name(), entry.key()), entry));
-            }
-        }
-        var metrics = new Metrics();
-        List<String> labels = List.of("ranking", "key");
-        metrics.addGauge(
-                "edgetopk_key_rank", "The key's rank, from 1.", labels, () -> mapValues(entries, TopK.Entry::rank));
-        metrics.addGauge(
-                "edgetopk_key_count_min",
-                "Lower bound on the key's count.",
-                labels,
-                () -> mapValues(entries, TopK.Entry::countMin));
-        metrics.addGauge(
-                "edgetopk_key_count_max",
-                "Upper bound on the key's count.",
-                labels,
-                () -> mapValues(entries, TopK.Entry::countMax));
-        return metrics;
-    }
-
     private void addRankingMetrics() {
         metrics.addGauge(
                 "edgetopk_ranking_status",
@@ -74,6 +45,18 @@ final class CoordinatorMetrics {
                 () -> collectByRanking(ranking -> countByName(
                         Answer.Status.values(),
                         ranking.findAnswer().map(Answer::status).stream().toList())));
+        metrics.addGauge(
+                "edgetopk_ranking_advancing",
+                "1 if the ranking's current view has a fresh site and, if it is a prefix, a rank.",
+                "ranking",
+                () -> appliedState.get().rankings().values().stream()
+                        .collect(Collectors.toMap(
+                                PublishedRanking::name,
+                                ranking -> ranking.findCurrentAnswer()
+                                                .filter(CoordinatorMetrics::isAdvancing)
+                                                .isPresent()
+                                        ? 1
+                                        : 0)));
         metrics.addCounter(
                 "edgetopk_ranking_events",
                 "Events that the ranking counted, skipped for a missing or invalid field, or found too old.",
@@ -140,11 +123,14 @@ final class CoordinatorMetrics {
                 "1 if the site reports, but is stale in a ranking that is not blocked.",
                 site -> site.reachable()
                                 && site.stale()
-                                && findSiteAnswer()
-                                        .filter(answer -> answer.status() != Answer.Status.BLOCKED)
-                                        .isPresent()
+                                && findSiteAnswers().stream()
+                                        .allMatch(answer -> answer.status() != Answer.Status.BLOCKED)
                         ? 1
                         : 0);
+        addSiteGauge(
+                "edgetopk_answer_site_lagging_senders",
+                "The site's followers of log files that have stopped, or are more than 10 s behind.",
+                Answer.Site::laggingSenders);
         addSiteGauge(
                 "edgetopk_site_forked",
                 "1 if a second process of the site has acknowledged events that are not counted.",
@@ -223,17 +209,38 @@ final class CoordinatorMetrics {
         return appliedState.get().findAnswer(RankingDefinition.DEFAULT_NAME);
     }
 
-    /** Returns the answer that describes the sites best: one that is not blocked, and of those {@code default}. */
-    private Optional<Answer> findSiteAnswer() {
-        return Stream.concat(
-                        getAnswer().stream(),
-                        appliedState.get().rankings().values().stream()
-                                .flatMap(ranking -> ranking.findAnswer().stream()))
-                .min(Comparator.comparing(answer -> answer.status() == Answer.Status.BLOCKED));
+    /** A prefix without a rank, or a view without a fresh site, tells nothing new. */
+    private static boolean isAdvancing(Answer current) {
+        return current.sites().stream().anyMatch(site -> !site.stale())
+                && (current.scope() != Answer.Scope.PREFIX || !current.ranking().isEmpty());
     }
 
-    private List<Answer.Site> getSites() {
-        return findSiteAnswer().map(Answer::sites).orElse(List.of());
+    /**
+     * Returns the answers that describe the sites best: one over all sites, preferably not blocked and of {@code default}.
+     * If there is none, those of the rankings over labelled sites.
+     */
+    private List<Answer> findSiteAnswers() {
+        Collection<PublishedRanking> rankings = appliedState.get().rankings().values();
+        return rankings.stream()
+                .filter(ranking -> ranking.view().definition().siteLabels().isEmpty())
+                .sorted(Comparator.comparing(ranking -> !ranking.name().equals(RankingDefinition.DEFAULT_NAME)))
+                .flatMap(ranking -> ranking.findAnswer().stream())
+                .min(Comparator.comparing(answer -> answer.status() == Answer.Status.BLOCKED))
+                .map(List::of)
+                .orElseGet(() -> rankings.stream()
+                        .flatMap(ranking -> ranking.findAnswer().stream())
+                        .toList());
+    }
+
+    /** A site that has moved to another region is retired in the ranking of its old one. */
+    private Collection<Answer.Site> getSites() {
+        return findSiteAnswers().stream()
+                .flatMap(answer -> answer.sites().stream())
+                .collect(Collectors.toMap(
+                        Answer.Site::id,
+                        site -> site,
+                        (first, second) -> first.state() == Answer.SiteState.RETIRED ? second : first))
+                .values();
     }
 
     private List<Answer.Site> getMonitoredSites() {
@@ -250,11 +257,6 @@ final class CoordinatorMetrics {
                 .forEach((name, ranking) ->
                         getValues.apply(ranking).forEach((label, value) -> series.put(List.of(name, label), value)));
         return series;
-    }
-
-    private static <K, V> Map<K, Long> mapValues(Map<K, V> map, ToLongFunction<V> getValue) {
-        return map.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> getValue.applyAsLong(entry.getValue())));
     }
 
     private static <E extends Enum<E>> Map<String, Long> countByName(E[] constants, List<E> values) {

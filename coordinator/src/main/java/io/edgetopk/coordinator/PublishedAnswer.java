@@ -5,6 +5,7 @@ import io.edgetopk.protocol.coordinator.Answer;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an answer. Each encoding is computed for its first reader and shared by all. Thread-safe. */
@@ -19,8 +20,12 @@ final class PublishedAnswer {
 
     private @Nullable TopK topK;
 
-    PublishedAnswer(Answer answer) {
+    private final Supplier<TopK> converter;
+
+    /** {@code converter} is called at most once, and returns {@code answer} as readers receive it. */
+    PublishedAnswer(Answer answer, Supplier<TopK> converter) {
         this.answer = answer;
+        this.converter = converter;
     }
 
     Answer getAnswer() {
@@ -33,7 +38,7 @@ final class PublishedAnswer {
 
     synchronized TopK getTopK() {
         if (topK == null) {
-            topK = AnswerConverter.convertAnswer(answer);
+            topK = converter.get();
         }
         return topK;
     }

@@ -6,28 +6,51 @@ import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.ranking.Window;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One ranking as of an applied entry, with the encodings of its answers. An answer is null until its first version. */
+/**
+ * One ranking as of an applied entry, with the encodings of its answers. An answer is null until its first version.
+ *
+ * @param currentAnswerWithRates the version of {@code currentAnswer}, with what {@code trend} adds to it
+ */
 record PublishedRanking(
         String name,
         RankingStatus view,
         @Nullable PublishedAnswer answer,
         @Nullable PublishedAnswer reachableAnswer,
-        @Nullable PublishedAnswer prefixAnswer) {
+        @Nullable PublishedAnswer prefixAnswer,
+        @Nullable PublishedAnswer currentAnswer,
+        @Nullable PublishedAnswer currentAnswerWithRates,
+        RankingTrend trend) {
 
     /** An answer that is unchanged since {@code previous} keeps its encodings. */
     static PublishedRanking capture(String name, RankingStatus view, @Nullable PublishedRanking previous) {
-        PublishedRanking base = previous != null && previous.view.id() == view.id()
-                ? previous
-                : new PublishedRanking(name, view, null, null, null);
+        PublishedRanking base =
+                previous != null && previous.view.id() == view.id() && previous.view.createdAtMs() == view.createdAtMs()
+                        ? previous
+                        : new PublishedRanking(name, view, null, null, null, null, null, RankingTrend.EMPTY);
+        PublishedAnswer current = reuseOrPublish(base.currentAnswer, view.currentAnswer(), view.createdAtMs());
+        boolean isNew = current != null && !current.equals(base.currentAnswer);
+        RankingTrend trend = current != null && isNew ? base.trend.withAnswer(current.getAnswer()) : base.trend;
+        // A sliding window steps too often for an interval without expiry.
+        boolean hasKeyRates = !(view.definition().window() instanceof Window.Sliding);
         return new PublishedRanking(
                 name,
                 view,
-                reuseOrPublish(base.answer, view.answer()),
-                reuseOrPublish(base.reachableAnswer, view.reachableAnswer()),
-                reuseOrPublish(base.prefixAnswer, view.prefixAnswer()));
+                reuseOrPublish(base.answer, view.answer(), view.createdAtMs()),
+                reuseOrPublish(base.reachableAnswer, view.reachableAnswer(), view.createdAtMs()),
+                reuseOrPublish(base.prefixAnswer, view.prefixAnswer(), view.createdAtMs()),
+                current,
+                current != null && isNew
+                        ? new PublishedAnswer(current.getAnswer(), () -> trend.addRates(current.getTopK(), hasKeyRates))
+                        : base.currentAnswerWithRates,
+                trend);
+    }
+
+    Optional<Answer> findCurrentAnswer() {
+        return Optional.ofNullable(currentAnswer).map(PublishedAnswer::getAnswer);
     }
 
     Optional<Answer> findAnswer() {
@@ -49,14 +72,20 @@ record PublishedRanking(
                 view.eventCounts().counted(),
                 view.eventCounts().skipped(),
                 view.eventCounts().tooOld(),
-                null,
-                null);
+                findCurrentAnswer()
+                        .map(Answer::scope)
+                        .map(scope -> TopK.Scope.valueOf(scope.name()))
+                        .orElse(null),
+                AnswerConverter.convertCreationTime(view.createdAtMs()));
     }
 
-    private static @Nullable PublishedAnswer reuseOrPublish(@Nullable PublishedAnswer previous, @Nullable Answer next) {
+    private static @Nullable PublishedAnswer reuseOrPublish(
+            @Nullable PublishedAnswer previous, @Nullable Answer next, long createdAtMs) {
         if (next == null) {
             return null;
         }
-        return previous != null && previous.getVersion() == next.version() ? previous : new PublishedAnswer(next);
+        return previous != null && previous.getVersion() == next.version()
+                ? previous
+                : new PublishedAnswer(next, () -> AnswerConverter.convertAnswer(next, createdAtMs));
     }
 }

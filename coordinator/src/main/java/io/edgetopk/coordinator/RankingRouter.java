@@ -61,16 +61,20 @@ final class RankingRouter {
         Responder responder = resource.parseRequest(request);
         return readState(request).thenCompose(state -> {
             PublishedRanking ranking = state.rankings().get(name);
-            if (ranking == null && !state.isCatalogKnown()) {
-                throw new HttpException(503, "no_answer", state.unavailableReason());
-            } else if (ranking == null) {
-                throw new HttpException(
-                        404,
-                        "unknown_ranking",
-                        "there is no ranking '" + name + "'; the rankings are "
-                                + state.rankings().keySet());
+            if (ranking == null) {
+                throw createUnknownRankingError(state, name);
             }
             return HttpFailures.mapNotCurrent(responder.createResponse(state, ranking));
         });
+    }
+
+    static HttpException createUnknownRankingError(AppliedState state, String name) {
+        return state.isCatalogKnown()
+                ? new HttpException(
+                        404,
+                        "unknown_ranking",
+                        "there is no ranking '" + name + "'; the rankings are "
+                                + state.rankings().keySet())
+                : new HttpException(503, "no_answer", state.unavailableReason());
     }
 }

@@ -26,12 +26,19 @@ final class ReadApi {
 
     void addRoutes() {
         router.addRoute("/v1/rankings", List.of(), this::listRankings);
-        router.addRoute("/metrics/rankings", LIMIT, this::scrapeKeys);
+        router.addRoute("/metrics/rankings", List.of("limit", "ranking"), this::scrapeKeys);
         router.addRankingRoute("", LIMIT, request -> serveAnswer(request, PublishedRanking::answer));
         router.addRankingRoute("/reachable", LIMIT, request -> serveAnswer(request, PublishedRanking::reachableAnswer));
 
         router.addRankingRoute("/prefix", LIMIT, request -> serveAnswer(request, PublishedRanking::prefixAnswer));
-        router.addRankingRoute("/stream", List.of("limit", "changes"), this::openStream);
+        router.addRankingRoute(
+                "/stream", List.of("limit", "changes"), request -> openStream(request, PublishedRanking::answer));
+        router.addRankingRoute(
+                "/current", List.of("limit", "rates"), request -> serveAnswer(request, selectCurrentAnswer(request)));
+        router.addRankingRoute(
+                "/current/stream",
+                List.of("limit", "changes", "rates"),
+                request -> openStream(request, selectCurrentAnswer(request)));
     }
 
     private CompletableFuture<Response> listRankings(Request request) {
@@ -44,8 +51,17 @@ final class ReadApi {
 
     private CompletableFuture<Response> scrapeKeys(Request request) {
         int limit = QueryParameters.getLimit(request);
+        List<String> names = request.getQueryParameter("ranking")
+                .map(text -> List.of(text.split(",", -1)))
+                .orElse(null);
         return router.readState(request)
-                .thenApply(state -> Router.createScrapeResponse(CoordinatorMetrics.createKeyMetrics(state, limit)));
+                .thenApply(state -> Router.createScrapeResponse(KeyMetrics.createMetrics(state, names, limit)));
+    }
+
+    private static Function<PublishedRanking, @Nullable PublishedAnswer> selectCurrentAnswer(Request request) {
+        return QueryParameters.getFlag(request, "rates")
+                ? PublishedRanking::currentAnswerWithRates
+                : PublishedRanking::currentAnswer;
     }
 
     private static RankingRouter.Responder serveAnswer(
@@ -55,7 +71,8 @@ final class ReadApi {
                 requireAnswer(state, selector.apply(ranking)).getEncoding(limit).getResponse(request));
     }
 
-    private RankingRouter.Responder openStream(Request request) {
+    private RankingRouter.Responder openStream(
+            Request request, Function<PublishedRanking, @Nullable PublishedAnswer> selector) {
         int limit = QueryParameters.getLimit(request);
         boolean sendsChanges = QueryParameters.getFlag(request, "changes");
         long lastSeenVersion = request.getHeader("Last-Event-ID")
@@ -63,7 +80,7 @@ final class ReadApi {
                 .map(ReadApi::parseVersion)
                 .orElse(Long.MIN_VALUE);
         return (state, ranking) -> {
-            long version = requireAnswer(state, ranking.answer()).getVersion();
+            long version = requireAnswer(state, selector.apply(ranking)).getVersion();
             if (lastSeenVersion > version) {
                 throw new HttpException(
                         409,
@@ -72,9 +89,11 @@ final class ReadApi {
                                 + ", so it is from another ranking or cluster: reconnect without it");
             }
             var subscription = sendsChanges
-                    ? new StreamHub.Subscription(ranking.name(), new ChangeTracker(limit)::createEvent, Long.MIN_VALUE)
+                    ? new StreamHub.Subscription(
+                            ranking.name(), selector, new ChangeTracker(limit)::createEvent, Long.MIN_VALUE)
                     : new StreamHub.Subscription(
                             ranking.name(),
+                            selector,
                             answer -> Optional.of(answer.getEncoding(limit).getEvent(answer.getVersion())),
                             lastSeenVersion);
             Response response = Response.ofEventStream(stream -> streams.addStream(stream, subscription));

@@ -16,9 +16,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends new versions to the readers of {@code /v1/rankings/NAME/stream}. Thread-safe; its state belongs to one thread.
+ * Sends new versions to the readers of a ranking's streams. Thread-safe; its state belongs to one thread.
  *
  * <p>Each event is a linearizable read of its own. A replica that was paused or cut off may still apply old entries,
  * but cannot complete that read, and closes its streams instead. Versions that are published during one read are
@@ -40,7 +41,10 @@ final class StreamHub implements AutoCloseable {
      * @param encoder runs on the stream's I/O thread, only for the answers that the stream does not skip
      */
     record Subscription(
-            String rankingName, Function<PublishedAnswer, Optional<ServerEvent>> encoder, long sentVersion) {}
+            String rankingName,
+            Function<PublishedRanking, @Nullable PublishedAnswer> selector,
+            Function<PublishedAnswer, Optional<ServerEvent>> encoder,
+            long sentVersion) {}
 
     private final Supplier<CompletableFuture<AppliedState>> readState;
     private final long maxReadAgeMs;
@@ -142,12 +146,18 @@ final class StreamHub implements AutoCloseable {
             return Optional.empty();
         }
         PublishedRanking ranking = state.rankings().get(subscription.rankingName());
-        PublishedAnswer answer = ranking == null ? null : ranking.answer();
+        PublishedAnswer answer =
+                ranking == null ? null : subscription.selector().apply(ranking);
         if (ranking == null) {
             stream.close();
         } else if (answer != null && answer.getVersion() > subscription.sentVersion()) {
             subscriptions.put(
-                    stream, new Subscription(subscription.rankingName(), subscription.encoder(), answer.getVersion()));
+                    stream,
+                    new Subscription(
+                            subscription.rankingName(),
+                            subscription.selector(),
+                            subscription.encoder(),
+                            answer.getVersion()));
             return Optional.of(stream.sendEvent(() -> subscription.encoder().apply(answer)));
         }
         return Optional.empty();

@@ -108,6 +108,7 @@ class StreamHubTest {
                                 stream,
                                 new StreamHub.Subscription(
                                         "r",
+                                        PublishedRanking::answer,
                                         answer -> Optional.of(
                                                 answer.getEncoding(1).getEvent(answer.getVersion())),
                                         lastSeenVersion))));

@@ -1,6 +1,7 @@
 package io.edgetopk.client.api;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
@@ -75,11 +76,21 @@ public record TopK(
                 newEventRate);
     }
 
-    /** Returns a lower bound on the share of {@code entry} in the total, from 0 to 1, if the total is known. */
-    public OptionalDouble findShare(Entry entry) {
-        return total == null || total == 0
-                ? OptionalDouble.empty()
-                : OptionalDouble.of((double) entry.countMin() / total);
+    /** Returns {@code ranking} with each lower bound raised to that of the next rank, which is one too. */
+    public static List<Entry> raiseLowerBounds(List<Entry> ranking) {
+        List<Entry> raised = new ArrayList<>(ranking);
+        long countMin = 0;
+        for (int index = ranking.size() - 1; index >= 0; index--) {
+            Entry entry = ranking.get(index);
+            countMin = Math.max(countMin, entry.countMin());
+            raised.set(index, new Entry(entry.rank(), entry.key(), countMin, entry.countMax(), entry.rate()));
+        }
+        return raised;
+    }
+
+    /** Returns a lower bound on the share of a count in the total, from 0 to 1, unless the total is unknown or 0. */
+    public OptionalDouble findShare(long countMin) {
+        return total == null || total == 0 ? OptionalDouble.empty() : OptionalDouble.of((double) countMin / total);
     }
 
     /** What the current view covers. */

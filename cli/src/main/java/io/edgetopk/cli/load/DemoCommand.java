@@ -10,6 +10,7 @@ import io.edgetopk.cli.terminal.RankingDisplay;
 import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.history.AnalysisSettings;
 import io.edgetopk.workload.history.IntervalStatistics;
@@ -123,6 +124,7 @@ public final class DemoCommand implements Callable<Integer> {
                 .withBatchInterval(BATCH_INTERVAL);
         new AdminClient(coordinatorUrls, ClientOptions.createDefault())
                 .put("/v1/admin/rankings/" + WINDOW_RANKING, Map.of("window", "1m"), Object.class);
+        var reader = new TopKReader(coordinatorUrls, ClientOptions.createDefault());
         var hasQuit = new AtomicBoolean();
         try (LoadRun run = LoadRun.start(settings, AnalysisSettings.DEFAULT)) {
             try (var display = RankingDisplay.open(out, PLAIN_ROW_COUNT, () -> hasQuit.set(true))) {
@@ -131,7 +133,7 @@ public final class DemoCommand implements Callable<Integer> {
                         elapsed.compareTo(duration) <= 0 && !hasQuit.get() && !run.hasFailed();
                         elapsed = elapsed.plus(REFRESH_INTERVAL)) {
                     run.waitUntilElapsed(elapsed);
-                    TopK answer = run.getLatestAnswer();
+                    TopK answer = reader.getCurrentWithRates();
                     Optional<TopK> recent = run.findLatestAnswer(WINDOW_RANKING);
                     if (answer.version() > shownVersion && recent.isPresent()) {
                         shownVersion = answer.version();

@@ -1,30 +1,28 @@
 package io.edgetopk.cli.terminal;
 
 import static io.edgetopk.cli.terminal.TerminalText.escape;
+import static io.edgetopk.cli.terminal.TerminalText.formatCompact;
 import static io.edgetopk.cli.terminal.TerminalText.formatCount;
 
 import io.edgetopk.client.api.TopK;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Formats an answer as plain text or CSV. */
+/** Formats an answer as plain text. */
 public final class RankingText {
-    public static final String CSV_HEADER = "rank,key,count_min,count_max,version";
-
     private static final int MAX_LISTED_SITES = 8;
-
-    /** A spreadsheet evaluates a cell that starts like this. */
-    private static final Pattern FORMULA_START = Pattern.compile("\\s*[=+\\-@]");
-
-    private static final Pattern CSV_SPECIAL = Pattern.compile("[\",;]|^ | $");
 
     private RankingText() {}
 
@@ -42,18 +40,16 @@ public final class RankingText {
 
     /** Returns a summary, the warnings and the ranking. */
     private static List<String> formatTable(TopK answer) {
-        List<TopK.Entry> entries = RankingTrend.raiseLowerBounds(answer.ranking(), Map.of());
+        List<TopK.Entry> entries = TopK.raiseLowerBounds(answer.ranking());
         var lines = new ArrayList<String>();
-        lines.add(answer.status() + "  " + formatTotals(answer) + "  " + formatVersion(answer));
+        lines.add(formatStatus(answer) + "  " + formatTotals(answer) + "  " + formatVersion(answer));
+        formatCoverage(answer).ifPresent(lines::add);
         lines.addAll(formatWarnings(answer));
         if (entries.isEmpty()) {
-            lines.add(
-                    answer.sites().stream().anyMatch(site -> site.first() > 1 || site.windowStart() != null)
-                            ? "No events in this ranking. It counts those saved after its creation, and dated within its window."
-                            : "No events yet.");
+            lines.add(explainEmptyRanking(answer));
             return lines;
         }
-        var counts = new CountColumn(entries);
+        var counts = new CountColumn(answer, entries);
         lines.add(" RANK  " + counts.formatHeader() + "  KEY");
         for (TopK.Entry entry : entries) {
             lines.add(
@@ -62,27 +58,14 @@ public final class RankingText {
         return lines;
     }
 
-    /** Returns the rows under {@link #CSV_HEADER}. A key that a spreadsheet would evaluate gets a leading apostrophe. */
-    public static List<String> formatCsvRows(TopK answer) {
-        return answer.ranking().stream()
-                .map(entry -> entry.rank() + "," + formatCsvField(entry.key()) + "," + entry.countMin() + ","
-                        + entry.countMax() + "," + answer.version())
-                .toList();
-    }
-
     /** Returns one sentence for each way in which {@code answer} is not current or not complete. */
     public static List<String> formatWarnings(TopK answer) {
         var warnings = new ArrayList<String>();
         if (answer.status() == TopK.Status.BLOCKED) {
-            String cause = switch (Objects.requireNonNullElse(answer.blockedReason(), TopK.BlockedReason.RESOLVING)) {
-                case UNREACHABLE_SITES -> "the proof needs unreachable sites";
-                case RESOLVING -> "sites are still sending counts";
-                case STATE_LIMIT -> "the coordinator is at --max-tracked-entries";
-                case LINK_LIMIT -> "new keys arrive faster than the links can carry them";
-                case TOTAL_LIMIT -> "the totals have reached their limit";
-                case MERGE_CONFLICT -> "a merged log would be counted twice or in part";
-            };
-            warnings.add("This is the last proven ranking: " + cause + formatSites(answer.blockedBy()));
+            warnings.add("This is the last proven ranking: " + explainBlockage(answer));
+        }
+        if (answer.scope() == TopK.Scope.PREFIX) {
+            warnings.add("Only " + answer.k() + " of the ranks can be proved now; the others are omitted.");
         }
         // A blocked answer is stale at every site, also at those that report in time.
         addSiteWarning(
@@ -99,6 +82,11 @@ public final class RankingText {
                 site -> Boolean.TRUE.equals(site.forked()));
         addSiteWarning(
                 warnings, answer, "A wrong clock shifts the windows of sites", site -> site.clockOffsetMs() != null);
+        addSiteWarning(
+                warnings,
+                answer,
+                "Events are missing because shippers have stopped or are behind at sites",
+                site -> site.laggingSenders() > 0);
         if (!answer.excludedSites().isEmpty()) {
             warnings.add("Reachable sites only; all events of the others are excluded"
                     + formatSites(answer.excludedSites()));
@@ -117,18 +105,87 @@ public final class RankingText {
 
     static String formatTotals(TopK answer) {
         int siteCount = answer.sites().size();
-        return formatCount(RankingTrend.sumWatermarks(answer)) + " events at " + formatCount(siteCount)
-                + (siteCount == 1 ? " site" : " sites");
+        return formatCount(
+                        answer.sites().stream().mapToLong(TopK.Site::watermark).sum()) + " events at "
+                + formatCount(siteCount) + (siteCount == 1 ? " site" : " sites");
+    }
+
+    static String formatStatus(TopK answer) {
+        return answer.status()
+                + (answer.scope() == null || answer.scope() == TopK.Scope.ALL ? "" : ", " + answer.scope() + " ONLY");
     }
 
     static String formatVersion(TopK answer) {
         return "version " + answer.version() + " as of " + answer.asOf().truncatedTo(ChronoUnit.SECONDS)
-                + answer.sites().stream()
-                        .map(TopK.Site::windowStart)
-                        .filter(Objects::nonNull)
-                        .max(Comparator.naturalOrder())
-                        .map(start -> ", ranked since " + start)
+                + findPeriodStart(answer)
+                        .map(start -> ", ranked since " + start.truncatedTo(ChronoUnit.SECONDS))
                         .orElse("");
+    }
+
+    /** Returns the time from which every site's events count: the creation, or the latest start of a window. */
+    static Optional<Instant> findPeriodStart(TopK answer) {
+        return Stream.concat(
+                        Stream.of(answer.createdAt()), answer.sites().stream().map(TopK.Site::windowStart))
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder());
+    }
+
+    /** Returns the scope, the total, and the share that the listed keys have in it. */
+    static Optional<String> formatCoverage(TopK answer) {
+        if (answer.total() == null) {
+            return Optional.empty();
+        }
+        int keyCount = answer.ranking().size();
+        OptionalDouble share = answer.findShare(TopK.raiseLowerBounds(answer.ranking()).stream()
+                .mapToLong(TopK.Entry::countMin)
+                .sum());
+        return Optional.of(
+                (answer.scope() == null ? "" : "scope " + answer.scope().name().toLowerCase(Locale.ROOT) + ", ")
+                        + "total " + formatCount(answer.total())
+                        + (keyCount == 0
+                                ? ""
+                                : ", of which the top " + keyCount + (keyCount == 1 ? " has " : " have ")
+                                        + formatShare(share)));
+    }
+
+    /** Rounds down, since a share is a lower bound. */
+    public static String formatShare(OptionalDouble share) {
+        return share.isEmpty()
+                ? ""
+                : BigDecimal.valueOf(share.getAsDouble()).movePointRight(2).setScale(2, RoundingMode.DOWN) + "%";
+    }
+
+    /** Returns {@code 69.0 ±5.0}, or only the upper bound if the error is over half of the value. */
+    static String formatRate(TopK.Rate rate) {
+        double error = (rate.max() - rate.min()) / 2;
+        if (error > rate.min()) {
+            return "<" + formatCompact(rate.max());
+        }
+        return formatCompact(rate.min() + error) + (error == 0 ? "" : " ±" + formatCompact(error));
+    }
+
+    static String explainEmptyRanking(TopK answer) {
+        if (answer.scope() == TopK.Scope.PREFIX) {
+            return "No rank is proved yet.";
+        } else if (answer.sites().isEmpty() && answer.excludedSites().isEmpty()) {
+            return "No events yet: no site has joined this ranking.";
+        }
+        return answer.sites().stream().anyMatch(site -> site.first() > 1 || site.windowStart() != null)
+                ? "No events in this ranking. It counts those saved after its creation, and dated within its window."
+                : "No events yet.";
+    }
+
+    /** Returns the cause and the responsible sites of a blocked answer. */
+    public static String explainBlockage(TopK answer) {
+        String cause = switch (Objects.requireNonNullElse(answer.blockedReason(), TopK.BlockedReason.RESOLVING)) {
+            case UNREACHABLE_SITES -> "the proof needs unreachable sites";
+            case RESOLVING -> "sites are still sending counts";
+            case STATE_LIMIT -> "the coordinator is at --max-tracked-entries";
+            case LINK_LIMIT -> "new keys arrive faster than the links can carry them";
+            case TOTAL_LIMIT -> "the totals have reached their limit";
+            case MERGE_CONFLICT -> "a merged log would be counted twice or in part";
+        };
+        return cause + formatSites(answer.blockedBy());
     }
 
     private static String formatSites(List<String> ids) {
@@ -136,10 +193,5 @@ public final class RankingText {
                 ids.stream().limit(MAX_LISTED_SITES).map(TerminalText::escape).collect(Collectors.joining(", "));
         String rest = ids.size() > MAX_LISTED_SITES ? " and " + (ids.size() - MAX_LISTED_SITES) + " more" : "";
         return ids.isEmpty() ? "." : " (" + listed + rest + ").";
-    }
-
-    private static String formatCsvField(String key) {
-        String text = (FORMULA_START.matcher(key).lookingAt() ? "'" : "") + escape(key);
-        return CSV_SPECIAL.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
     }
 }

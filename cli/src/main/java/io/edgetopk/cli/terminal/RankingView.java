@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jline.utils.AttributedString;
 import org.jline.utils.AttributedStringBuilder;
 import org.jline.utils.AttributedStyle;
@@ -101,8 +100,10 @@ final class RankingView {
     }
 
     private void renderHeader(List<AttributedString> lines, int width) {
-        Optional<SectionView> first = sections.values().stream().findFirst();
-        TopK answer = first.map(view -> view.getSection().answer()).orElse(null);
+        TopK answer = sections.values().stream()
+                .findFirst()
+                .map(view -> view.getSection().answer())
+                .orElse(null);
         var title = new AttributedStringBuilder().append("edgetopk ", BOLD);
         if (connectionError != null) {
             title.append(" DISCONNECTED ", RED.inverse().bold());
@@ -110,19 +111,19 @@ final class RankingView {
             title.append(" CONNECTING ", DEFAULT.inverse());
         } else {
             title.append(
-                    " " + answer.status() + " ",
+                    " " + RankingText.formatStatus(answer) + " ",
                     getStatusStyle(answer).inverse().bold());
         }
         if (answer != null) {
             title.append("  " + RankingText.formatTotals(answer));
-            if (connectionError == null) {
-                first.flatMap(SectionView::findEventRate)
-                        .ifPresent(rate -> title.append(", " + rate.format() + " a second"));
+            if (connectionError == null && answer.eventRate() != null) {
+                title.append(", " + RankingText.formatRate(answer.eventRate()) + " a second");
             }
         }
         lines.add(title.toAttributedString());
         if (answer != null) {
             lines.add(new AttributedString(RankingText.formatVersion(answer), FAINT));
+            RankingText.formatCoverage(answer).ifPresent(text -> lines.add(new AttributedString(text, FAINT)));
             for (String warning : RankingText.formatWarnings(answer)) {
                 lines.addAll(
                         new AttributedString(warning, getStatusStyle(answer).bold()).columnSplitLength(width));
@@ -145,7 +146,15 @@ final class RankingView {
                 .max()
                 .orElse(0);
         if (entryCount == 0) {
-            lines.add(new AttributedString(filter.isEmpty() ? "No events yet." : "No key matches.", FAINT));
+            lines.add(new AttributedString(
+                    filter.isEmpty()
+                            ? RankingText.explainEmptyRanking(sections.values()
+                                    .iterator()
+                                    .next()
+                                    .getSection()
+                                    .answer())
+                            : "No key matches.",
+                    FAINT));
             return "";
         }
         pageRowCount = Math.max(1, lineLimit / sections.size() - 1);
@@ -173,7 +182,7 @@ final class RankingView {
 
     private static AttributedStyle getStatusStyle(TopK shown) {
         return switch (shown.status()) {
-            case LIVE -> GREEN;
+            case LIVE -> shown.excludedSites().isEmpty() && shown.scope() != TopK.Scope.PREFIX ? GREEN : YELLOW;
             case DEGRADED -> YELLOW;
             case BLOCKED -> RED;
         };

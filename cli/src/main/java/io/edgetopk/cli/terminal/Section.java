@@ -7,9 +7,4 @@ import io.edgetopk.client.api.TopK;
  *
  * @param title is shown if there are several tables, and identifies this one from one update to the next
  */
-public record Section(String title, TopK answer) {
-    /** Returns false for a ranking with a window, whose counts also fall. */
-    boolean hasRates() {
-        return answer.sites().stream().allMatch(site -> site.windowStart() == null);
-    }
-}
+public record Section(String title, TopK answer) {}

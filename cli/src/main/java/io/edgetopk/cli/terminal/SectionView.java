@@ -7,7 +7,6 @@ import io.edgetopk.client.api.TopK;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.OptionalInt;
 import org.jline.utils.AttributedString;
 import org.jline.utils.AttributedStringBuilder;
@@ -17,28 +16,27 @@ import org.jline.utils.AttributedStyle;
 final class SectionView {
     private static final String RATE_FORMAT = "%14s  ";
 
-    private final RankingTrend trend = new RankingTrend();
+    private final RankMovement movement = new RankMovement();
     private Section section;
     private List<TopK.Entry> ranking;
 
+    /** Once a key has had a rate, the column stays, so that the keys do not move sideways. */
+    private boolean hasHadRates;
+
     SectionView(Section section) {
         this.section = section;
-        ranking = trend.addAnswer(section.answer());
+        ranking = List.of();
     }
 
     void update(Section next) {
-        if (next.answer().version() != section.answer().version()) {
-            ranking = trend.addAnswer(next.answer());
-        }
+        movement.addAnswer(next.answer());
+        ranking = TopK.raiseLowerBounds(next.answer().ranking());
+        hasHadRates |= ranking.stream().anyMatch(entry -> entry.rate() != null);
         section = next;
     }
 
     Section getSection() {
         return section;
-    }
-
-    Optional<RateBounds> findEventRate() {
-        return trend.findEventRate();
     }
 
     /** Returns the entries whose key contains {@code filter}, in any letter case. */
@@ -51,17 +49,17 @@ final class SectionView {
 
     /** Returns a header and one line for each of {@code entries}. */
     List<AttributedString> render(List<TopK.Entry> entries, int width, boolean isTitled, boolean isConnected) {
-        boolean hasRates = isConnected && section.hasRates();
-        var counts = new CountColumn(ranking);
+        boolean hasRates = isConnected && hasHadRates;
+        var counts = new CountColumn(section.answer(), ranking);
         String header = " RANK  MOVE  " + counts.formatHeader() + (hasRates ? RATE_FORMAT.formatted("RATE/S") : "  ")
                 + (isTitled ? section.title() : "KEY");
         var lines = new ArrayList<AttributedString>();
         lines.add(new AttributedString(header + " ".repeat(Math.max(0, width - header.length())), DEFAULT.inverse()));
         for (TopK.Entry entry : entries) {
-            String rate = trend.findKeyRate(entry.key()).map(RateBounds::format).orElse("");
+            String rate = entry.rate() == null ? "" : RankingText.formatRate(entry.rate());
             lines.add(new AttributedStringBuilder()
                     .append(String.format(Locale.ROOT, "%5d ", entry.rank()))
-                    .append(renderMovement(trend.findRankGain(entry)))
+                    .append(renderMovement(movement.findRankGain(entry)))
                     .append("  " + counts.format(entry))
                     .append(hasRates ? RATE_FORMAT.formatted(rate) : "  ", DEFAULT.foreground(AttributedStyle.CYAN))
                     .append(escape(entry.key()))

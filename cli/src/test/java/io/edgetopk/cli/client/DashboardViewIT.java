@@ -4,6 +4,7 @@ import static io.edgetopk.cli.client.BrowserTab.ENTER;
 import static io.edgetopk.cli.client.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.cli.terminal.RankingCsv;
 import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.KeyTotal;
@@ -45,8 +46,8 @@ class DashboardViewIT extends BrowserTestBase {
         tab.waitForTexts(KEYS, "=<img src=x onerror=alert(1)>,\"\\x1B\\u{200B}", "/plain");
         tab.clickElement("#ranking .export");
         assertThat(browser.waitForDownload("topk-7.csv"))
-                .isEqualTo("\uFEFF" + RankingText.CSV_HEADER + "\n"
-                        + String.join("\n", RankingText.formatCsvRows(answer)) + "\n");
+                .isEqualTo("\uFEFF" + RankingCsv.HEADER + "\n"
+                        + String.join("\n", RankingCsv.formatRows("default", TopK.Scope.ALL, answer)) + "\n");
     }
 
     @Test

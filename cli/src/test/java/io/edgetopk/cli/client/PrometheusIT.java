@@ -98,6 +98,7 @@ class PrometheusIT {
                         .matcher(Files.readString(RULES))
                         .results()
                         .map(MatchResult::group)
+                        .filter(name -> !name.equals("ranking:edgetopk_blocked")) // It exists only while one is.
                         .toList();
                 awaitCondition()
                         .untilAsserted(() -> assertThat(getMetricNames()).containsAll(usedMetrics));

@@ -108,7 +108,7 @@ class ShipAndTopIT {
             rest.waitForExit();
         }
         assertThat(site.get("/v1/senders", Object.class).toString()).isEqualTo("{lagging_senders=0, senders=[]}");
-        assertThat(runTop("table")).endsWith("    1      1  =cmd/é,\"\\x1B[2J\\u{200B}\n");
+        assertThat(runTop("table")).endsWith("    1      1 100.00%  =cmd/é,\"\\x1B[2J\\u{200B}\n");
         assertThat(runTop("csv")).contains("\n1,\"'=cmd/é,\"\"\\x1B[2J\\u{200B}\",1,1,");
         String json = runTop("json");
         assertThat(json).matches("\\p{Print}+\n");
@@ -123,7 +123,7 @@ class ShipAndTopIT {
             top.waitForStdout("DISCONNECTED");
             cluster.restartNode("c1");
             cluster.addEvents("s1", Map.of("/after", 3));
-            top.waitForStdout("3  /after");
+            top.waitForStdout("3 100.00%  /after");
         }
     }
 

@@ -30,6 +30,7 @@ class TopCommandIT {
     void startCoordinator() throws IOException {
         coordinator = new ScriptedCoordinator();
         coordinator.setResponse(PATH, createAnswer(1, TopK.Status.BLOCKED, "/old", List.of()));
+        coordinator.setResponse(PATH + "/current", createCurrent(1, TopK.Scope.REACHABLE, "/partial", List.of("s2")));
         coordinator.setResponse(PATH + "/prefix", createAnswer(1, TopK.Status.DEGRADED, "/proved", List.of()));
         coordinator.setResponse(PATH + "/reachable", createAnswer(1, TopK.Status.LIVE, "/partial", List.of("s2")));
         coordinator.setResponse(PATH + "/history", createAnswer(1, TopK.Status.LIVE, "/stored", List.of()));
@@ -41,19 +42,28 @@ class TopCommandIT {
     }
 
     @Test
-    void showsThePartialRankingsInATableButNotToPrograms() throws Exception {
+    void showsTheCurrentViewAndWhatItCovers() throws Exception {
         assertThat(ProgramRun.runEdgetopk(directory, createArguments()))
-                .containsSubsequence("BLOCKED", "/old", "Proved now", "/proved", "Reachable sites only", "/partial")
-                .doesNotContain("s1");
+                .containsSubsequence(
+                        "LIVE, REACHABLE ONLY",
+                        "ranked since 1970-01-01T00:01:00Z",
+                        "total 20",
+                        "excluded (s2)",
+                        "25.00%  /partial")
+                .doesNotContain("/old");
         assertThat(ProgramRun.runEdgetopk(directory, createArguments("--output=csv")))
-                .isEqualTo("rank,key,count_min,count_max,version\n1,/old,5,5,1\n");
+                .isEqualTo("""
+                        rank,key,count_min,count_max,version,ranking,period_start,period_end,scope,status,total,missing_sites
+                        1,/partial,5,5,1,hot,1970-01-01T00:01:00Z,1970-01-01T00:02:00Z,reachable,live,20,s2
+                        """);
     }
 
     @Test
-    void followsThePrefixWhileTheStreamIsBlocked() throws Exception {
+    void followsTheCurrentViewAndExplainsAPrefix() throws Exception {
         try (ProgramRun top = ProgramRun.startEdgetopk(directory, createArguments("--watch"))) {
-            top.waitForStdout("/proved");
-            coordinator.setResponse(PATH + "/prefix", createAnswer(2, TopK.Status.DEGRADED, "/later", List.of()));
+            top.waitForStdout("/partial");
+            coordinator.setResponse(PATH + "/current", createCurrent(2, TopK.Scope.PREFIX, "/later", List.of()));
+            top.waitForStdout("the proof needs unreachable sites (s2)");
             top.waitForStdout("/later");
         }
     }
@@ -100,6 +110,26 @@ class TopCommandIT {
     private Object[] createArguments(String... arguments) {
         return Stream.concat(Stream.of("top", "--ranking=hot", "--url=" + coordinator.getUrl()), Stream.of(arguments))
                 .toArray();
+    }
+
+    /** The ranking was created after the start of its window. */
+    private static TopK createCurrent(long version, TopK.Scope scope, String key, List<String> excludedSites) {
+        var site =
+                new TopK.Site("s1", 1, 20, false, true, TopK.SiteState.ACTIVE, 10, 1, Instant.EPOCH, null, null, null);
+        return new TopK(
+                version,
+                1,
+                TopK.Status.LIVE,
+                Instant.ofEpochSecond(120),
+                List.of(),
+                null,
+                List.of(new TopK.Entry(1, key, 5, 5)),
+                List.of(site),
+                excludedSites,
+                scope,
+                20L,
+                Instant.ofEpochSecond(60),
+                null);
     }
 
     private static TopK createAnswer(long version, TopK.Status status, String key, List<String> excludedSites) {

@@ -16,19 +16,42 @@ class RankingViewTest {
     private final RankingView view = new RankingView();
 
     @Test
-    void showsRatesMovementBoundsAndWarnings() {
+    void showsRatesSharesMovementBoundsAndWarnings() {
         showAnswer(createAnswer(0, "/a", "/b", "/c"));
-        showAnswer(createAnswer(2, "/b", "/a", "/\033[2J" + "長".repeat(40)));
-        assertThat(renderText(70, 9))
+        TopK answer = createAnswer(2, "/b", "/a", "/\033[2J" + "長".repeat(40));
+        List<TopK.Entry> ranking = List.of(
+                new TopK.Entry(1, "/b", 3000, 3000, new TopK.Rate(64, 74)),
+                new TopK.Entry(2, "/a", 2899, 2901, new TopK.Rate(0, 184)),
+                answer.ranking().get(2));
+        var lagging = new TopK.Site(
+                "s2", 1, 10_000, false, true, TopK.SiteState.ACTIVE, 20, 1, Instant.EPOCH, null, null, null, 1);
+        showAnswer(new TopK(
+                2,
+                5,
+                TopK.Status.DEGRADED,
+                answer.asOf(),
+                List.of(),
+                null,
+                ranking,
+                List.of(answer.sites().get(0), lagging),
+                List.of("s3"),
+                TopK.Scope.REACHABLE,
+                10_000L,
+                Instant.EPOCH,
+                new TopK.Rate(4950, 5050)));
+        assertThat(renderText(90, 12))
                 .containsExactly(
-                        "edgetopk  DEGRADED   10,007 events at 2 sites, 5.00k ±50.0 a second",
-                        "version 2 as of 1970-01-01T00:00:02Z",
+                        "edgetopk  DEGRADED, REACHABLE ONLY   10,007 events at 2 sites, 5.00k ±50.0 a second",
+                        "version 2 as of 1970-01-01T00:00:02Z, ranked since 1970-01-01T00:00:00Z",
+                        "scope reachable, total 10,000, of which the top 3 have 86.97%",
                         "Recent events may be missing from stale sites (s1).",
+                        "Events are missing because shippers have stopped or are behind at sites (s2).",
+                        "Reachable sites only; all events of the others are excluded (s3).",
                         "",
-                        " RANK  MOVE  COUNT              RATE/S  KEY",
-                        "    1    ↑1  3,000         1.05k ±11.0  /b",
-                        "    2    ↓1  2,899 +0..2     950 ±10.0  /a",
-                        "    3   new  2,798 +0..4                /\\x1B[2J長長長長長長長長長長…",
+                        " RANK  MOVE  COUNT         SHARE        RATE/S  KEY",
+                        "    1    ↑1  3,000        30.00%     69.0 ±5.0  /b",
+                        "    2    ↓1  2,899 +0..2  28.99%          <184  /a",
+                        "    3   new  2,798 +0..4  27.98%                /\\x1B[2J" + "長".repeat(16) + "…",
                         "1-3 of 3   q quit   / search   ↑↓ PgUp PgDn scroll");
     }
 
@@ -78,9 +101,9 @@ class RankingViewTest {
                 new Section("All time", createAnswer(0, "/a", "/b", "/c")), new Section("Last minute", recent)));
         assertThat(renderText(60, 11).subList(4, 11))
                 .containsExactly(
-                        " RANK  MOVE  COUNT              RATE/S  All time",
-                        "    1        1,000                      /a",
-                        "    2          899 +0..2                /b",
+                        " RANK  MOVE  COUNT        All time",
+                        "    1        1,000        /a",
+                        "    2          899 +0..2  /b",
                         " RANK  MOVE  COUNT  Last minute",
                         "    1        1,000  /c",
                         "",

@@ -1,0 +1,51 @@
+package io.edgetopk.cli.terminal;
+
+import static io.edgetopk.cli.terminal.TerminalText.escape;
+
+import io.edgetopk.client.api.TopK;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Formats an answer as CSV. Each row states what it covers, so that rows can be filtered and concatenated. */
+public final class RankingCsv {
+    public static final String HEADER =
+            "rank,key,count_min,count_max,version,ranking,period_start,period_end,scope,status,total,missing_sites";
+
+    /** A spreadsheet evaluates a cell that starts like this. */
+    private static final Pattern FORMULA_START = Pattern.compile("\\s*[=+\\-@]");
+
+    private static final Pattern SPECIAL = Pattern.compile("[\",;]|^ | $");
+
+    private RankingCsv() {}
+
+    /** Returns the rows under {@link #HEADER}. A key that a spreadsheet would evaluate gets a leading apostrophe. */
+    public static List<String> formatRows(String rankingName, TopK.Scope scope, TopK answer) {
+        Stream<String> staleIds = answer.sites().stream()
+                .filter(site -> site.stale() && site.state() != TopK.SiteState.RETIRED)
+                .map(TopK.Site::id);
+        String coverage = String.join(
+                ",",
+                Long.toString(answer.version()),
+                formatField(rankingName),
+                RankingText.findPeriodStart(answer).map(Object::toString).orElse(""),
+                answer.asOf().toString(),
+                scope.name().toLowerCase(Locale.ROOT),
+                answer.status().name().toLowerCase(Locale.ROOT),
+                Objects.toString(answer.total(), ""),
+                formatField(
+                        Stream.concat(answer.excludedSites().stream(), staleIds).collect(Collectors.joining(" "))));
+        return answer.ranking().stream()
+                .map(entry -> entry.rank() + "," + formatField(entry.key()) + "," + entry.countMin() + ","
+                        + entry.countMax() + "," + coverage)
+                .toList();
+    }
+
+    private static String formatField(String value) {
+        String text = (FORMULA_START.matcher(value).lookingAt() ? "'" : "") + escape(value);
+        return SPECIAL.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
+    }
+}

@@ -1,0 +1,177 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.coordinator.Answer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the successive versions of a current view prove together: lower bounds that do not fall, and bounds on rates
+ * (journal/displayed-rates.md). Immutable, and not replicated.
+ */
+final class RankingTrend {
+    static final RankingTrend EMPTY = new RankingTrend(List.of());
+
+    /** A rate's error falls with this interval, and its delay rises. */
+    private static final long WINDOW_MS = 30_000;
+
+    /** A sample holds every site's position, so all but the last two are at least this far apart. */
+    private static final long SAMPLE_INTERVAL_MS = 3_000;
+
+    /** {@code entries} are in rank order, with raised lower bounds. */
+    private record Sample(long timeMs, List<Answer.Site> sites, Map<String, TopK.Entry> entries) {
+        /** Returns the largest age of a fresh site's cut, or -1 if no site is fresh. */
+        long getMaxLagMs() {
+            return sites.stream()
+                    .filter(site -> !site.stale())
+                    .mapToLong(Answer.Site::lagMs)
+                    .max()
+                    .orElse(-1);
+        }
+
+        boolean matchesSites(List<Answer.Site> others, BiPredicate<Answer.Site, Answer.Site> condition) {
+            return sites.size() == others.size()
+                    && IntStream.range(0, sites.size())
+                            .allMatch(index -> condition.test(sites.get(index), others.get(index)));
+        }
+    }
+
+    /** The time between the cuts of {@code start} and those of the latest sample is in {@code [minMs, maxMs]}. */
+    private record Interval(Sample start, long minMs, long maxMs) {
+        TopK.Rate computeRate(long minIncrease, long maxIncrease) {
+            return new TopK.Rate(
+                    1000.0 * (double) minIncrease / (double) maxMs, 1000.0 * (double) maxIncrease / (double) minMs);
+        }
+    }
+
+    /** Oldest first. They can differ in their sites, since the view changes its scope back and forth. */
+    private final List<Sample> samples;
+
+    private RankingTrend(List<Sample> samples) {
+        this.samples = samples;
+    }
+
+    RankingTrend withAnswer(Answer answer) {
+        List<Sample> kept = new ArrayList<>();
+        Map<String, TopK.Entry> earlierEntries = Map.of();
+        for (int index = 0; index < samples.size(); index++) {
+            Sample sample = samples.get(index);
+            if (sample.matchesSites(answer.sites(), RankingTrend::hasOnlyGrown)) {
+                earlierEntries = sample.entries();
+            }
+            long ageMs = answer.asOfEpochMs() - sample.timeMs();
+            boolean isSpaced = kept.isEmpty()
+                    || sample.timeMs() - kept.get(kept.size() - 1).timeMs() >= SAMPLE_INTERVAL_MS;
+            if (ageMs >= 0 && ageMs <= WINDOW_MS && (isSpaced || index == samples.size() - 1)) {
+                kept.add(sample);
+            }
+        }
+        kept.add(new Sample(answer.asOfEpochMs(), answer.sites(), raiseLowerBounds(answer, earlierEntries)));
+        return new RankingTrend(kept);
+    }
+
+    /** Returns {@code latest}, the last answer that was added, with the raised lower bounds and the rates. */
+    TopK addRates(TopK latest, boolean hasKeyRates) {
+        List<Interval> intervals = findIntervals();
+        List<Interval> keyIntervals = intervals.stream()
+                .filter(interval -> hasKeyRates
+                        && interval.start().matchesSites(getLatest().sites(), RankingTrend::hasOnlyGrownInTime))
+                .toList();
+        List<TopK.Entry> ranking = getLatest().entries().values().stream()
+                .map(entry -> new TopK.Entry(
+                        entry.rank(),
+                        entry.key(),
+                        entry.countMin(),
+                        entry.countMax(),
+                        computeKeyRate(keyIntervals, entry)))
+                .toList();
+        return latest.withRanking(ranking, computeEventRate(intervals));
+    }
+
+    /** Returns the intervals from each sample to the latest, longest first. */
+    private List<Interval> findIntervals() {
+        long endMs = getLatest().timeMs();
+        long lagMs = getLatest().getMaxLagMs();
+        return samples.stream()
+                .filter(sample -> lagMs >= 0 && endMs - sample.timeMs() > lagMs)
+                .map(sample -> new Interval(
+                        sample, endMs - sample.timeMs() - lagMs, endMs - sample.timeMs() + sample.getMaxLagMs()))
+                .toList();
+    }
+
+    private static TopK.@Nullable Rate computeKeyRate(List<Interval> intervals, TopK.Entry latest) {
+        for (Interval interval : intervals) {
+            TopK.Entry earlier = interval.start().entries().get(latest.key());
+            if (earlier != null) {
+                return interval.computeRate(
+                        Math.max(0, latest.countMin() - earlier.countMax()), latest.countMax() - earlier.countMin());
+            }
+        }
+        return null;
+    }
+
+    /** Needs only that the sites which are fresh now were fresh at the start, so it continues when a site is lost. */
+    private TopK.@Nullable Rate computeEventRate(List<Interval> intervals) {
+        List<Answer.Site> freshSites =
+                getLatest().sites().stream().filter(site -> !site.stale()).toList();
+        for (Interval interval : intervals) {
+            Map<String, Answer.Site> earlierSites = new HashMap<>();
+            interval.start().sites().forEach(site -> earlierSites.put(site.id(), site));
+            long increase = 0;
+            boolean isComparable = true;
+            for (Answer.Site site : freshSites) {
+                Answer.Site earlier = earlierSites.get(site.id());
+                isComparable &= earlier != null && !earlier.stale() && hasSameLog(earlier, site);
+                increase += earlier == null ? 0 : site.watermark() - earlier.watermark();
+            }
+            if (isComparable) {
+                return interval.computeRate(increase, increase);
+            }
+        }
+        return null;
+    }
+
+    private static Map<String, TopK.Entry> raiseLowerBounds(Answer answer, Map<String, TopK.Entry> earlierEntries) {
+        List<TopK.Entry> ranking = AnswerConverter.convertRanking(answer).stream()
+                .map(entry -> new TopK.Entry(
+                        entry.rank(),
+                        entry.key(),
+                        Math.max(
+                                entry.countMin(),
+                                earlierEntries.getOrDefault(entry.key(), entry).countMin()),
+                        entry.countMax()))
+                .toList();
+        Map<String, TopK.Entry> entries = new LinkedHashMap<>();
+        TopK.raiseLowerBounds(ranking).forEach(entry -> entries.put(entry.key(), entry));
+        return entries;
+    }
+
+    private static boolean hasSameLog(Answer.Site before, Answer.Site after) {
+        return before.id().equals(after.id())
+                && before.generation() == after.generation()
+                && before.watermark() <= after.watermark();
+    }
+
+    private static boolean hasOnlyGrown(Answer.Site before, Answer.Site after) {
+        return hasSameLog(before, after)
+                && before.first() == after.first()
+                && before.windowStartMs() == after.windowStartMs();
+    }
+
+    /** The events of a stale site that has advanced belong to an unknown time. */
+    private static boolean hasOnlyGrownInTime(Answer.Site before, Answer.Site after) {
+        return hasOnlyGrown(before, after)
+                && before.stale() == after.stale()
+                && (!before.stale() || before.watermark() == after.watermark());
+    }
+
+    private Sample getLatest() {
+        return samples.get(samples.size() - 1);
+    }
+}
