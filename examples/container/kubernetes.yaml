@@ -5,8 +5,8 @@
 #   edgetopk certs --dir pki --coordinator c-0=c-0.coordinator,c-1=c-1.coordinator,c-2=c-2.coordinator --site s1=site
 #   for id in c-0 c-1 c-2 s1; do kubectl create secret generic tls-$id --from-file=pki/$id; done
 #   kubectl create secret generic edgetopk-ca --from-file=pki/ca.crt
-#   for scope in read admin ingest; do openssl rand -hex 32 > $scope.token; done
-#   kubectl create secret generic edgetopk-tokens --from-file=read.token --from-file=admin.token --from-file=ingest.token
+#   for scope in read admin ingest site-admin; do openssl rand -hex 32 > $scope.token; done
+#   kubectl create secret generic edgetopk-tokens --from-file=read.token --from-file=admin.token --from-file=ingest.token --from-file=site-admin.token
 #   kubectl apply -f kubernetes.yaml
 #   kubectl exec c-0 -- edgetopk init --url https://c-0.coordinator:7000 --ca-file /tls/ca.crt --token-file /tokens/admin.token
 #
@@ -140,6 +140,7 @@ spec:
             - --https
             - --ingest-token-file=/tokens/ingest.token
             - --read-token-file=/tokens/read.token
+            - --admin-token-file=/tokens/site-admin.token
           resources:
             requests: {cpu: "1", memory: 2Gi}
             limits: {memory: 2Gi}

@@ -94,6 +94,30 @@ class ReleaseArchiveIT {
         startService("site", "s1", "");
         appendRequests("/a", "/a");
         waitForRanking("cdn.example/a");
+
+        checkMergeIntoASiteWithTokens();
+    }
+
+    /** The second site has the lines that {@code site.conf} offers for producers on other machines. */
+    private void checkMergeIntoASiteWithTokens() throws Exception {
+        for (String name : List.of("ship-s1", "site-s1")) {
+            ProgramRun service = services.remove(name);
+            service.getProcess().destroy();
+            service.waitForExit();
+        }
+        runCommand("certs --dir pki --site s2");
+        Files.writeString(directory.resolve("ingest.token"), UUID.randomUUID() + "\n");
+        Files.writeString(directory.resolve("site-admin.token"), UUID.randomUUID() + "\n");
+        Path config = directory.resolve("opt/conf/site.conf");
+        String packaged = Files.readString(config);
+        Files.writeString(config, packaged.replaceAll("(?m)^#(https=|\\w+-token-file=)", "$1"));
+        startService("site", "s2", "");
+        Files.writeString(config, packaged);
+
+        String command = "merge --url https://127.0.0.1:" + (basePort + 100)
+                + " --ca-file pki/ca.crt --token-file site-admin.token s1/edgetopk-site";
+        await().atMost(ProgramRun.TIMEOUT)
+                .untilAsserted(() -> assertThat(runCommand(command)).contains("counts the 5 events"));
     }
 
     /** Runs the unit's ExecStart with the example configuration, after stopping the service if it runs. */
