@@ -609,6 +609,7 @@ paths:
                 type: object
                 properties:
                   was_merged: {type: boolean, description: An earlier attempt has merged this log.}
+                  labels: {type: object, additionalProperties: {type: string}, description: The site's labels.}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}

@@ -147,3 +147,7 @@ A merge of a retired site stages its counts in a pane that no cut includes. It t
 path to the mirrors and no new recovery step. Adding the counts directly would count them twice until the certificate named
 the merged log, and holding the cut meanwhile would leave the site stale for good if the command were never run again.
 
+Windows were at first not merged, on the guess that the events would soon leave. But a window can be 7 days long. Pane names are whole
+seconds, so a merged pane takes the name of its time plus the attempt's number, and expiry, spills and runs need no change. A second
+dimension beside the pane would have changed every entry of a run. The price is a limit of 999 attempts for each receiving site.
+

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,15 +57,26 @@ final class MergeCommand implements Callable<Integer> {
         var client = new AdminClient(List.of(url), options);
         try (Disk disk = FileDisk.open(directory);
                 RetiredDirectory retired = RetiredDirectory.open(disk)) {
-            boolean isNew = retired.mergeInto(
-                    siteId,
-                    step -> client.post(MergeApi.PATH, step, MergeApi.StepResult.class)
-                            .wasMerged(),
-                    new SecureRandom());
+            SortedMap<String, String> labels = new TreeMap<>();
+            RetiredDirectory.Receiver receiver = step -> {
+                MergeApi.StepResult result = client.post(MergeApi.PATH, step, MergeApi.StepResult.class);
+                if (result.labels() == null) {
+                    throw new IOException("site " + siteId + " runs an earlier release: upgrade it first");
+                }
+                labels.putAll(result.labels());
+                return result.wasMerged();
+            };
+            boolean isNew = retired.mergeInto(siteId, receiver, new SecureRandom());
             spec.commandLine()
                     .getOut()
                     .println("Site " + siteId + (isNew ? " now counts" : " already counts") + " the "
                             + retired.getWatermark() + " events of " + directory + ".");
+            for (String name : retired.listRankingsForOtherLabels(labels)) {
+                spec.commandLine()
+                        .getOut()
+                        .println("Ranking " + name + " is not merged, because site " + siteId
+                                + " lacks its labels. It keeps the events that the retired site had reported.");
+            }
         }
         return 0;
     }

@@ -11,28 +11,36 @@ import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.SortedMap;
 import java.util.concurrent.CompletionStage;
 
 /** The route by which {@code edgetopk merge} adds a retired site's counts, one {@link MergeStep} a request. */
 public final class MergeApi {
     public static final String PATH = "/v1/admin/merge";
 
-    /** The answer to a step that is saved. {@code wasMerged} is true if an earlier attempt has merged the log. */
-    public record StepResult(boolean wasMerged) {}
+    /**
+     * The answer to a step that is saved.
+     *
+     * @param wasMerged true if an earlier attempt has merged the log
+     * @param labels the site's, which select the rankings that it counts
+     */
+    public record StepResult(boolean wasMerged, SortedMap<String, String> labels) {}
 
     private MergeApi() {}
 
-    static void register(Router router, IngestQueue queue) {
-        router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue));
+    static void register(Router router, IngestQueue queue, SortedMap<String, String> labels) {
+        router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue, labels));
     }
 
-    private static CompletionStage<Response> handleStep(Request request, IngestQueue queue) {
+    private static CompletionStage<Response> handleStep(
+            Request request, IngestQueue queue, SortedMap<String, String> labels) {
         return queue.submitMergeStep(parseStep(request)).thenApply(result -> {
             if (result instanceof AppendResult.Refused refused) {
                 int status = refused.reason() == AppendResult.Reason.MERGE_CONFLICT ? 409 : 503;
                 return Response.ofError(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
             }
-            return Response.ofJson(200, Json.toBytes(new StepResult(((AppendResult.Saved) result).duplicate())));
+            return Response.ofJson(
+                    200, Json.toBytes(new StepResult(((AppendResult.Saved) result).duplicate(), labels)));
         });
     }
 

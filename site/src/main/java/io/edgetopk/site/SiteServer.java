@@ -118,7 +118,7 @@ public final class SiteServer {
         new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, metrics).register(router);
         mirrorApi.register(router, metrics);
         senderMonitor.register(router, metrics);
-        MergeApi.register(router, queue);
+        MergeApi.register(router, queue, settings.protocol().labels());
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestApi.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)
                 .getAddress();

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.CorruptDataException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -74,6 +76,15 @@ public final class RetiredDirectory implements Closeable {
 
     public long getWatermark() {
         return logged.getWatermark();
+    }
+
+    /** Returns the names of the directory's rankings that a site with {@code labels} does not count. */
+    public List<String> listRankingsForOtherLabels(SortedMap<String, String> labels) {
+        RankingCatalog selected = registration.catalog().selectForSite(labels);
+        return registration.getCountedRankings().entries().stream()
+                .filter(entry -> !selected.containsId(entry.id()))
+                .map(RankingCatalog.Entry::name)
+                .toList();
     }
 
     /**

@@ -1,0 +1,38 @@
+# The time of an event
+
+## Problem
+
+A site gave each batch `System.currentTimeMillis()`, and used it for events without a time and as the cap of the others. With
+libfaketime on a real site and a 10 s window (release 0.2.0), the answer was `live` and wrong after each step was undone:
+
+| Step for a few seconds | After 8 s | After 14 s |
+|---|---|---|
+| +1 h | Right | The events were still there |
+| -1 h, -5 s | The events were gone, also those with their own correct time | Right |
+
+The site was stale only while the clocks differed, and the damage came later.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Always use the leader's clock | One step of the leader's would damage every site, and a site must accept events without a leader |
+| Refuse events while the clocks differ | A wrong leader would stop all ingest |
+| Keep the wall clock, and flag the window afterwards | A five-second step would flag a 7-day window for a week |
+| Drop panes in the future | The answer would no longer be exact over its stated positions |
+| **Monotonic clock plus an offset that changes only when both wall clocks agree** | Chosen. The monotonic clock is the third vote |
+
+The same runs now give the right answer in all six cells.
+
+## Before the first agreement
+
+Two clocks that differ give no majority. The leader's is taken, because all other sites check it and a site without NTP is the
+common case. My first version always took it. But a site knows only a lower bound on the leader's clock, and a first schedule that
+is delayed by a few seconds, as in a reconnect storm, would have moved a right clock. So a leader that seems up to 60 s behind is
+ignored.
+
+## What counts as damage
+
+An event with a wrong time is on the wrong side of the window's start only while the start lies between its given and its true
+time. Flagging just those starts makes a 3 s error cost a 7-day window one step at most, and usually nothing. The range is kept
+for each ranking, so a new ranking starts clean, and a merge carries it along.
