@@ -123,7 +123,8 @@ final class ProtocolRun implements ClusterObserver {
                     totalsBySecond,
                     monitors.values().stream()
                             .map(monitor -> monitor.finish(getNowSeconds()))
-                            .toList());
+                            .toList(),
+                    Map.of());
         } catch (RuntimeException e) {
             throw new IllegalStateException("at second=" + getNowSeconds() + ": " + e.getMessage(), e);
         } finally {

@@ -1,5 +1,6 @@
 package io.edgetopk.benchmarks.wan;
 
+import io.edgetopk.benchmarks.wan.baseline.CostTotals;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
@@ -21,14 +22,33 @@ final class Report {
                 "Summary, after the warm-up",
                 "scenario|seed|sites|seconds|" + COST_COLUMNS
                         + "|tick ms|packets/s|TCP B/s|kB in all|delay s|current s");
+        var baselines = new Table(
+                "Baselines, after the warm-up",
+                "scenario|seed|baseline|msg/s|payload B/s|IP B/s|kB in all|payload / edgetopk|IP bytes / edgetopk");
         for (RunResult result : results) {
+            result.baselines().forEach((name, cost) -> addBaselineRow(baselines, result, name, cost));
             if (intervalSeconds > 0) {
                 text.append(formatIntervals(result, intervalSeconds));
             }
             text.append(formatRankings(result)).append(new AttributionReport(result).format());
             addSummaryRow(summary, result);
         }
-        return text + summary.format();
+        return text + baselines.format() + summary.format();
+    }
+
+    private static void addBaselineRow(Table table, RunResult result, String name, CostTotals cost) {
+        double payloadRate = result.toBaselineRate(cost.payloadBytes());
+        table.addRow(
+                "%s|%d|%s|%.2f|%.1f|%.1f|%.1f|%.2f|%.2f",
+                result.scenario().name,
+                result.seed(),
+                name,
+                result.toBaselineRate(cost.messages()),
+                payloadRate,
+                result.getBaselineRate(name),
+                result.getBaselineRate(name) * result.scenario().durationSeconds / 1000,
+                payloadRate / (result.getSiteRate(Totals.UP_BYTES) + result.getSiteRate(Totals.DOWN_BYTES)),
+                result.getBaselineRate(name) / result.getSiteRate(Totals.IP_BYTES));
     }
 
     private static void addSummaryRow(Table table, RunResult result) {
@@ -36,14 +56,14 @@ final class Report {
         int from = scenario.warmUpSeconds;
         int to = scenario.getEndSecond();
         table.addRow(
-                "%s|%d|%d|%d-%d|%s|%.0f|%.2f|%.1f|%.1f|%.2f|%.2f",
+                "%s|%d|%d|%d-%d|%s|%d|%.2f|%.1f|%.1f|%.2f|%.2f",
                 scenario.name,
                 result.seed(),
                 scenario.traffic.siteCount,
                 from,
                 to,
                 formatCosts(result, from, to),
-                1000 * (to - from) / result.getMeasuredTotals().get(Totals.TICKS),
+                result.getTickMs(),
                 result.getSiteRate(Totals.PACKETS),
                 result.getSiteRate(Totals.IP_BYTES) - result.getSiteRate(Totals.UDP_BYTES),
                 result.getSiteRate(Totals.IP_BYTES) * (to - from) / 1000,

@@ -1,5 +1,8 @@
 package io.edgetopk.benchmarks.wan;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,6 +43,12 @@ public final class WanBenchmark implements Callable<Integer> {
     @Mixin
     private ScenarioOptions options;
 
+    @Option(names = "--baselines", description = "Also runs the baselines and the floor, with the protocol's tick.")
+    private boolean runBaselines;
+
+    @Option(names = "--chart", paramLabel = "FILE", description = "Draws the comparison of the first seed as SVG.")
+    private @Nullable Path chartFile;
+
     @Option(names = "--interval", description = "Also prints each run in intervals of this many seconds.")
     private int intervalSeconds;
 
@@ -58,7 +68,7 @@ public final class WanBenchmark implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws InterruptedException, ExecutionException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         var runs = new ArrayList<Callable<Optional<RunResult>>>();
         for (Scenario scenario : selectScenarios()) {
             seeds.forEach(seed -> runs.add(() -> run(scenario, seed)));
@@ -76,6 +86,13 @@ public final class WanBenchmark implements Callable<Integer> {
                 .getOut()
                 .append(Report.format(results, intervalSeconds))
                 .flush();
+        if (chartFile != null) {
+            Files.writeString(
+                    chartFile,
+                    CostChart.draw(results.stream()
+                            .filter(result -> result.seed() == seeds.get(0))
+                            .toList()));
+        }
         return results.size() == runs.size() ? 0 : 1;
     }
 
@@ -98,6 +115,9 @@ public final class WanBenchmark implements Callable<Integer> {
         long startNanos = System.nanoTime();
         try {
             RunResult result = new ProtocolRun(scenario, seed, trace ? log : line -> {}).run();
+            if (runBaselines) {
+                result = result.withBaselines(BaselineRun.run(scenario, seed, result.getTickMs()));
+            }
             log.accept("done in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
             return Optional.of(result);
         } catch (IllegalStateException e) {

@@ -3,9 +3,15 @@ package io.edgetopk.benchmarks.wan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.edgetopk.protocol.codec.WireAccounting;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
@@ -15,10 +21,57 @@ final class WanBenchmarkTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"create-five", "flash-crowd", "leader-killed", "flood-4"})
-    void protocolAnswersExactly(String scenario) {
-        int exitCode = execute(scenario, "--sites", "3", "--warm-up", "40", "--seconds", "10", "--interval", "25");
+    void protocolAndBaselinesAnswerExactly(String scenario, @TempDir Path directory) throws IOException {
+        Path chart = directory.resolve("cost.svg");
+        int exitCode = execute(
+                scenario,
+                "--sites=2",
+                "--warm-up=40",
+                "--seconds=10",
+                "--interval=25",
+                "--baselines",
+                "--chart=" + chart);
         assertThat(exitCode).as(output.toString()).isZero();
-        assertThat(output.toString()).contains("IP B/s", "25-50", "default");
+        assertThat(output.toString()).contains("IP B/s", "25-50", "default", "shared zero slack", "floor");
+        assertThat(Files.readString(chart)).contains(scenario, "TPUT", "edgetopk");
+    }
+
+    @Test
+    void stableTrafficIsFreshAndCostsLittleMoreThanTheKeepalive() {
+        RunResult result = run(createScenario("regional"));
+        double tickSeconds = result.getTickMs() / 1000.0;
+        assertThat(getMaxDelaySeconds(result)).isBetween(tickSeconds, 2.0);
+        assertThat(result.getSiteRate(Totals.IP_BYTES) * tickSeconds).isBetween(50.0, 90.0);
+    }
+
+    @Test
+    void modelledComputationIsRepeatableAndDelaysAnswers() {
+        Scenario scenario = createScenario("regional-young");
+        RunResult first = run(scenario);
+        RunResult second = run(scenario);
+        assertThat(second.getSiteRate(Totals.IP_BYTES)).isEqualTo(first.getSiteRate(Totals.IP_BYTES));
+        assertThat(getMaxDelaySeconds(second)).isEqualTo(getMaxDelaySeconds(first));
+
+        scenario.nanosPerEntry = 200_000;
+        assertThat(getMaxDelaySeconds(run(scenario))).isGreaterThan(getMaxDelaySeconds(first) + 0.1);
+    }
+
+    @Test
+    void attributionCoversThePayloadExceptTheFrameHeaders() {
+        Scenario scenario = createScenario("six");
+        scenario.traffic.siteCount = 3;
+        RunResult result = run(scenario);
+        double attributedRate = 0;
+        for (Scenario.Ranking ranking : scenario.rankings) {
+            double rate = Stream.of(WireAccounting.Cause.values())
+                    .mapToDouble(cause ->
+                            result.getSiteRate(Attribution.Measure.BITS.getName(ranking.name(), cause.name())) / 8)
+                    .sum();
+            assertThat(rate).as(ranking.name()).isPositive();
+            attributedRate += rate;
+        }
+        double payloadRate = result.getSiteRate(Totals.UP_BYTES) + result.getSiteRate(Totals.DOWN_BYTES);
+        assertThat(attributedRate).isBetween(0.8 * payloadRate, 1.02 * payloadRate);
     }
 
     @Test
@@ -34,6 +87,23 @@ final class WanBenchmarkTest {
         delays.addUniform(1, 4);
         assertThat(delays.getQuantileSeconds(0.5)).isCloseTo(2, within(0.01));
         assertThat(delays.getMaxSeconds()).isEqualTo(4);
+    }
+
+    private static Scenario createScenario(String name) {
+        Scenario scenario = Scenarios.select(name).get(0);
+        scenario.traffic.siteCount = 16;
+        scenario.warmUpSeconds = 60;
+        scenario.durationSeconds = 60;
+        return scenario;
+    }
+
+    private static RunResult run(Scenario scenario) {
+        return new ProtocolRun(scenario, 1, line -> {}).run();
+    }
+
+    private static double getMaxDelaySeconds(RunResult result) {
+        Scenario scenario = result.scenario();
+        return result.rankings().get(0).delays().getMaxSeconds(scenario.warmUpSeconds, scenario.getEndSecond());
     }
 
     private int execute(String... arguments) {

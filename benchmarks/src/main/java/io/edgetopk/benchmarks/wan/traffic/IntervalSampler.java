@@ -114,7 +114,7 @@ final class IntervalSampler {
                 long count = statusIndex == objectEvents.length - 1
                         ? remainingCount
                         : Math.min(remainingCount, poisson.draw((double) counts[index] * events.share));
-                addRow(events, keys.crowdKeyIndexes[index], count, keys.getCrowdKeySize(index));
+                addRow(events, keys.crowdKeyIndexes[index], count, keys.table.getSize(keys.crowdKeyIndexes[index]));
                 remainingCount -= count;
             }
         }
@@ -151,14 +151,15 @@ final class IntervalSampler {
         tailMean -= mean;
         for (SampledEvents events : objectEvents) {
             for (long remaining = poisson.draw(mean * events.share); remaining > 0; remaining--) {
-                long segment = random.nextLong(segmentCount);
-                addRow(events, keys.getSegmentKeyIndex(segment), 1, keys.getSegmentSize(segment));
+                int keyIndex = keys.getSegmentKeyIndex(random.nextLong(segmentCount));
+                addRow(events, keyIndex, 1, keys.table.getSize(keyIndex));
             }
         }
     }
 
     private void addSegment(long segment, double mean) {
-        addKey(keys.getSegmentKeyIndex(segment), keys.getSegmentSize(segment), mean);
+        int keyIndex = keys.getSegmentKeyIndex(segment);
+        addKey(keyIndex, keys.table.getSize(keyIndex), mean);
     }
 
     private void addKey(int keyIndex, long size, double mean) {

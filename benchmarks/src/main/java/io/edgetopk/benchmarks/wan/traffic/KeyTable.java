@@ -3,6 +3,7 @@ package io.edgetopk.benchmarks.wan.traffic;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.workload.stream.KeyFormat;
 import io.edgetopk.workload.stream.RecordFields;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,10 @@ public final class KeyTable {
         private int nextIndex;
 
         int addKey(String name) {
+            return addKey(name, 0);
+        }
+
+        int addKey(String name, long size) {
             synchronized (KeyTable.this) {
                 if (nextIndex % CountSnapshot.CHUNK_SIZE == 0) {
                     nextIndex = chunks.size() * CountSnapshot.CHUNK_SIZE;
@@ -30,6 +35,8 @@ public final class KeyTable {
                 }
                 Key key = Key.of(name);
                 chunks.get(nextIndex / CountSnapshot.CHUNK_SIZE)[nextIndex % CountSnapshot.CHUNK_SIZE] = key;
+                sizes.size(getIndexLimit());
+                sizes.set(nextIndex, size);
                 ids.put(key, (long) nextIndex);
                 return nextIndex++;
             }
@@ -39,6 +46,7 @@ public final class KeyTable {
     private final KeyFormat format;
     private final List<Key[]> chunks = new ArrayList<>();
     private final Map<Key, Long> ids = new ConcurrentHashMap<>();
+    private final LongArrayList sizes = new LongArrayList();
     private long sourceCount;
 
     KeyTable(KeyFormat format) {
@@ -53,6 +61,16 @@ public final class KeyTable {
     /** Returns the exclusive upper bound of the ids of recurring keys. */
     public synchronized int getIndexLimit() {
         return chunks.size() * CountSnapshot.CHUNK_SIZE;
+    }
+
+    /** Returns false for an index below the limit that no key has. */
+    public synchronized boolean hasKey(int keyIndex) {
+        return chunks.get(keyIndex / CountSnapshot.CHUNK_SIZE)[keyIndex % CountSnapshot.CHUNK_SIZE] != null;
+    }
+
+    /** Returns the size of the object with {@code keyIndex}, or 0 for a client. */
+    public synchronized long getSize(int keyIndex) {
+        return sizes.getLong(keyIndex);
     }
 
     /** Returns the name of {@code id}, which {@link #findId} knows from now on. */

@@ -1,10 +1,10 @@
 package io.edgetopk.benchmarks.wan.traffic;
 
+import io.edgetopk.workload.stream.LiveChannels;
 import io.edgetopk.workload.stream.NewContent;
 import io.edgetopk.workload.stream.RecordFields;
 import io.edgetopk.workload.stream.Workload;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -47,7 +47,6 @@ final class ModelledKeys {
     private final KeyTable.Allocator objectAllocator;
     private final KeyTable.Allocator segmentAllocator;
     private final IntArrayList segmentKeyIndexes = new IntArrayList();
-    private final LongArrayList segmentSizes = new LongArrayList();
     private int generationCount;
 
     ModelledKeys(Workload workload, TrafficSpec spec) {
@@ -75,9 +74,9 @@ final class ModelledKeys {
                 .mapToInt(Integer::intValue)
                 .toArray();
         addGeneration();
+        KeyTable.Allocator crowdAllocator = table.new Allocator();
         crowdKeyIndexes = IntStream.range(spec.keyCount, spec.keyCount + workload.getCrowdSize())
-                .mapToObj(workload.getKeyFormat()::getKey)
-                .mapToInt(table.new Allocator()::addKey)
+                .map(keyId -> addObject(crowdAllocator, keyId))
                 .toArray();
         int clientCount = spec.flatClientCount > 0 ? spec.flatClientCount : SKEWED_CLIENT_COUNT;
         clientKeyIndexes = IntStream.rangeClosed(1, spec.hasRecords ? clientCount : 0)
@@ -103,21 +102,22 @@ final class ModelledKeys {
 
     int getSegmentKeyIndex(long segment) {
         while (segmentKeyIndexes.size() <= segment) {
-            int keyId = content.getSegmentKeyId(segmentKeyIndexes.size());
-            segmentKeyIndexes.add(
-                    segmentAllocator.addKey(workload.getKeyFormat().getKey(keyId)));
-            segmentSizes.add(fields.getObjectSize(keyId));
+            segmentKeyIndexes.add(addObject(segmentAllocator, content.getSegmentKeyId(segmentKeyIndexes.size())));
         }
         return segmentKeyIndexes.getInt((int) segment);
     }
 
-    /** Call after {@link #getSegmentKeyIndex}. */
-    long getSegmentSize(long segment) {
-        return segmentSizes.getLong((int) segment);
+    /** Adds every key that occurs until the stream time {@code timeMs} to the table. */
+    void reserveKeys(long timeMs) {
+        findObjects(timeMs, timeMs);
+        long segmentCount = content.getChannels().getStartedSegmentCount(timeMs + LiveChannels.SEGMENT_MS);
+        if (segmentCount > 0) {
+            getSegmentKeyIndex(segmentCount - 1);
+        }
     }
 
-    long getCrowdKeySize(int crowdIndex) {
-        return fields.getObjectSize((long) workload.getSettings().keyCount() + crowdIndex);
+    private int addObject(KeyTable.Allocator allocator, int keyId) {
+        return allocator.addKey(workload.getKeyFormat().getKey(keyId), fields.getObjectSize(keyId));
     }
 
     private int countEndedObjects(long timeMs) {
@@ -140,7 +140,7 @@ final class ModelledKeys {
             if (computeImportance(rank, keyId) >= minImportance) {
                 long startMs = generation * LIFETIME_MS - 1000L * content.getInitialAgeSeconds(rank);
                 objects.add(new ModelledObject(
-                        objectAllocator.addKey(workload.getKeyFormat().getKey(keyId)),
+                        addObject(objectAllocator, keyId),
                         rank,
                         fields.getObjectSize(keyId),
                         startMs,

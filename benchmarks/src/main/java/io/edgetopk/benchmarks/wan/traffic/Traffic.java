@@ -22,7 +22,7 @@ public final class Traffic {
 
     private final TrafficSpec spec;
     private final long startEpochMs;
-    private final KeyTable table;
+    private final ModelledKeys keys;
     private final SplittableRandom random;
     private final List<SiteTraffic> sites;
 
@@ -35,8 +35,7 @@ public final class Traffic {
         this.spec = spec;
         this.startEpochMs = startEpochMs;
         Workload workload = spec.createWorkload(seed);
-        var keys = new ModelledKeys(workload, spec);
-        table = keys.table;
+        keys = new ModelledKeys(workload, spec);
         random = new SplittableRandom(seed);
         sampler = new IntervalSampler(workload, keys, random.split());
         sites = IntStream.range(0, spec.siteCount)
@@ -66,7 +65,12 @@ public final class Traffic {
     }
 
     public KeyTable getKeyTable() {
-        return table;
+        return keys.table;
+    }
+
+    /** Adds the recurring keys that occur until {@code epochMs} to the key table now, so that its size is known. */
+    public void reserveKeys(long epochMs) {
+        keys.reserveKeys(epochMs - getOriginEpochMs());
     }
 
     public long getStartEpochMs() {
@@ -88,6 +92,6 @@ public final class Traffic {
     }
 
     ProjectionCounter createCounter(Projection projection) {
-        return new ProjectionCounter(projection, table, getMinTailShare(), random.split());
+        return new ProjectionCounter(projection, keys.table, getMinTailShare(), random.split());
     }
 }
