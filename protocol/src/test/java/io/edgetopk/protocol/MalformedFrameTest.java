@@ -68,7 +68,8 @@ class MalformedFrameTest {
                 .diff();
         int rejectedCount = countRejectedMutations(diff, bytes -> {
             Verifier verifier = new Verifier(new DormantKeys());
-            verifier.add("s1", DiffCodec.decode(draft, bytes, key -> key).certificate());
+            verifier.replaceAll(
+                    Map.of("s1", DiffCodec.decode(draft, bytes, key -> key).certificate()));
             verifier.verify(2, false);
         });
         assertThat(rejectedCount).isPositive();

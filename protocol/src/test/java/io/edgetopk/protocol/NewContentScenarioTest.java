@@ -85,9 +85,22 @@ class NewContentScenarioTest {
         first.add("small", 1);
         cluster.runFor(10_000);
         assertThat(cluster.getAnswer().sites().get(0).watermark()).isEqualTo(first.getWatermark());
-        assertThat(cluster.coordinator.getReachableAnswer().orElseThrow().blockedBy())
-                .containsExactly("s2");
+        assertThat(cluster.coordinator.getReachableAnswer().orElseThrow().status())
+                .isEqualTo(Status.LIVE);
         assertThat(cluster.sent).allMatch(sent -> sent.byteCount() < 100);
+    }
+
+    @Test
+    void limitOnEntriesIsATotalOverTheRankings() {
+        for (String name : List.of("a", "b", "c")) {
+            cluster.commit(Commands.putRanking(name, RankingDefinition.fromFields(Map.of("window", "1h", "k", 2))));
+        }
+        cluster.runFor(2000);
+        cluster.sites.forEach(site -> addSingleUseKeys(site, 1000));
+        cluster.runFor(20_000);
+        assertThat(cluster.coordinator.getStatistics().trackedEntries()).isBetween(400L, 600L);
+        assertThat(cluster.coordinator.getRankings().get("a").answer().blockedReason())
+                .isEqualTo(BlockedReason.STATE_LIMIT);
     }
 
     @Test

@@ -173,11 +173,19 @@ public record Certificate(
     }
 
     public long getLowerBound(Entry entry) {
-        return Math.max(0, getEstimate(entry) - getGuardWidth(entry));
+        return getLowerBound(getEstimate(entry), getGuardWidth(entry));
+    }
+
+    public static long getLowerBound(long estimate, long guardWidth) {
+        return Math.max(0, estimate - guardWidth);
     }
 
     public long getUpperBound(Entry entry) {
-        return Math.min(coverage.total(), getEstimate(entry) + getGuardWidth(entry));
+        return getUpperBound(getEstimate(entry), getGuardWidth(entry));
+    }
+
+    public long getUpperBound(long estimate, long guardWidth) {
+        return Math.min(coverage.total(), estimate + guardWidth);
     }
 
     /** Returns the index of the entry with {@code handle}, or -1. */
@@ -401,7 +409,7 @@ public record Certificate(
         return Math.min((long) width, 2 * Coverage.MAX_PROGRESS);
     }
 
-    private EntryList getEntryList() {
+    EntryList getEntryList() {
         return (EntryList) entries;
     }
 }

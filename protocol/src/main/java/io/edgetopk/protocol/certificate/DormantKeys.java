@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -26,7 +27,15 @@ import org.jspecify.annotations.Nullable;
  * this class needs only one record a key, however many sites hold an offset for it.
  *
  * <p>Invariant: a key's holders are the sites whose certificate has an offset for it, and its total is at least the sum
- * of those offsets. It is larger after a holder has lost its offsets, so it is never a lower bound.
+ * of those offsets. It is larger after a holder has lost offsets that {@link SiteOffsets} lacks, so it is never a lower bound.
+ *
+ * <table>
+ *   <caption>States of a key at one site</caption>
+ *   <tr><th>state<th>its bound<th>next
+ *   <tr><td>untracked<td>the border<td>tracked, when it passes the border or a plan names it
+ *   <tr><td>tracked<td>its entry<td>untracked, below the border; dormant, when it is unwatched and idle, and the site has too many entries or a plan asks
+ *   <tr><td>dormant<td>its offset<td>tracked, when it exceeds its offset or a plan names it; untracked, when the site starts a new stream
+ * </table>
  */
 public final class DormantKeys {
     /** {@code holders} has the index of each site with an offset. It is shared between records, and never modified. */
@@ -41,6 +50,7 @@ public final class DormantKeys {
     /** Keys with the same holders have the same borders in their bounds, so their order is that of their totals. */
     private final Map<BitSet, NavigableSet<DormantKey>> groups = new HashMap<>();
 
+    private final SiteOffsets siteOffsets = new SiteOffsets();
     private long capacityUnits;
 
     public int getKeyCount() {
@@ -65,9 +75,15 @@ public final class DormantKeys {
      * Records the changes of one report of a site, or none if it throws.
      *
      * @param startsStream true if the site has discarded all its earlier offsets
+     * @param keepsSiteOffsets false below feature level 3
      * @throws MalformedDataException if the changes contradict the site's earlier reports
      */
-    public void applyReport(String siteId, boolean startsStream, List<KeyCount> wakes, List<KeyCount> sleeps) {
+    public void applyReport(
+            String siteId,
+            boolean startsStream,
+            List<KeyCount> wakes,
+            List<KeyCount> sleeps,
+            boolean keepsSiteOffsets) {
         for (KeyCount wake : wakes) {
             checkRange(
                     "offset",
@@ -86,23 +102,39 @@ public final class DormantKeys {
             removeHolder(siteId);
         }
         wakes.forEach(wake -> update(wake.key(), -wake.count(), siteId, false));
-        sleeps.forEach(sleep -> update(sleep.key(), sleep.count(), siteId, true));
+        for (KeyCount sleep : sleeps) {
+            if (keepsSiteOffsets && !records.containsKey(sleep.key())) {
+                siteOffsets.addKey(sleep.key());
+            }
+            update(sleep.key(), sleep.count(), siteId, true);
+        }
     }
 
-    /** Forgets that a site has offsets. Their sizes are unknown here, so the totals keep them. */
+    /** Keeps at most {@code maxOffsetCount} of the sites' single offsets: those of the keys with the highest totals. */
+    public void trimSiteOffsets(long maxOffsetCount) {
+        siteOffsets.trimTo(
+                maxOffsetCount / Math.max(1, getSiteCount()),
+                key -> Objects.requireNonNull(records.get(key)).total());
+    }
+
+    /** Forgets that a site has offsets. The totals keep those whose sizes are unknown here. */
     public void removeHolder(String siteId) {
         int siteIndex = findSiteIndex(siteId);
         if (siteIndex >= 0) {
+            BitSet removed = new BitSet();
+            removed.set(siteIndex);
             groups.entrySet().stream()
                     .filter(group -> group.getKey().get(siteIndex))
                     .flatMap(group -> group.getValue().stream())
                     .toList()
-                    .forEach(record -> update(record.key(), 0, siteId, false));
+                    .forEach(record ->
+                            update(record.key(), -siteOffsets.sumOffsets(record.key(), removed), siteId, false));
         }
     }
 
     /** Fixes the state now. The result encodes it on any thread, and asks for the writer anew before each key. */
-    public Consumer<Supplier<BitWriter>> captureSnapshot() {
+    public Consumer<Supplier<BitWriter>> captureSnapshot(int formatVersion) {
+        Consumer<Supplier<BitWriter>> capturedOffsets = siteOffsets.captureSnapshot(getSiteCount());
         List<String> siteIds = List.copyOf(siteIndexes.keySet());
         List<List<DormantKey>> captured =
                 groups.values().stream().map(List::copyOf).toList();
@@ -113,10 +145,13 @@ public final class DormantKeys {
             captured.stream()
                     .sorted(Comparator.comparing(group -> group.get(0).key()))
                     .forEach(group -> writeGroup(writers, group));
+            if (formatVersion > 2) {
+                capturedOffsets.accept(writers);
+            }
         };
     }
 
-    public static DormantKeys readSnapshot(BitReader reader) {
+    public static DormantKeys readSnapshot(BitReader reader, int formatVersion) {
         DormantKeys keys = new DormantKeys();
         reader.readList(reader::readString).forEach(siteId -> keys.siteIndexes.put(siteId, keys.siteIndexes.size()));
         for (int groupCount = reader.readInt("group count"); groupCount > 0; groupCount--) {
@@ -125,6 +160,9 @@ public final class DormantKeys {
                 long total = reader.readUnsigned();
                 keys.add(reader.readKey(), total, holders);
             }
+        }
+        if (formatVersion > 2) {
+            keys.siteOffsets.readSnapshot(reader, keys.getSiteCount());
         }
         return keys;
     }
@@ -141,6 +179,11 @@ public final class DormantKeys {
     @Nullable
     DormantKey find(Key key) {
         return records.get(key);
+    }
+
+    /** Returns an upper bound on the sum of the key's offsets at the sites other than the excluded ones. */
+    long getTotalWithout(DormantKey record, BitSet excludedSiteIndexes) {
+        return record.total() - siteOffsets.sumOffsets(record.key(), excludedSiteIndexes);
     }
 
     /** Returns the keys of each set of holders, by descending total and then by key. */
@@ -168,8 +211,12 @@ public final class DormantKeys {
             groups.computeIfPresent(
                     old.holders(), (unused, group) -> group.remove(old) && group.isEmpty() ? null : group);
         }
-        holders.set(siteIndexes.computeIfAbsent(siteId, unused -> siteIndexes.size()), isHolder);
-        if (!holders.isEmpty()) {
+        int siteIndex = siteIndexes.computeIfAbsent(siteId, unused -> siteIndexes.size());
+        holders.set(siteIndex, isHolder);
+        if (holders.isEmpty()) {
+            siteOffsets.removeKey(key);
+        } else {
+            siteOffsets.setOffset(key, siteIndex, getSiteCount(), isHolder ? totalChange : 0);
             add(key, (old == null ? 0 : old.total()) + totalChange, holders);
         }
     }

@@ -93,6 +93,19 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return Collections.unmodifiableList(Arrays.asList(keys));
     }
 
+    Key getKey(int index) {
+        return keys[index];
+    }
+
+    int getHandle(int index) {
+        return handles[index];
+    }
+
+    /** Returns true if both lists derive from one without a change of keys. */
+    boolean sharesKeysWith(EntryList other) {
+        return keys == other.keys;
+    }
+
     int getCapacityUnits() {
         return capacityUnits;
     }

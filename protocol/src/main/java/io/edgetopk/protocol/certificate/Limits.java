@@ -14,6 +14,10 @@ public record Limits(long borderShare, int capacity, boolean holdCut, int dorman
     public static final int BYTES_PER_UNIT = 128;
     public static final int MAX_CAPACITY = 500_000;
     public static final int MAX_KEY_UNITS = 1 + Key.MAX_LENGTH / BYTES_PER_UNIT;
+
+    /** The first capacity for each rank. Skewed traffic takes about 3 entries a rank, and 10 with a regional crowd. */
+    public static final int INITIAL_UNITS_PER_RANK = 16;
+
     public static final Limits NONE = new Limits(0, 0, false);
 
     /** Creates limits without dormant keys. */

@@ -1,20 +1,12 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.certificate.DormantKeys.DormantKey;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,95 +21,46 @@ public final class Verifier {
     /** Nothing is proved over sites whose totals sum to more. Up to here no sum of bounds overflows. */
     public static final long MAX_TOTAL = 1L << 61;
 
-    /** A key whose estimate is above the k-th count divided by this is a candidate, for the planner's sake. */
+    /** A key whose estimate is above the k-th count divided by this is a candidate, so that the planner sees it. */
     private static final int CANDIDATE_DIVISOR = 4;
 
-    /** Beyond k, this many dormant keys are candidates. That limits the keys that one round wakes. */
-    private static final int EXTRA_DORMANT_CANDIDATES = 200;
-
-    private static final Comparator<Bounds> BY_ESTIMATE_ONLY =
+    private static final Comparator<Bounds> BY_ESTIMATE =
             Comparator.comparingLong(Bounds::estimate).reversed();
-    private static final Comparator<Bounds> BY_ESTIMATE = BY_ESTIMATE_ONLY.thenComparing(Bounds::key);
-    private static final Comparator<Bounds> BY_LOWER_BOUND =
-            Comparator.comparingLong(Bounds::lower).reversed();
-    private static final Comparator<Bounds> BY_UPPER_BOUND =
-            Comparator.comparingLong(Bounds::upper).reversed().thenComparing(Bounds::key);
-
     private final DormantKeys dormantKeys;
-    private final Map<Key, Total> totals = new HashMap<>();
-
-    /** The certificates whose entries are in the sums, by site id. */
-    private final Map<String, Certificate> certificates = new HashMap<>();
-
-    /** For each ordered pair, how much more of a lead the order rules prove than the guards alone. */
-    private final Map<Pair, Long> extraLeads = new HashMap<>();
-
-    /** The added sites, by their index in {@link #dormantKeys}. */
-    private final BitSet addedSites = new BitSet();
-
-    /** By that index: what a dormant key adds to an upper bound in place of the site's border, apart from its offset. */
-    private long[] dormantAdjustments;
+    private final EntrySums sums = new EntrySums();
+    private Map<String, Certificate> certificates = Map.of();
 
     /** The best position that a key can have if no site tracks it. */
     private Position untracked = new Position(0, null);
 
-    private long dormantExcessSum;
-    private long totalSum;
     private boolean limitReached;
 
     public Verifier(DormantKeys dormantKeys) {
         this.dormantKeys = dormantKeys;
-        dormantAdjustments = new long[dormantKeys.getSiteCount()];
     }
 
-    /**
-     * Makes {@code next}, by site id, the certificates to verify. The sums are exact integers, so subtracting a replaced
-     * certificate gives the same state as starting anew, at a cost that follows the sites that have changed.
-     */
-    @SuppressWarnings("ReferenceEquality") // A certificate that is equal but not the same is only replaced needlessly.
+    /** Makes {@code next}, by site id, the certificates to verify. */
     public void replaceAll(Map<String, Certificate> next) {
-        List<String> replacedIds = certificates.keySet().stream()
-                .filter(siteId -> certificates.get(siteId) != next.get(siteId))
-                .toList();
-        if (limitReached || 2 * replacedIds.size() > certificates.size()) {
-            certificates.clear();
-            totals.clear();
-            extraLeads.clear();
-        } else {
-            replacedIds.forEach(siteId -> addEntries(Objects.requireNonNull(certificates.remove(siteId)), -1));
-        }
-        addedSites.clear();
-        dormantAdjustments = new long[dormantKeys.getSiteCount()];
+        certificates = next;
+        sums.replaceAll(next);
         untracked = new Position(0, null);
-        dormantExcessSum = 0;
-        totalSum = 0;
         limitReached = false;
-        next.forEach(this::add);
+        long totalSum = 0;
+        for (Certificate certificate : next.values()) {
+            limitReached |=
+                    certificate.coverage().stopped() || certificate.coverage().total() > MAX_TOTAL - totalSum;
+            totalSum += certificate.coverage().total();
+            addBorder(certificate);
+        }
     }
 
-    /** Adds the certificate of one more site. */
-    public void add(String siteId, Certificate certificate) {
-        limitReached |=
-                certificate.coverage().stopped() || certificate.coverage().total() > MAX_TOTAL - totalSum;
-        if (limitReached) {
-            return;
-        }
-        totalSum += certificate.coverage().total();
-        long border = certificate.getBorder();
-        Backlog backlog = certificate.backlog();
-        // A key that reaches the sum of the borders reaches each of them, so it follows every tie key.
-        Key tieKey = backlog.raisedBorder() > certificate.getPlannedBorder() ? backlog.tieKey() : null;
-        boolean isLaterTieKey = tieKey != null && (untracked.key() == null || tieKey.compareTo(untracked.key()) > 0);
-        untracked = new Position(untracked.count() + border, isLaterTieKey ? tieKey : untracked.key());
-        int siteIndex = dormantKeys.findSiteIndex(siteId);
-        if (siteIndex >= 0) {
-            addedSites.set(siteIndex);
-            dormantAdjustments[siteIndex] = backlog.dormantExcess() - border;
-            dormantExcessSum += backlog.dormantExcess();
-        }
-        if (certificates.putIfAbsent(siteId, certificate) == null) {
-            addEntries(certificate, 1);
-        }
+    public KeyTable getKeyTable() {
+        return sums.keys;
+    }
+
+    /** Returns one of the certificates to verify. */
+    public IndexedCertificate getCertificate(String siteId) {
+        return sums.getCertificate(siteId);
     }
 
     /** Returns true if a site has stopped counting, or the totals exceed {@link #MAX_TOTAL}. */
@@ -126,16 +69,16 @@ public final class Verifier {
     }
 
     /**
-     * Returns the proved top {@code k} over the sites added so far, or what is unproved.
+     * Returns the proved top {@code k} over the certificates, or what is unproved.
      *
      * @param requireExactCounts true if a ranked key with a range of possible counts is unproved too
      */
     public VerificationResult verify(int k, boolean requireExactCounts) {
         if (limitReached) {
-            return new VerificationResult(k, List.of(), /* borderProved= */ false, Set.of(), 0, null, totals.size());
+            return new VerificationResult(k, List.of(), /* borderProved= */ false, Set.of(), 0, null, sums.keys.size());
         }
-        List<Bounds> keys = computeBounds(k);
-        List<Bounds> leaders = findFirst(keys, k, BY_ESTIMATE);
+        KeyBounds keys = new KeyBounds(certificates, sums, dormantKeys, untracked.count(), k);
+        List<Bounds> leaders = keys.findLeaders(k);
         int aboveBorderCount = (int) leaders.stream()
                 .filter(bounds -> precedesUntracked(bounds.estimate(), bounds))
                 .count();
@@ -145,114 +88,28 @@ public final class Verifier {
         VerificationResult aboveBorder = aboveBorderCount == 0
                 ? null
                 : verifyOrder(keys, leaders.subList(0, aboveBorderCount), aboveBorderCount, requireExactCounts);
-        return new VerificationResult(k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, totals.size());
+        return new VerificationResult(
+                k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, sums.keys.size());
     }
 
-    /** {@code sign} is -1 to subtract entries that were added before. */
-    private void addEntries(Certificate certificate, int sign) {
-        long border = certificate.getBorder();
-        for (Entry entry : certificate.entries()) {
-            addEntry(certificate, entry, border, sign);
-        }
-    }
-
-    private void addEntry(Certificate certificate, Entry entry, long border, int sign) {
-        Total total = totals.get(entry.key()); // Unlike computeIfAbsent, this is small enough to be inlined.
-        if (total == null) {
-            total = new Total();
-            totals.put(entry.key(), total);
-        }
-        long estimate = certificate.getEstimate(entry);
-        long upper = certificate.getUpperBound(entry);
-        total.estimate += sign * estimate;
-        total.lower += sign * certificate.getLowerBound(entry);
-        total.upperLessBorders += sign * (upper - border);
-        total.entryCount += sign;
-        if (total.entryCount == 0) {
-            totals.remove(entry.key());
-        }
-
-        int predecessorIndex = certificate.findIndex(entry.predecessor());
-        if (predecessorIndex >= 0) {
-            Entry predecessor = certificate.entries().get(predecessorIndex);
-            long leadByRule =
-                    certificate.getEstimate(predecessor) - estimate - certificate.getSlack(predecessor, entry);
-            long leadByGuards = certificate.getLowerBound(predecessor) - upper;
-            if (leadByRule > leadByGuards) {
-                extraLeads.merge(
-                        new Pair(predecessor.key(), entry.key()),
-                        sign * (leadByRule - leadByGuards),
-                        (sum, change) -> sum + change == 0 ? null : sum + change);
-            }
-        }
-    }
-
-    /**
-     * Returns the bounds of every key with an entry, and of the dormant keys with the highest upper bounds. There are
-     * more than k of those unless none is omitted, and a key that precedes one of them precedes every omitted key.
-     */
-    private List<Bounds> computeBounds(int k) {
-        IdentityHashMap<BitSet, Long> adjustments = new IdentityHashMap<>();
-        List<Bounds> keys = new ArrayList<>(totals.size());
-        totals.forEach((key, total) -> keys.add(computeBounds(key, total, dormantKeys.find(key), adjustments)));
-        int limit = k + EXTRA_DORMANT_CANDIDATES;
-        Queue<Bounds> highest = new PriorityQueue<>(BY_UPPER_BOUND.reversed());
-        for (NavigableSet<DormantKey> group : dormantKeys.getGroups()) {
-            boolean isTooLow = highest.size() == limit
-                    && group.first().total() + untracked.count() + dormantExcessSum
-                            < highest.element().upper();
-            if (isTooLow || !group.first().holders().intersects(addedSites)) {
-                continue;
-            }
-            for (DormantKey dormant : group) {
-                if (!totals.containsKey(dormant.key())
-                        && !offer(
-                                highest,
-                                limit,
-                                computeBounds(dormant.key(), new Total(), dormant, adjustments),
-                                BY_UPPER_BOUND)) {
-                    break;
-                }
-            }
-        }
-        keys.addAll(highest);
-        keys.removeIf(bounds -> bounds.upper() == 0);
-        return keys;
-    }
-
-    private Bounds computeBounds(
-            Key key, Total total, @Nullable DormantKey dormant, IdentityHashMap<BitSet, Long> adjustments) {
-        long upper = total.upperLessBorders + untracked.count();
-        if (dormant == null || !dormant.holders().intersects(addedSites)) {
-            return new Bounds(key, total.estimate, total.lower, upper, 0);
-        }
-        long adjustment = adjustments.computeIfAbsent(
-                dormant.holders(),
-                holders -> holders.stream()
-                        .mapToLong(index -> dormantAdjustments[index])
-                        .sum());
-        return new Bounds(
-                key,
-                total.estimate + dormant.total(),
-                total.lower,
-                upper + dormant.total() + adjustment,
-                dormant.total());
+    private void addBorder(Certificate certificate) {
+        Backlog backlog = certificate.backlog();
+        // A key that reaches the sum of the borders reaches each of them, so it follows every tie key.
+        Key tieKey = backlog.raisedBorder() > certificate.getPlannedBorder() ? backlog.tieKey() : null;
+        boolean isLaterTieKey = tieKey != null && (untracked.key() == null || tieKey.compareTo(untracked.key()) > 0);
+        untracked = new Position(untracked.count() + certificate.getBorder(), isLaterTieKey ? tieKey : untracked.key());
     }
 
     /** Checks that {@code ranked}, the first k of {@code keys} by estimate, are in order and precede all others. */
-    private VerificationResult verifyOrder(List<Bounds> keys, List<Bounds> ranked, int k, boolean requireExactCounts) {
+    private VerificationResult verifyOrder(KeyBounds keys, List<Bounds> ranked, int k, boolean requireExactCounts) {
         // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked.
-        long threshold = ranked.size() < k
-                ? 0
-                : findFirst(keys, k, BY_LOWER_BOUND).get(k - 1).lower();
+        long threshold = keys.findKthLowerBound(k);
         Set<Key> rankedKeys = ranked.stream().map(Bounds::key).collect(Collectors.toSet());
         List<Bounds> candidates = new ArrayList<>(ranked);
         // Each key below rank k is compared with the k-th only, so their ties, which can be many, stay unordered.
-        keys.stream()
-                .filter(bounds ->
-                        bounds.upper() >= Math.max(1, threshold) || bounds.estimate() > threshold / CANDIDATE_DIVISOR)
+        keys.selectKeys(Math.max(1, threshold), threshold / CANDIDATE_DIVISOR).stream()
                 .filter(bounds -> !rankedKeys.contains(bounds.key()))
-                .sorted(BY_ESTIMATE_ONLY)
+                .sorted(BY_ESTIMATE)
                 .forEach(candidates::add);
 
         Set<Key> unproved = new LinkedHashSet<>();
@@ -276,51 +133,33 @@ public final class Verifier {
         int prefixLength =
                 unproved.isEmpty() ? rankCount : findPrefixLength(candidates, rankCount, threshold, requireExactCounts);
         return new VerificationResult(
-                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, totals.size());
+                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, sums.keys.size());
     }
 
     /**
      * Returns the first index whose key is not proved to precede all later keys. Going up from the last rank, {@code
-     * rival} is the best position of a later key that the current one is not known to precede.
+     * unorderedLimit} is the best position of a later key that the current one is not known to precede.
      */
     private int findPrefixLength(List<Bounds> candidates, int rankCount, long threshold, boolean requireExactCounts) {
-        Position rival = untracked.chooseBetter(new Position(threshold - 1, null));
+        Position unorderedLimit = untracked.chooseBetter(new Position(threshold - 1, null));
         for (Bounds bounds : candidates.subList(rankCount, candidates.size())) {
-            rival = new Position(bounds.upper(), bounds.key()).chooseBetter(rival);
+            unorderedLimit = new Position(bounds.upper(), bounds.key()).chooseBetter(unorderedLimit);
         }
         int prefixLength = rankCount;
         for (int index = rankCount - 1; index >= 0; index--) {
             Bounds bounds = candidates.get(index);
             if (index + 1 < rankCount && !isOrderProved(bounds, candidates.get(index + 1))) {
                 Bounds next = candidates.get(index + 1);
-                rival = new Position(next.upper(), next.key()).chooseBetter(rival);
+                unorderedLimit = new Position(next.upper(), next.key()).chooseBetter(unorderedLimit);
             }
-            if (rival != null && rival.isPrecededBy(bounds.lower(), bounds.key())) {
-                rival = null;
+            if (unorderedLimit != null && unorderedLimit.isPrecededBy(bounds.lower(), bounds.key())) {
+                unorderedLimit = null;
             }
-            if (rival != null || !isPublishable(bounds, requireExactCounts)) {
+            if (unorderedLimit != null || !isPublishable(bounds, requireExactCounts)) {
                 prefixLength = index;
             }
         }
         return prefixLength;
-    }
-
-    /** Returns the first {@code count} keys in {@code order}. There can be millions, so the others are not sorted. */
-    private static List<Bounds> findFirst(List<Bounds> keys, int count, Comparator<Bounds> order) {
-        Queue<Bounds> first = new PriorityQueue<>(order.reversed());
-        keys.forEach(bounds -> offer(first, count, bounds, order));
-        return first.stream().sorted(order).toList();
-    }
-
-    /** Returns false if {@code first} has {@code limit} keys that all precede {@code bounds}. */
-    private static boolean offer(Queue<Bounds> first, int limit, Bounds bounds, Comparator<Bounds> order) {
-        if (first.size() == limit) {
-            if (order.compare(bounds, first.element()) >= 0) {
-                return false;
-            }
-            first.remove();
-        }
-        return first.add(bounds);
     }
 
     private static boolean isPublishable(Bounds bounds, boolean requireExactCounts) {
@@ -332,11 +171,9 @@ public final class Verifier {
     }
 
     private boolean isOrderProved(Bounds first, Bounds second) {
-        long lead = first.lower() - second.upper() + extraLeads.getOrDefault(new Pair(first.key(), second.key()), 0L);
+        long lead = first.lower() - second.upper() + sums.getExtraLead(first.key(), second.key());
         return lead > 0 || (lead == 0 && first.key().compareTo(second.key()) < 0);
     }
-
-    private record Pair(Key first, Key second) {}
 
     /** A limit in the ranking order: at most {@code count}, and at that count not before {@code key} unless it is null. */
     private record Position(long count, @Nullable Key key) {
@@ -350,15 +187,5 @@ public final class Verifier {
                     ? this
                     : other;
         }
-    }
-
-    /** One key's sums over its entries. */
-    private static final class Total {
-        int entryCount;
-        long estimate;
-        long lower;
-
-        /** Less the borders of the sites that track the key, so that adding all borders gives its upper bound. */
-        long upperLessBorders;
     }
 }

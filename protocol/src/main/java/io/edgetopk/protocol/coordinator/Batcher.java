@@ -9,14 +9,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the leader's updates into batches, and proposes each when its most urgent update is due. One batch is in flight
- * at a time, which keeps them in order.
+ * Turns the leader's updates into batches, and proposes each when its most urgent update is due. One batch is in flight at a
+ * time, which keeps them in order. A batch verifies only the rankings that are due, so one ranking's reports cause no
+ * work in another.
  */
 final class Batcher {
     private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -38,11 +40,16 @@ final class Batcher {
     private final long term;
     private final CoordinatorSettings settings;
     private final Deque<Update> updates = new ArrayDeque<>();
-    private final Set<Integer> scheduledRankingIds = new TreeSet<>();
+
+    /** When each ranking with unverified reports is due, by id. */
+    private final Map<Integer, Long> verifyAtMs = new TreeMap<>();
 
     private int formatVersion = FormatVersion.FIRST;
     private long batchNumber;
+    /** When all rankings are due. */
     private long proposeAtMs;
+
+    private long nextVerificationMs = Long.MAX_VALUE;
     private long deferUntilMs = Long.MAX_VALUE;
     private boolean hasBacklog;
 
@@ -72,15 +79,20 @@ final class Batcher {
         proposeBy(dueMs);
     }
 
-    /** Makes a batch due, even an empty one. */
+    /** Makes a batch due that verifies all rankings, even an empty one. */
     void proposeBy(long dueMs) {
         proposeAtMs = Math.min(proposeAtMs, dueMs);
     }
 
-    /** Makes a batch due now that verifies a large ranking. */
-    void scheduleVerification(int rankingId, long nowMs) {
-        scheduledRankingIds.add(rankingId);
-        proposeBy(nowMs);
+    /** Adds an update that waits for the next batch. */
+    void add(Update update) {
+        updates.add(update);
+    }
+
+    /** Makes a batch due that verifies one ranking. */
+    void verifyBy(int rankingId, long dueMs) {
+        verifyAtMs.merge(rankingId, dueMs, Math::min);
+        nextVerificationMs = Math.min(nextVerificationMs, dueMs);
     }
 
     /** The next batch has this version, and so raises the cluster's feature level. */
@@ -110,13 +122,14 @@ final class Batcher {
         if (inFlight != null) {
             return retryAtMs;
         }
-        return state.term == term ? Math.min(proposeAtMs, state.rankings.getNextExpiryMs()) : proposeAtMs;
+        long dueMs = Math.min(proposeAtMs, nextVerificationMs);
+        return state.term == term ? Math.min(dueMs, state.rankings.getNextExpiryMs()) : dueMs;
     }
 
     void runDueWork(long nowMs, Output output) {
         boolean isDue = nowMs >= getNextDeadlineMs();
         if (inFlight == null && (isDue || updates.size() >= EARLY_BATCH_SITES * getRankingCount())) {
-            inFlight = takeBatch(!isDue, nowMs);
+            inFlight = takeBatch(nowMs);
             proposedAtMs = nowMs;
         } else if (inFlight == null || !isDue) {
             return;
@@ -143,21 +156,35 @@ final class Batcher {
         return Optional.of(committed);
     }
 
-    private Batch takeBatch(boolean isEarly, long nowMs) {
+    private Batch takeBatch(long nowMs) {
         List<Update> taken = new ArrayList<>();
         for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
             byteCount += CommandCodec.getEncodedLength(updates.getFirst());
             taken.add(updates.removeFirst());
         }
         hasBacklog = !updates.isEmpty();
-        if (!isEarly) {
-            proposeAtMs = hasBacklog ? nowMs : Long.MAX_VALUE;
+        boolean isDeferred = hasBacklog && nowMs < deferUntilMs;
+        deferUntilMs = isDeferred ? Math.min(deferUntilMs, nowMs + MAX_DEFERRAL_MS) : Long.MAX_VALUE;
+        List<Integer> rankingIds = isDeferred ? List.of() : takeDueRankings(nowMs);
+        if (hasBacklog) {
+            proposeBy(nowMs);
         }
-        boolean defersVerification = (hasBacklog || isEarly) && nowMs < deferUntilMs;
-        deferUntilMs = defersVerification ? Math.min(deferUntilMs, nowMs + MAX_DEFERRAL_MS) : Long.MAX_VALUE;
-        List<Integer> rankingIds = List.copyOf(scheduledRankingIds);
-        scheduledRankingIds.clear();
+        // Version 1 cannot name rankings, and has only one.
+        boolean defersVerification = Math.max(formatVersion, state.featureLevel) > 1 || rankingIds.isEmpty();
         return new Batch(term, ++batchNumber, settings, defersVerification, rankingIds, taken);
+    }
+
+    private List<Integer> takeDueRankings(long nowMs) {
+        if (nowMs >= proposeAtMs) {
+            state.rankings.getAll().forEach(ranking -> verifyAtMs.put(ranking.id, nowMs));
+            proposeAtMs = Long.MAX_VALUE;
+        }
+        List<Integer> dueIds = verifyAtMs.keySet().stream()
+                .filter(id -> Objects.requireNonNull(verifyAtMs.get(id)) <= nowMs)
+                .toList();
+        dueIds.forEach(verifyAtMs::remove);
+        nextVerificationMs = verifyAtMs.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+        return dueIds;
     }
 
     private int getRankingCount() {

@@ -31,8 +31,8 @@ sealed interface Command {
      * What the leader has learned from the sites. It takes effect only in {@code term}, whose clock its times use, and
      * only once, so the leader may propose it again after a timeout.
      *
-     * @param defersVerification true if another batch follows soon. Verifying takes longer than applying a batch.
-     * @param scheduledRankingIds the large rankings to verify, which no other entry does
+     * @param defersVerification true unless a leader of an earlier release has all rankings verified now
+     * @param scheduledRankingIds the rankings to verify now. The others wait for more reports, until a stale flag is due.
      */
     record Batch(
             long term,

@@ -4,7 +4,7 @@ package io.edgetopk.protocol.coordinator;
  * The ranking's settings. The leader's take effect on all replicas.
  *
  * @param exactCounts true if each published count must be exact, not only the order
- * @param maxTrackedEntries limit on (site, key) entries, divided evenly among the sites
+ * @param maxTrackedEntries limit on (site, key) entries, divided among the rankings by {@link EntryShares}, and evenly among the sites
  */
 public record CoordinatorSettings(int k, boolean exactCounts, int maxTrackedEntries) {
     public static final int MAX_K = 10_000;

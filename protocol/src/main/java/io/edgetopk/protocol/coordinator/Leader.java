@@ -196,7 +196,8 @@ final class Leader {
             boolean isAwaited = isCurrentTick && !session.owesReply(certify.rankingId());
             proposeByMs = plans.getRanking(certify.rankingId())
                     .handleReport(siteId, isAwaited, schedule.getLateDelayMs(), nowMs);
-            batcher.add(certify, proposeByMs);
+            batcher.add(certify);
+            batcher.verifyBy(certify.rankingId(), proposeByMs);
         }
         if (report.status() != null) {
             batcher.add(new SetStatus(siteId, report.status()), proposeByMs);

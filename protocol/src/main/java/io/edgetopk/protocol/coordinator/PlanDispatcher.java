@@ -96,7 +96,7 @@ final class PlanDispatcher {
         }
         for (RankingCatalog.Entry entry : registry.catalog.entries()) {
             RankingLeader ranking = rankings.computeIfAbsent(
-                    entry.id(), id -> new RankingLeader(registry.get(id), registry.getSettings(entry), nowMs));
+                    entry.id(), id -> new RankingLeader(registry.get(id), new RankingPlanner(registry, entry, nowMs)));
             if (changesAll || certifiedIds.contains(entry.id())) {
                 sessions.forEach(session -> session.handleCommitted(ranking.state));
                 ranking.markChanged();

@@ -21,14 +21,9 @@ final class RankingLeader {
     /** True if the state has changed since the planner last ran. */
     private boolean hasChanged;
 
-    /** The end of a large ranking's pause, and whether its planner or its verifier runs then. */
-    private long pausedUntilMs = Long.MIN_VALUE;
-
-    private boolean isPlannerNext = true;
-
-    RankingLeader(RankingState state, CoordinatorSettings settings, long nowMs) {
+    RankingLeader(RankingState state, RankingPlanner planner) {
         this.state = state;
-        planner = new RankingPlanner(state, settings, nowMs);
+        this.planner = planner;
     }
 
     void awaitSite(String siteId, long deadlineMs) {
@@ -67,29 +62,11 @@ final class RankingLeader {
 
     /** Returns true if the planner should run after this commit. In a round, its replies must be committed or overdue. */
     boolean takePlannerRun(Batcher batcher, long nowMs) {
-        if (state.pauseMs > 0) {
-            return takeTurn(batcher, nowMs);
-        }
+
         boolean isRoundOpen =
                 nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || batcher.hasQueuedReports(state.id));
         boolean isDue = hasChanged && !isRoundOpen && !state.needsVerification;
         hasChanged &= !isDue;
         return isDue;
-    }
-
-    /**
-     * A large ranking is planned and verified in turn, with a pause after each. A turn starts after a commit, so the
-     * other rankings have just been published, and have most of a tick to spare.
-     */
-    private boolean takeTurn(Batcher batcher, long nowMs) {
-        if (nowMs < pausedUntilMs || !(isPlannerNext || state.needsVerification)) {
-            return false;
-        }
-        pausedUntilMs = nowMs + state.pauseMs;
-        isPlannerNext = !isPlannerNext;
-        if (isPlannerNext) {
-            batcher.scheduleVerification(state.id, nowMs);
-        }
-        return !isPlannerNext;
     }
 }

@@ -8,6 +8,7 @@ import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.PlannerInput;
 import io.edgetopk.protocol.planner.Targets;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Set;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
@@ -21,12 +22,10 @@ final class RankingPlanner {
      */
     record Decision(PlanBuilder builder, boolean isChanged, boolean isUrgent, Set<Key> unprovedKeys) {}
 
-    /** The dormant keys may take the limit on entries divided by this, in addition to the entries. */
-    private static final int DORMANT_LIMIT_DIVISOR = 2;
-
     /** Beyond k, at most this many keys stay awake for the ranking over the reachable sites: about 15 kB a site. */
     private static final int MAX_AWAKE_KEYS = 1000;
 
+    private final RankingRegistry registry;
     private final RankingState ranking;
     private final Planner planner = new Planner();
     private PlanBuilder builder = new PlanBuilder(Targets.NONE);
@@ -34,8 +33,10 @@ final class RankingPlanner {
     /** True while the planner has given up the ranking over the reachable sites because of lost sites' offsets. */
     private boolean ignoresOffsets;
 
-    RankingPlanner(RankingState ranking, CoordinatorSettings settings, long nowMs) {
-        this.ranking = ranking;
+    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry, long nowMs) {
+        this.registry = registry;
+        ranking = registry.get(entry.id());
+        CoordinatorSettings settings = registry.getSettings(entry);
         builder = new PlanBuilder(
                 planner.update(createPlannerInput(settings, nowMs)).targets());
     }
@@ -59,14 +60,16 @@ final class RankingPlanner {
     }
 
     /**
-     * The totals of dormant keys include the offsets of lost sites, so over the reachable sites they are too high until
-     * the keys wake. If too many are in the way, the planner gets a result without them, so that it neither wakes them
+     * Where the coordinator has dropped the sites' single offsets, the totals of dormant keys include those of lost
+     * sites, and are too high over the reachable sites until the keys wake. If that would take too many, the planner gets a result without them, so that it neither wakes them
      * all nor holds the cuts, which would stop the ranking over all sites too. That result is never published.
      */
     private VerificationResult getReachableResult(CoordinatorSettings settings) {
         RankingScope scope = ranking.getReachableScope();
         VerificationResult result = scope.result();
-        ignoresOffsets = scope.sites().size() < ranking.getAllScope().sites().size()
+        ignoresOffsets = ranking.getAllScope().sites().stream()
+                        .anyMatch(site ->
+                                !site.isReachable() && site.certificate.limits().dormancyThreshold() > 0)
                 && builder.getTargets().watchList().size()
                         >= Math.min(settings.k() + MAX_AWAKE_KEYS, scope.siteCapacity() / 2)
                 && result.hasUnprovedDormantKey();
@@ -74,7 +77,7 @@ final class RankingPlanner {
             return result;
         }
         Verifier verifier = new Verifier(new DormantKeys());
-        scope.sites().forEach(site -> verifier.add(site.getId(), site.certificate));
+        verifier.replaceAll(RankingState.getCertificates(scope.sites()));
         return verifier.verify(settings.k(), settings.exactCounts());
     }
 
@@ -82,13 +85,15 @@ final class RankingPlanner {
         RankingScope all = ranking.getAllScope();
         return new PlannerInput(
                 all.sites().stream()
-                        .map(site -> new PlannerInput.Site(site.certificate, site.isReachable()))
+                        .map(site -> new PlannerInput.Site(
+                                ranking.getVerifier().getCertificate(site.getId()), site.isReachable()))
                         .toList(),
+                ranking.getVerifier().getKeyTable(),
                 all.result(),
                 getReachableResult(settings),
                 settings.exactCounts(),
                 all.siteCapacity(),
-                ranking.dormantKeys.getCapacityUnits() < settings.maxTrackedEntries() / DORMANT_LIMIT_DIVISOR,
+                registry.hasDormantCapacity(),
                 nowMs);
     }
 }

@@ -14,14 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated catalog, and the state of each of its rankings. The non-private fields are what a snapshot stores. */
 final class RankingRegistry {
-    /**
-     * A ranking is large with this part of the limit on entries in distinct keys: 200,000 by default, which take about
-     * 0.2 s to verify and as long to plan. A flood of single-use keys gets there (journal/rankings-in-one-session.md).
-     */
-    private static final int LARGE_RANKING_DIVISOR = 20;
+    /** The dormant keys may take the limit on entries divided by this, in addition to the entries. */
+    private static final int DORMANT_LIMIT_DIVISOR = 2;
 
-    /** A pause is then four times as long as the work before it. */
-    private static final int KEYS_PER_PAUSE_MS = 250;
+    /** The sites' single offsets of dormant keys take 4 bytes each. This many are kept for each entry of the limit. */
+    private static final int SITE_OFFSETS_PER_ENTRY = 2;
 
     RankingCatalog catalog = RankingCatalog.INITIAL;
 
@@ -58,32 +55,52 @@ final class RankingRegistry {
                 : entry.definition();
     }
 
-    /** A large ranking may only double, because one verification cannot be interrupted. */
+    /** Returns the ranking's settings, with its share of the limit on entries. */
     CoordinatorSettings getSettings(RankingCatalog.Entry entry) {
         RankingDefinition definition = getDefinition(entry);
-        int maxEntries = options.maxTrackedEntries();
-        if (get(entry.id()).pauseMs > 0) {
-            maxEntries = Math.min(
-                    maxEntries,
-                    2
-                            * (Math.max(maxEntries, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES)
-                                    / LARGE_RANKING_DIVISOR));
-        }
+        RankingState ranking = get(entry.id());
+        int maxEntries = ranking.entryShare > 0
+                ? ranking.entryShare
+                : Level2Rules.getEntryLimit(ranking.level2Size, options.maxTrackedEntries());
         return new CoordinatorSettings(definition.k(), definition.exactCounts(), Math.max(definition.k(), maxEntries));
     }
 
-    /** Sets {@link RankingState#pauseMs} of a ranking that has just been verified. An only ranking needs no pause. */
-    void updatePause(RankingCatalog.Entry entry) {
+    /** Divides the limit on entries anew. Only {@code dueEntries}, which are about to be verified, take their new shares. */
+    void updateShares(List<RankingCatalog.Entry> dueEntries) {
+        List<RankingCatalog.Entry> entries = catalog.entries();
+        int[] shares = EntryShares.divideLimit(
+                options.maxTrackedEntries(),
+                entries.stream()
+                        .mapToLong(entry -> get(entry.id())
+                                .computeEntryDemand(getDefinition(entry).k()))
+                        .toArray());
+        long dormantRankingCount = getAll().stream()
+                .filter(ranking -> ranking.dormantKeys.getKeyCount() > 0)
+                .count();
+        for (RankingCatalog.Entry entry : dueEntries) {
+            RankingState ranking = get(entry.id());
+            ranking.entryShare = Math.max(1, shares[entries.indexOf(entry)]);
+            ranking.dormantKeys.trimSiteOffsets(
+                    (long) SITE_OFFSETS_PER_ENTRY * options.maxTrackedEntries() / Math.max(1, dormantRankingCount));
+        }
+    }
+
+    /** Applies {@link Level2Rules} to a ranking that has just been verified. */
+    void updateLevel2Size(RankingCatalog.Entry entry) {
         RankingState ranking = get(entry.id());
         CoordinatorSettings previous = getSettings(entry);
-        int keyCount = ranking.getAllScope().result().trackedKeyCount();
-        int maxEntries = Math.min(options.maxTrackedEntries(), CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES);
-        ranking.pauseMs = states.size() > 1 && keyCount > maxEntries / LARGE_RANKING_DIVISOR
-                ? 1 + keyCount / KEYS_PER_PAUSE_MS
-                : 0;
+        ranking.level2Size = Level2Rules.computeSize(
+                ranking.getAllScope().result().trackedKeyCount(), states.size(), options.maxTrackedEntries());
         if (!getSettings(entry).equals(previous)) {
             ranking.verifyScopes(getSettings(entry)); // A replica that restores a snapshot would have these scopes.
         }
+    }
+
+    boolean hasDormantCapacity() {
+        return getAll().stream()
+                        .mapToLong(ranking -> ranking.dormantKeys.getCapacityUnits())
+                        .sum()
+                < options.maxTrackedEntries() / DORMANT_LIMIT_DIVISOR;
     }
 
     long getEntryCount() {

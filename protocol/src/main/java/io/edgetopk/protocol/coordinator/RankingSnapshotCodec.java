@@ -47,7 +47,7 @@ final class RankingSnapshotCodec {
         }
         List<Certificate> certificates =
                 ranking.sites.values().stream().map(site -> site.certificate).toList();
-        Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot();
+        Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot(formatVersion);
         return () -> {
             ChunkWriter chunks = new ChunkWriter(writer);
             if (formatVersion > 1) {
@@ -71,7 +71,7 @@ final class RankingSnapshotCodec {
             ranking.currentView.update(formatVersion, 0);
         }
         if (formatVersion > 1) {
-            ranking.dormantKeys = DormantKeys.readSnapshot(reader);
+            ranking.dormantKeys = DormantKeys.readSnapshot(reader, formatVersion);
         }
         List<Key> keys = reader.readList(reader::readKey);
         for (RankedSite site : ranking.sites.values()) {

@@ -61,15 +61,17 @@ final class RankingState {
     /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
     boolean needsVerification;
 
-    /** How long the leader leaves the thread to other rankings after verifying or planning this one; 0 unless it is large. */
-    long pauseMs;
+    /** The ranking's part of the limit on entries when it was last verified; 0 below feature level 3. */
+    int entryShare;
+
+    /** See {@link Level2Rules#computeSize}; 0 from feature level 3 on. */
+    long level2Size;
 
     DormantKeys dormantKeys = new DormantKeys();
 
     /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
-    private @Nullable Verifier verifier;
+    private @Nullable Verifier cachedVerifier;
 
-    private final KeyPool keyPool = new KeyPool();
     private RankingScope allScope = RankingScope.EMPTY;
     private RankingScope reachableScope = allScope;
 
@@ -88,6 +90,14 @@ final class RankingState {
 
     boolean selectsSite(SiteRecord site) {
         return definition.selectsSite(site.getLabels());
+    }
+
+    /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
+    Verifier getVerifier() {
+        if (cachedVerifier == null) {
+            cachedVerifier = new Verifier(dormantKeys);
+        }
+        return cachedVerifier;
     }
 
     RankingScope getAllScope() {
@@ -116,6 +126,14 @@ final class RankingState {
         return sites.values().stream()
                 .mapToLong(site -> site.certificate.entries().size())
                 .sum();
+    }
+
+    long computeEntryDemand(int k) {
+        int maxUnits = sites.values().stream()
+                .mapToInt(site -> site.certificate.getCapacityUnits())
+                .max()
+                .orElse(0);
+        return EntryShares.computeDemand(k, sites.size(), maxUnits);
     }
 
     int getWatchedKeyCount() {
@@ -168,7 +186,7 @@ final class RankingState {
      *
      * @throws MalformedDataException if the report does not follow the stored certificate, which then stays
      */
-    Certificate applyReport(Certify certify, long monotonicMs) {
+    Certificate applyReport(Certify certify, int featureLevel, long monotonicMs) {
         RankedSite site = getSite(certify.siteId());
         boolean extendsStored = site.isContinuedBy(certify.streamId(), certify.formatVersion())
                 && certify.sequence() == site.sequence + 1;
@@ -179,8 +197,10 @@ final class RankingState {
         Certificate base = extendsStored
                 ? site.certificate.upgradeTo(certify.formatVersion())
                 : Certificate.createEmpty(certify.formatVersion());
-        Certificate draft = PlanCodec.adopt(base, certify.adoptedPlans(), keyPool::intern);
-        DiffCodec.Step step = DiffCodec.decode(draft, certify.diff(), keyPool::intern);
+        Certificate draft =
+                PlanCodec.adopt(base, certify.adoptedPlans(), getVerifier().getKeyTable()::intern);
+        DiffCodec.Step step =
+                DiffCodec.decode(draft, certify.diff(), getVerifier().getKeyTable()::intern);
         Certificate next = step.certificate();
         checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
         checkRange(
@@ -192,7 +212,8 @@ final class RankingState {
                 site.getId(),
                 !extendsStored,
                 step.diff().getWakingKeys(draft),
-                step.diff().getSleepingKeys(draft));
+                step.diff().getSleepingKeys(draft),
+                featureLevel > 2);
         site.certificate = next;
         site.streamId = certify.streamId();
         site.sequence = certify.sequence();
@@ -307,9 +328,7 @@ final class RankingState {
                 .toList();
         List<RankedSite> reachable =
                 counted.stream().filter(RankedSite::isReachable).toList();
-        if (verifier == null) {
-            verifier = new Verifier(dormantKeys);
-        }
+        Verifier verifier = getVerifier();
         verifier.replaceAll(getCertificates(reachable));
         reachableScope = RankingScope.verify(reachable, merged, verifier, settings, sites.size());
         allScope = reachableScope;
@@ -317,10 +336,9 @@ final class RankingState {
             verifier.replaceAll(getCertificates(counted));
             allScope = RankingScope.verify(counted, merged, verifier, settings, sites.size());
         }
-        keyPool.retainTrackedKeys(allScope);
     }
 
-    private static Map<String, Certificate> getCertificates(List<RankedSite> selected) {
+    static Map<String, Certificate> getCertificates(List<RankedSite> selected) {
         return selected.stream().collect(Collectors.toMap(RankedSite::getId, site -> site.certificate));
     }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,7 @@ final class ReplicatedState {
     final SiteRegistry sites = new SiteRegistry(rankings);
 
     Result apply(Stamp stamp, Command command, int formatVersion, ParallelRunner runner) {
-        featureLevel = Math.max(featureLevel, formatVersion);
+        raiseFeatureLevel(formatVersion);
         advanceClock(stamp);
         Map<String, String> rejectedSites = new LinkedHashMap<>();
         String error = null;
@@ -82,8 +83,7 @@ final class ReplicatedState {
     }
 
     /**
-     * Verification may wait for a later batch, but not beyond the time at which a stale flag is due. That of a large
-     * ranking waits until the leader schedules it.
+     * Verification may wait for a later batch, but not beyond the time at which a stale flag is due.
      */
     private void publishRankings(boolean mayDefer, List<Integer> scheduledIds, long epochMs, ParallelRunner runner) {
         boolean isRosterComplete = sites.getAll().stream().noneMatch(site -> site.awaited);
@@ -93,29 +93,34 @@ final class ReplicatedState {
                 || sites.getAll().stream().anyMatch(site -> site.certifiedIncarnationId != 0);
         boolean mayPublish = clusterId != 0 && batchNumber > 0 && isEraKnown;
         long minVersion = Math.max(VersionEra.getMinVersion(versionEra, epochMs), rankings.maxDeletedVersion + 1);
-        List<Runnable> verifications = new ArrayList<>();
+        Function<RankingCatalog.Entry, RankingState.Context> contexts = entry -> new RankingState.Context(
+                featureLevel,
+                rankings.getSettings(entry),
+                monotonicMs,
+                epochMs,
+                minVersion,
+                mayPublish,
+                isRosterComplete);
+        List<RankingCatalog.Entry> dueEntries = new ArrayList<>();
         for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
             RankingState ranking = rankings.get(entry.id());
-            RankingState.Context context = new RankingState.Context(
-                    featureLevel,
-                    rankings.getSettings(entry),
-                    monotonicMs,
-                    epochMs,
-                    minVersion,
-                    mayPublish,
-                    isRosterComplete);
             boolean isScheduled = scheduledIds.contains(entry.id());
-            if (ranking.pauseMs > 0 && ranking.needsVerification && !isScheduled) {
-                ranking.publishFlags(context);
+            if (ranking.level2Size > 0 && ranking.needsVerification && !isScheduled) {
+                ranking.publishFlags(contexts.apply(entry));
             } else if (isScheduled || !mayDefer || monotonicMs >= ranking.getNextExpiryMs()) {
                 if (ranking.needsVerification) {
-                    verifications.add(() -> publishRanking(entry, context));
+                    dueEntries.add(entry);
                 } else {
-                    publishRanking(entry, context);
+                    publishRanking(entry, contexts.apply(entry));
                 }
             }
         }
-        runner.runAll(verifications);
+        if (featureLevel > 2 && !dueEntries.isEmpty()) {
+            rankings.updateShares(dueEntries);
+        }
+        runner.runAll(dueEntries.stream()
+                .<Runnable>map(entry -> () -> publishRanking(entry, contexts.apply(entry)))
+                .toList());
     }
 
     private void publishRanking(RankingCatalog.Entry entry, RankingState.Context context) {
@@ -124,7 +129,17 @@ final class ReplicatedState {
             ranking.expireLostSites();
         }
         ranking.publish(context);
-        rankings.updatePause(entry);
+        if (featureLevel < 3) {
+            rankings.updateLevel2Size(entry);
+        }
+    }
+
+    private void raiseFeatureLevel(int level) {
+        if (featureLevel < 3 && level >= 3) {
+            rankings.getAll().forEach(ranking -> ranking.level2Size = 0);
+            rankings.invalidateAll();
+        }
+        featureLevel = Math.max(featureLevel, level);
     }
 
     private void advanceClock(Stamp stamp) {

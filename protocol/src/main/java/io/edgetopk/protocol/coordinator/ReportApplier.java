@@ -77,8 +77,8 @@ final class ReportApplier {
         try {
             checkRange("generation", report.certify.generation(), report.site.generation, report.site.generation);
             List<Coverage.MergedLog> previousLogs = ranking.getMergedLogs(report.site);
-            report.watermark =
-                    ranking.applyReport(report.certify, state.monotonicMs).watermark();
+            report.watermark = ranking.applyReport(report.certify, state.featureLevel, state.monotonicMs)
+                    .watermark();
             if (!previousLogs.isEmpty()) {
                 report.lostLogs = new ArrayList<>(previousLogs);
                 report.lostLogs.removeAll(ranking.getMergedLogs(report.site));

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated records of the sites, and the rules by which a site joins, loses its log, is retired or is reset. */
@@ -168,9 +169,11 @@ final class SiteRegistry {
     /** Returns why {@code site} cannot be reset, or null. No listed site would cover the events that its receiver counts. */
     @Nullable
     String findResetRefusal(SiteRecord site) {
-        MergedSites merged =
-                MergedSites.find(rankings.get(RankingCatalog.BUILT_IN_ID).sites.values());
-        MergedSites.Merge merge = merged.merges().get(site.id);
+        MergedSites.Merge merge = rankings.getAll().stream()
+                .flatMap(ranking -> Stream.ofNullable(
+                        MergedSites.find(ranking.sites.values()).merges().get(site.id)))
+                .findFirst()
+                .orElse(null);
         return merge == null
                 ? null
                 : "site " + site.id + " is merged into site " + merge.receiver().getId()

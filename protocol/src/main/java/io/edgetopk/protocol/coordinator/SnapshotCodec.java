@@ -46,7 +46,7 @@ final class SnapshotCodec {
         for (RankingState ranking : state.rankings.getAll()) {
             BitWriter writer = new BitWriter();
             writer.writeBoolean(ranking.needsVerification);
-            writer.writeUnsigned(ranking.pauseMs);
+            writer.writeUnsigned(version > 2 ? ranking.entryShare : ranking.level2Size);
             if (!ranking.isGlobal()) {
                 state.sites.getAll().forEach(site -> writer.writeBoolean(ranking.sites.containsKey(site.id)));
             }
@@ -90,7 +90,8 @@ final class SnapshotCodec {
         if (version > 1) {
             reader.skipToByteBoundary();
             ranking.needsVerification = reader.readBoolean();
-            ranking.pauseMs = reader.readUnsigned();
+            ranking.entryShare = version > 2 ? reader.readInt("entryShare") : 0;
+            ranking.level2Size = version > 2 ? 0 : reader.readUnsigned();
             for (SiteRecord site : ranking.isGlobal() ? List.<SiteRecord>of() : sites) {
                 if (reader.readBoolean()) {
                     ranking.sites.put(site.id, new RankedSite(site, ranking));

@@ -13,14 +13,11 @@ final class CapacityPolicy {
     /** Before a k-th count is known, each site sends this many times k of its largest keys. */
     private static final int COLD_START_KEYS_PER_RANK = 3;
 
-    /** Skewed traffic takes about 3 entries a rank, and 10 with a regional crowd. */
-    private static final int MIN_UNITS_PER_RANK = 16;
-
-    /** The leader verifies this many entries in about 20 ms, so up to here nothing needs to be saved. */
-    private static final int CHEAP_TOTAL_UNITS = 400_000;
+    /** The leader verifies this many entries in a few milliseconds, so up to here no key becomes dormant. */
+    private static final int MAX_BASE_TOTAL_UNITS = 400_000;
 
     /** A site checks this many entries in about 1 ms, and sends them in about 100 kB. */
-    private static final int MAX_CHEAP_SITE_UNITS = 4096;
+    private static final int MAX_BASE_SITE_UNITS = 4096;
 
     /** The capacity is a power of two of 1.5 to 3 times the largest certificate, and falls once it is 8 times that. */
     private static final int HEADROOM = 3;
@@ -57,8 +54,9 @@ final class CapacityPolicy {
 
     /** Returns the first capacity, which is also the dormancy threshold. */
     private static int getBaseUnits(PlannerInput input) {
-        int cheapUnits = Integer.highestOneBit(CHEAP_TOTAL_UNITS / input.sites().size());
-        return Math.max(MIN_UNITS_PER_RANK * input.result().k(), Math.min(MAX_CHEAP_SITE_UNITS, cheapUnits));
+        int siteUnits =
+                Integer.highestOneBit(MAX_BASE_TOTAL_UNITS / input.sites().size());
+        return Math.max(Limits.INITIAL_UNITS_PER_RANK * input.result().k(), Math.min(MAX_BASE_SITE_UNITS, siteUnits));
     }
 
     private static int getMaxUnits(PlannerInput input) {

@@ -1,6 +1,8 @@
 package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.IndexedCertificate;
+import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -14,6 +16,7 @@ import java.util.function.ToLongFunction;
  */
 public record PlannerInput(
         List<Site> sites,
+        KeyTable keys,
         VerificationResult result,
         VerificationResult reachableResult,
         boolean exactCounts,
@@ -21,7 +24,11 @@ public record PlannerInput(
         boolean hasDormantCapacity,
         long nowMs) {
     /** A site's latest certificate. */
-    public record Site(Certificate certificate, boolean reachable) {}
+    public record Site(IndexedCertificate indexed, boolean reachable) {
+        Certificate certificate() {
+            return indexed.certificate();
+        }
+    }
 
     List<Certificate> getReachableCertificates() {
         return sites.stream().filter(Site::reachable).map(Site::certificate).toList();

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
+import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
 import java.util.HashMap;
@@ -39,6 +40,13 @@ final class TrendTracker {
         for (VerificationResult result : List.of(input.result(), input.reachableResult())) {
             result.candidates().forEach(bounds -> trends.computeIfAbsent(bounds.key(), Trend::new));
         }
+        Trend[] trendsById = new Trend[input.keys().getIdLimit()];
+        for (Trend trend : trends.values()) {
+            int id = input.keys().findId(trend.key);
+            if (id != KeyTable.NO_ID) {
+                trendsById[id] = trend;
+            }
+        }
         double progressPerTick = 0;
         double borderVelocity = 0;
         double lostBorderSum = 0;
@@ -46,12 +54,12 @@ final class TrendTracker {
         for (PlannerInput.Site site : input.sites()) {
             Certificate certificate = site.certificate();
             if (site.reachable()) {
-                addReachableSite(certificate, trends);
+                addReachableSite(certificate, site.indexed().keyIds(), trendsById);
                 progressPerTick += (double) certificate.progressPerTick();
                 borderVelocity += getBorderVelocity(certificate);
                 siteCount++;
             } else {
-                addLostSite(certificate, trends);
+                addLostSite(certificate, site.indexed().keyIds(), trendsById);
                 lostBorderSum += (double) certificate.getBorder();
             }
         }
@@ -84,14 +92,15 @@ final class TrendTracker {
     }
 
     /** The caller adds all borders to each key, so an entry subtracts that of its site. */
-    private static void addReachableSite(Certificate certificate, Map<Key, Trend> trends) {
+    private static void addReachableSite(Certificate certificate, int[] keyIds, Trend[] trends) {
         double border = (double) certificate.getBorder();
         double borderVelocity = getBorderVelocity(certificate);
-        for (Entry entry : certificate.entries()) {
-            Trend trend = trends.get(entry.key());
+        for (int index = 0; index < keyIds.length; index++) {
+            Trend trend = trends[keyIds[index]];
             if (trend == null) {
                 continue;
             }
+            Entry entry = certificate.entries().get(index);
             double estimate = (double) certificate.getEstimate(entry);
             double deviation = certificate.getDeviation(entry);
             trend.estimate += estimate;
@@ -106,10 +115,11 @@ final class TrendTracker {
         }
     }
 
-    private static void addLostSite(Certificate certificate, Map<Key, Trend> trends) {
-        for (Entry entry : certificate.entries()) {
-            Trend trend = trends.get(entry.key());
+    private static void addLostSite(Certificate certificate, int[] keyIds, Trend[] trends) {
+        for (int index = 0; index < keyIds.length; index++) {
+            Trend trend = trends[keyIds[index]];
             if (trend != null) {
+                Entry entry = certificate.entries().get(index);
                 trend.lostLower += (double) certificate.getLowerBound(entry);
                 trend.lostUpper += (double) (certificate.getUpperBound(entry) - certificate.getBorder());
             }

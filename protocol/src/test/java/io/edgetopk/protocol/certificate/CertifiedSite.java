@@ -131,7 +131,7 @@ final class CertifiedSite {
         DiffCodec.Step step = DiffCodec.decode(draft, result.diff(), key -> key);
         assertThat(step.certificate()).isEqualTo(getCertificate()).isEqualTo(copyThroughCodec(getCertificate()));
         dormantKeys.applyReport(
-                id, startsStream, step.diff().getWakingKeys(draft), step.diff().getSleepingKeys(draft));
+                id, startsStream, step.diff().getWakingKeys(draft), step.diff().getSleepingKeys(draft), true);
         startsStream = false;
         checkCertificateIsTrue();
         return result.diff();

@@ -6,6 +6,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.site.CertificateBuilder;
 import io.edgetopk.protocol.site.SiteCertificate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,23 +17,24 @@ class TotalLimitTest {
     private static final long HALF = Coverage.MAX_PROGRESS / 2;
 
     private final Verifier verifier = new Verifier(new DormantKeys());
+    private final Map<String, Certificate> certificates = new HashMap<>();
 
     @Test
     void totalsAtTheLimitAreExactAndOneMoreSiteStopsTheProof() {
-        verifier.add("s1", certify(HALF - 1, HALF + 1, false));
-        verifier.add("s2", certify(HALF, HALF, false));
+        addSite("s1", certify(HALF - 1, HALF + 1, false));
+        addSite("s2", certify(HALF, HALF, false));
         assertThat(verifier.verify(2, true).getProvedPrefix())
                 .extracting(VerificationResult.Bounds::lower)
                 .containsExactly(2 * HALF + 1, 2 * HALF - 1);
 
-        verifier.add("s3", certify(1, 0, false));
+        addSite("s3", certify(1, 0, false));
         assertThat(verifier.isLimitReached()).isTrue();
         assertThat(verifier.verify(2, true).isProved()).isFalse();
     }
 
     @Test
     void stoppedSiteStopsTheProof() {
-        verifier.add("s1", certify(5, 3, true));
+        addSite("s1", certify(5, 3, true));
         assertThat(verifier.isLimitReached()).isTrue();
         assertThat(verifier.verify(2, false).getProvedPrefix()).isEmpty();
     }
@@ -55,5 +57,10 @@ class TotalLimitTest {
                 .diff();
         return DiffCodec.decode(empty.certificate().adopt(plan), diff, key -> key)
                 .certificate();
+    }
+
+    private void addSite(String siteId, Certificate certificate) {
+        certificates.put(siteId, certificate);
+        verifier.replaceAll(certificates);
     }
 }

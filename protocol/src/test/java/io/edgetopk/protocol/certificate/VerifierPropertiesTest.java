@@ -12,6 +12,7 @@ import io.edgetopk.protocol.codec.BitWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ class VerifierPropertiesTest {
         List<CertifiedSite> sites = createSites(siteCount, keyCount, kind, dormantKeys);
         Verifier reused = new Verifier(dormantKeys);
         for (int step = 0; step < STEP_COUNT; step++) {
+            dormantKeys.trimSiteOffsets(random.nextInt(60));
             for (CertifiedSite site : sites) {
                 if (random.nextInt(4) > 0) {
                     runRandomStep(site, random, maxIncrement, activeShare);
@@ -145,7 +147,7 @@ class VerifierPropertiesTest {
     /** Replicas have different histories, so a verifier's result must not depend on its earlier certificates. */
     private static void checkReusedVerifier(
             Verifier reused, List<CertifiedSite> sites, DormantKeys dormantKeys, int k) {
-        reused.replaceAll(sites.stream().collect(Collectors.toMap(site -> site.id, CertifiedSite::getCertificate)));
+        reused.replaceAll(getCertificates(sites));
         VerificationResult actual = reused.verify(k, false);
         VerificationResult expected = verifyAndCheck(sites, dormantKeys, k);
         assertThat(new HashSet<>(actual.candidates())).isEqualTo(new HashSet<>(expected.candidates()));
@@ -198,15 +200,19 @@ class VerifierPropertiesTest {
         return sites;
     }
 
+    private static Map<String, Certificate> getCertificates(List<CertifiedSite> sites) {
+        return sites.stream().collect(Collectors.toMap(site -> site.id, CertifiedSite::getCertificate));
+    }
+
     private static DormantKeys copyThroughCodec(DormantKeys dormantKeys) {
         BitWriter writer = new BitWriter();
-        dormantKeys.captureSnapshot().accept(() -> writer);
-        return DormantKeys.readSnapshot(new BitReader(writer.toByteArray()));
+        dormantKeys.captureSnapshot(Certificate.FORMAT_VERSION).accept(() -> writer);
+        return DormantKeys.readSnapshot(new BitReader(writer.toByteArray()), Certificate.FORMAT_VERSION);
     }
 
     private static VerificationResult verifyAndCheck(List<CertifiedSite> sites, DormantKeys dormantKeys, int k) {
         Verifier verifier = new Verifier(dormantKeys);
-        sites.forEach(site -> verifier.add(site.id, site.getCertificate()));
+        verifier.replaceAll(getCertificates(sites));
         VerificationResult result = verifier.verify(k, false);
         List<MapCut> cuts = sites.stream().map(CertifiedSite::getCut).toList();
         for (Bounds bounds : result.candidates()) {

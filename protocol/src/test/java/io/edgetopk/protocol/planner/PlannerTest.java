@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** The planner against sites that adopt its plans at once. A tick runs rounds until the planner needs none. */
@@ -31,6 +32,7 @@ class PlannerTest {
 
     private final Planner planner = new Planner();
     private final DormantKeys dormantKeys = new DormantKeys();
+    private final Verifier verifier = new Verifier(dormantKeys);
     private final List<Site> sites = List.of(new Site("s0"), new Site("s1"), new Site("s2"));
     private final Random random = new Random(1);
     private Targets targets = Targets.NONE;
@@ -135,10 +137,10 @@ class PlannerTest {
     private boolean runPlanner() {
         VerificationResult result = verify();
         List<PlannerInput.Site> inputSites = sites.stream()
-                .map(site -> new PlannerInput.Site(site.certificate, true))
+                .map(site -> new PlannerInput.Site(verifier.getCertificate(site.id), true))
                 .toList();
-        Planner.Decision decision =
-                planner.update(new PlannerInput(inputSites, result, result, false, MAX_CAPACITY, true, nowMs));
+        Planner.Decision decision = planner.update(
+                new PlannerInput(inputSites, verifier.getKeyTable(), result, result, false, MAX_CAPACITY, true, nowMs));
         boolean isChanged = !decision.targets().equals(targets);
         targets = decision.targets();
         PlanBuilder builder = new PlanBuilder(targets);
@@ -157,8 +159,7 @@ class PlannerTest {
     }
 
     private VerificationResult verify() {
-        Verifier verifier = new Verifier(dormantKeys);
-        sites.forEach(site -> verifier.add(site.id, site.certificate));
+        verifier.replaceAll(sites.stream().collect(Collectors.toMap(site -> site.id, site -> site.certificate)));
         return verifier.verify(K, false);
     }
 
