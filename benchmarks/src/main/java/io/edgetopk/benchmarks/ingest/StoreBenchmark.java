@@ -135,8 +135,8 @@ public final class StoreBenchmark implements Callable<Integer> {
             throws IOException, InterruptedException, ExecutionException {
         System.out.println(
                 "| event time s | CPU ns/event | writer ns/event | commit p99 ms | p99.9 | max | slowest query ms"
-                        + " | bounded queries | table MB | peak RSS MB | disk MB | written B/event | spills | scans |\n"
-                        + "|---".repeat(14) + "|");
+                        + " | bounded queries | table MB | peak RSS MB | disk MB | of runs | written B/event | spills | scans |\n"
+                        + "|---".repeat(15) + "|");
         Workload workload = IngestLoad.createWorkload(1, keyCount);
         SiteStream stream = workload.openStream(0);
         byte[] body = new byte[2 * BATCH_SIZE * workload.getKeyFormat().getMaxWriteLength()];
@@ -168,7 +168,7 @@ public final class StoreBenchmark implements Callable<Integer> {
             StoreStatistics statistics = store.getStatistics();
             System.out.printf(
                     Locale.ROOT,
-                    "| %d | %.0f | %.0f | %.1f | %.1f | %.0f | %d | %d | %d | %d | %d | %.1f | %d | %d |%n",
+                    "| %d | %.0f | %.0f | %.1f | %.1f | %.0f | %d | %d | %d | %d | %d | %d | %.1f | %d | %d |%n",
                     (long) seconds * row / rowCount,
                     (usage.getCpuSeconds() * 1e9 - generatorNanos - startCpuNanos) / eventCount,
                     (double) (threadTimes.getCurrentThreadCpuTime() - generatorNanos - startWriterNanos) / eventCount,
@@ -183,6 +183,7 @@ public final class StoreBenchmark implements Callable<Integer> {
                                     .mapToLong(File::length)
                                     .sum()
                             / 1_000_000,
+                    statistics.coldBytes() / 1_000_000,
                     (double) (statistics.writtenBytes() - startWrittenBytes) / eventCount,
                     statistics.spillCount(),
                     statistics.coldScanCount());
