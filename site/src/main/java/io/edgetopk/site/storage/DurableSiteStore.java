@@ -45,6 +45,7 @@ final class DurableSiteStore implements SiteStore {
     private final SpillPolicy spillPolicy;
     private final DiskReserve reserve;
     private final ByteWriter frame = new ByteWriter();
+    private final ByteWriter keyBuffer = new ByteWriter();
     private Phase phase = Phase.APPENDING;
     /** The ids from this one on have no {@code KEYS} record yet. */
     private int loggedKeyCount;
@@ -369,7 +370,7 @@ final class DurableSiteStore implements SiteStore {
             output.ensureCapacity(Math.toIntExact(
                     LogRecords.getMaxKeysBytes(keyCount - loggedKeyCount, keys.getKeyBytes() - loggedKeyBytes)
                             + records.getSize()));
-            LogRecords.writeKeys(output, keys.openCursor(loggedKeyCount));
+            LogRecords.writeKeys(output, keys.openCursor(loggedKeyCount), keyBuffer);
             output.writeBytes(records.getBytes(), 0, records.getSize());
         });
         if (written) {

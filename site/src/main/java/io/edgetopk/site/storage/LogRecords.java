@@ -17,6 +17,7 @@ import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.CorruptDataException;
+import io.edgetopk.site.storage.disk.Sections;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.table.KeyArena;
@@ -38,7 +39,9 @@ final class LogRecords {
     /** The most ids in one record. */
     static final int MAX_ID_COUNT = 8192;
 
-    private static final int KEYS = 1;
+    /** A record of keys ends after this many bytes, which bounds the buffers that compress it. */
+    private static final int KEYS_BYTES = 128 << 10;
+
     private static final int INCARNATION = 5;
     /** Alone in its frame, because the snapshot that follows starts at the frame's end. */
     private static final int SPILL = 7;
@@ -56,7 +59,11 @@ final class LogRecords {
     private static final int MERGE_STEP = 17;
     private static final int MERGE_COMMIT = 18;
     private static final int WINDOW_DAMAGE = 19;
+    private static final int KEYS = 20;
     private static final int PANE_CLOSE = 25;
+
+    /** Release 0.2.0 and earlier write this one. */
+    private static final int UNCOMPRESSED_KEYS = 1;
 
     // Only release 0.1.0 writes these.
     private static final int V1_EVENTS = 2;
@@ -78,20 +85,23 @@ final class LogRecords {
         this.state = state;
     }
 
-    /** Defines the next ids as the keys of {@code keys}. */
-    static void writeKeys(ByteWriter output, KeyArena.Cursor keys) {
-        if (keys.getRemainingCount() > 0) {
-            output.writeVarint(KEYS);
-            output.writeVarint(keys.getRemainingCount());
-            while (keys.getRemainingCount() > 0) {
-                keys.writeNextKey(output);
+    /** Defines the next ids as the keys of {@code keys}. {@code buffer} is empty before and after. */
+    static void writeKeys(ByteWriter output, KeyArena.Cursor keys, ByteWriter buffer) {
+        while (keys.getRemainingCount() > 0) {
+            int count = 0;
+            for (; keys.getRemainingCount() > 0 && buffer.getSize() < KEYS_BYTES; count++) {
+                keys.writeNextKey(buffer);
             }
+            output.writeVarint(KEYS);
+            output.writeVarint(count);
+            Sections.writeSection(output, buffer);
+            buffer.clear();
         }
     }
 
-    /** Returns an upper bound on the capacity that {@link #writeKeys} needs. A key's length takes at most 2 bytes. */
+    /** Returns about the most that {@link #writeKeys} writes. A key's length takes at most 2 bytes. */
     static long getMaxKeysBytes(int keyCount, long keyBytes) {
-        return 3 * ByteWriter.MAX_VARINT_BYTES + 2L * keyCount + keyBytes;
+        return (keyBytes / KEYS_BYTES + 2) * 2 * ByteWriter.MAX_VARINT_BYTES + 2L * keyCount + keyBytes;
     }
 
     /** Starts a batch, which takes the next {@code recordCount} positions. */
@@ -211,7 +221,11 @@ final class LogRecords {
         while (input.hasRemaining()) {
             int type = input.readVarintAsInt();
             switch (type) {
-                case KEYS -> counts.getDictionary().readKeys(input, input.readVarintAsInt());
+                case KEYS -> {
+                    int keyCount = input.readVarintAsInt();
+                    counts.getDictionary().readKeys(Sections.readSection(input), keyCount);
+                }
+                case UNCOMPRESSED_KEYS -> counts.getDictionary().readKeys(input, input.readVarintAsInt());
                 case WATERMARK_INCREMENT -> state.advanceWatermark(input.readVarint());
                 case KEY_IDS -> readKeyIds(input);
                 case RANKING_EVENTS -> applyRankingEvents(input);

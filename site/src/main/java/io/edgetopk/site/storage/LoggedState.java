@@ -2,6 +2,7 @@ package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.SharedRunFiles;
 import io.edgetopk.site.storage.disk.BlockFileWriter;
 import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteReader;
@@ -15,8 +16,10 @@ import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The state together with the files that make it durable: recovery, frame application and background work. */
@@ -26,6 +29,7 @@ final class LoggedState implements ReplicaStore {
             WriteAheadLog.PREFIX,
             RankingCounts.INITIAL_RUN_PREFIX,
             RankingCounts.RUN_PREFIX,
+            SharedRunFiles.PREFIX,
             StoreState.SENDER_RUN_PREFIX);
 
     /** Either limit makes a backlog. They keep a replica that always lags from creating many small files. */
@@ -246,9 +250,9 @@ final class LoggedState implements ReplicaStore {
         return frames.subList(0, isBacklog ? count : 1);
     }
 
-    private List<String> getUsedFileNames() {
-        List<String> names = new ArrayList<>(log.getSegmentNames(snapshotter.getSavedPosition()));
-        state.getCounts().listRuns().forEach(run -> names.add(run.getName()));
+    private Set<String> getUsedFileNames() {
+        Set<String> names = new LinkedHashSet<>(log.getSegmentNames(snapshotter.getSavedPosition()));
+        state.getCounts().listRuns().forEach(run -> names.addAll(List.of(run.getName(), run.getDataName())));
         state.getSenders().getRuns().getRuns().forEach(run -> names.add(run.getName()));
         names.add(Snapshot.getFileName(snapshotter.getSavedPosition()));
         return names;
@@ -257,7 +261,7 @@ final class LoggedState implements ReplicaStore {
     /** Deletes unfinished and replaced files, before replay can start a task that writes the same names. */
     private void deleteUnusedFiles() throws IOException {
         log.removeSegmentsBefore(snapshotter.getSavedPosition());
-        List<String> usedNames = getUsedFileNames();
+        Set<String> usedNames = getUsedFileNames();
         for (String name : listStoreFiles(directory).toList()) {
             if (!usedNames.contains(name)) {
                 directory.getDisk().deleteFile(name);

@@ -103,15 +103,9 @@ final class Snapshot {
 
     /** Writes the runs and the snapshot. It can be called again after a failure. */
     void writeAndSync(StoreDirectory directory) throws IOException {
-        counts.writeRuns(directory);
+        counts.writeRuns(directory, position);
         if (!senders.evicted().isEmpty()) {
-            RunWriter.writeAndSync(
-                    directory,
-                    senderRunName,
-                    state.getSenders().openCursor(senders.evicted()),
-                    0,
-                    0,
-                    /* compresses= */ false);
+            RunWriter.writeAndSync(directory, senderRunName, state.getSenders().openCursor(senders.evicted()), 0, 0);
         }
         try (var writer = new BlockFileWriter(directory, getFileName(position), formatVersion)) {
             ByteWriter output = writer.getOutput();

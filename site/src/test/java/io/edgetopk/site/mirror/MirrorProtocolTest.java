@@ -79,7 +79,7 @@ final class MirrorProtocolTest {
     void frameLargerThanAMessageIsSplit() {
         List<MirrorMessage> received = recordMirrorInput();
 
-        saveKeys(createKeys("x".repeat(8000), 200));
+        saveKeys(StoreFixture.createRandomKeys(1, 200, 8000));
 
         assertThat(received).anyMatch(message -> message instanceof MirrorMessage.Frames frames && !frames.isLast());
         assertThat(first.protocol.getStatus().watermark()).isEqualTo(201);

@@ -1,7 +1,7 @@
 package io.edgetopk.site.storage;
 
 import static io.edgetopk.site.storage.StoreFixture.DEFAULT_SETTINGS;
-import static io.edgetopk.site.storage.StoreFixture.createKeys;
+import static io.edgetopk.site.storage.StoreFixture.createRandomKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,7 +72,8 @@ final class DiskFailureTest {
         fixture.commitKeys("a");
         fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 100);
         for (int i = 0; i < 3; i++) {
-            StoreFixture.assertRefused(fixture.commitKeys(createKeys(i + "/", 100_000)), AppendResult.Reason.DISK_FULL);
+            StoreFixture.assertRefused(
+                    fixture.commitKeys(createRandomKeys(i, 100_000, 12)), AppendResult.Reason.DISK_FULL);
         }
         assertThat(fixture.store.getStatistics().diskFull()).isTrue();
         assertThat(fixture.store.getWriteRefusal()).isPresent();
@@ -83,11 +84,12 @@ final class DiskFailureTest {
         fixture.store.maintain();
         assertThat(fixture.store.getStatistics().diskFull()).isFalse();
         assertThat(fixture.store.getWriteRefusal()).isEmpty();
-        assertThat(fixture.commitKeys("0/7", "b")).isEqualTo(new AppendResult.Saved(2, 3, false, 0, 0));
+        String refusedKey = createRandomKeys(0, 8, 12).get(7);
+        assertThat(fixture.commitKeys(refusedKey, "b")).isEqualTo(new AppendResult.Saved(2, 3, false, 0, 0));
         fixture.restartAfterPowerLoss();
         assertThat(StoreFixture.findLargest(fixture.store.sealCut(), 0, 10).stream()
                         .map(entry -> entry.key() + "=" + entry.count()))
-                .containsExactlyInAnyOrder("a=1", "0/7=1", "b=1");
+                .containsExactlyInAnyOrder("a=1", refusedKey + "=1", "b=1");
     }
 
     @Test
@@ -95,7 +97,7 @@ final class DiskFailureTest {
         var fixture = new StoreFixture(StoreSettings.forMemoryLimit(StoreSettings.MIN_MEMORY_LIMIT_BYTES));
         fixture.disk.setCapacityBytes(5 << 20);
         int batchCount = 0;
-        while (fixture.commitKeys(createKeys(batchCount + "/".repeat(200), 100)) instanceof AppendResult.Saved) {
+        while (fixture.commitKeys(createRandomKeys(batchCount, 100, 204)) instanceof AppendResult.Saved) {
             assertThat(fixture.store.getWriteRefusal().isPresent())
                     .isEqualTo(fixture.store.getStatistics().tableBytes() >= fixture.settings.tableBytes());
             batchCount++;
@@ -128,7 +130,7 @@ final class DiskFailureTest {
     }
 
     private static AppendResult commitNewKeys(StoreFixture fixture, int batchIndex, long timeMs) {
-        List<StoreModel.Event> events = createKeys(batchIndex + "/".repeat(100), 100).stream()
+        List<StoreModel.Event> events = createRandomKeys(batchIndex, 100, 136).stream()
                 .map(key -> new StoreModel.Event(key, "client", 1, timeMs))
                 .toList();
         return fixture.commitGroup(new StoreModel.Request(events, null, 0, null, 0).toBatch(timeMs))

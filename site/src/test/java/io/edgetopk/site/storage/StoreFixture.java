@@ -1,8 +1,10 @@
 package io.edgetopk.site.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -16,6 +18,8 @@ import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -61,6 +65,18 @@ public final class StoreFixture {
         return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
     }
 
+    /** Returns distinct keys of about {@code length} bytes, which compression shortens by only a quarter. */
+    public static List<String> createRandomKeys(long seed, int count, int length) {
+        var random = new SplittableRandom(seed);
+        byte[] bytes = new byte[length * 3 / 4];
+        return IntStream.range(0, count)
+                .mapToObj(index -> {
+                    random.nextBytes(bytes);
+                    return Base64.getEncoder().encodeToString(bytes);
+                })
+                .toList();
+    }
+
     static void assertRefused(AppendResult result, AppendResult.Reason expected) {
         assertThat(result)
                 .isInstanceOfSatisfying(
@@ -74,6 +90,22 @@ public final class StoreFixture {
             file.read(0, content, 0, content.length);
             return content;
         }
+    }
+
+    /** Returns the content of all files, and of the zstd frames in them. */
+    public static String readText(MemoryDisk disk) throws IOException {
+        String magic = new String(new byte[] {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD}, ISO_8859_1);
+        var text = new StringBuilder();
+        for (String name : disk.listFiles()) {
+            byte[] bytes = readFile(disk, name);
+            String content = new String(bytes, ISO_8859_1);
+            text.append(content);
+            for (int start = content.indexOf(magic); start >= 0; start = content.indexOf(magic, start + 1)) {
+                int end = start + (int) Zstd.findFrameCompressedSize(bytes, start);
+                text.append(new String(Zstd.decompress(Arrays.copyOfRange(bytes, start, end)), ISO_8859_1));
+            }
+        }
+        return text.toString();
     }
 
     static MemoryDisk copyFiles(MirroredLog source) throws IOException {

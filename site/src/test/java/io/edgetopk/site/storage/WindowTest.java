@@ -2,7 +2,6 @@ package io.edgetopk.site.storage;
 
 import static io.edgetopk.site.storage.StoreFixture.createDefinition;
 import static io.edgetopk.site.storage.StoreFixture.createKeys;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
@@ -64,7 +63,7 @@ final class WindowTest {
                             .orElseThrow(),
                     () -> {});
         }
-        assertThat(readFiles(mirrorDisk)).contains("secret0", "secret4");
+        assertThat(StoreFixture.readText(mirrorDisk)).contains("secret0", "secret4");
 
         fixture.store.maintain();
         fixture.tasks.remove().run();
@@ -76,7 +75,8 @@ final class WindowTest {
         fixture.finishTasks();
 
         assertThat(fixture.store.getStatistics().memoryKeyCount()).isZero();
-        assertThat(readFiles(fixture.disk) + readFiles(mirrorDisk)).doesNotContain("secret");
+        assertThat(StoreFixture.readText(fixture.disk) + StoreFixture.readText(mirrorDisk))
+                .doesNotContain("secret");
     }
 
     @Test
@@ -89,13 +89,13 @@ final class WindowTest {
                     .toList()));
             fixture.finishTasks();
         }
-        assertThat(readFiles(fixture.disk)).contains("secret0", "secret4");
+        assertThat(StoreFixture.readText(fixture.disk)).contains("secret0", "secret4");
 
         fixture.saveRankings(ALL_KEYS);
         fixture.finishTasks();
 
         assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(1);
-        assertThat(readFiles(fixture.disk)).doesNotContain("secret");
+        assertThat(StoreFixture.readText(fixture.disk)).doesNotContain("secret");
         fixture.restartAfterPowerLoss();
         assertThat(fixture.getCount("kept")).isEqualTo(3500);
     }
@@ -208,11 +208,11 @@ final class WindowTest {
         fixture.commitKeys("secret");
         fixture.saveRankings();
         fixture.finishTasks();
-        assertThat(readFiles(fixture.disk)).contains("secret");
+        assertThat(StoreFixture.readText(fixture.disk)).contains("secret");
 
         fixture.store.retainFrames(fixture.store.getPurgePosition());
         fixture.finishTasks();
-        assertThat(readFiles(fixture.disk)).doesNotContain("secret");
+        assertThat(StoreFixture.readText(fixture.disk)).doesNotContain("secret");
     }
 
     private static EventBatch createBatch(List<StoreModel.Event> events) {
@@ -226,13 +226,5 @@ final class WindowTest {
     private static void commitBytes(StoreFixture fixture, long timeMs, long bytes) {
         var event = new StoreModel.Event("a", null, bytes, timeMs);
         fixture.commitGroup(new StoreModel.Request(List.of(event), null, 0, null, 0).toBatch(timeMs));
-    }
-
-    private static String readFiles(MemoryDisk disk) throws IOException {
-        var text = new StringBuilder();
-        for (String name : disk.listFiles()) {
-            text.append(new String(StoreFixture.readFile(disk, name), UTF_8));
-        }
-        return text.toString();
     }
 }

@@ -67,7 +67,19 @@ final class ColdCount {
         }
     }
 
+    boolean isEmpty() {
+        return parts.isEmpty();
+    }
+
+    void clear() {
+        parts.clear();
+    }
+
     long[] toValues() {
+        if (parts.size() == VALUES_PER_PANE && parts.getLong(0) == 0) {
+            long count = parts.getLong(1);
+            return parts.getLong(2) == 0 ? new long[] {count} : new long[] {count, parts.getLong(2), cutWatermark};
+        }
         long[] values = new long[HEADER_LENGTH + parts.size()];
         parts.getElements(0, values, HEADER_LENGTH, parts.size());
         long unsealed = 0;
@@ -75,9 +87,6 @@ final class ColdCount {
             values[HEADER_LENGTH + index] -= index == 0 ? 0 : parts.getLong(index - VALUES_PER_PANE);
             values[0] += parts.getLong(index + 1);
             unsealed += parts.getLong(index + 2);
-        }
-        if (parts.size() == VALUES_PER_PANE && parts.getLong(0) == 0) {
-            return unsealed == 0 ? new long[] {values[0]} : new long[] {values[0], unsealed, cutWatermark};
         }
         values[1] = unsealed == 0 ? 0 : cutWatermark;
         return values;

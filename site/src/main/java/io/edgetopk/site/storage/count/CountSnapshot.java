@@ -11,6 +11,7 @@ import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.run.RunSet;
+import io.edgetopk.site.storage.run.RunWriter;
 import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.DeltaMerger;
 import io.edgetopk.site.storage.table.KeyArena;
@@ -45,6 +46,7 @@ public final class CountSnapshot {
     private final Counts.@Nullable Spill spill;
     private final List<RankingCounts> deletedRankings;
     private final AtomicLong spilledKeyCount = new AtomicLong();
+    private volatile long totalKeyCount;
 
     CountSnapshot(
             KeyDictionary dictionary,
@@ -86,6 +88,7 @@ public final class CountSnapshot {
                 ranking.addDelta(pane, new Delta(reader.readChunkedArray(), entryCount, 0));
             }
         }
+        counts.updateSharedFiles();
     }
 
     /** Like {@link #readCounts} for format version 1, in which one ranking counts each of {@code watermark} events. */
@@ -126,30 +129,33 @@ public final class CountSnapshot {
     public OptionalDouble getSpillProgress() {
         return spill == null
                 ? OptionalDouble.empty()
-                : OptionalDouble.of(
-                        spilledKeyCount.get() / ((double) spill.keys().getKeyCount() * rankings.size() + 1));
+                : OptionalDouble.of(Math.min(1, spilledKeyCount.get() / (totalKeyCount + 1.0)));
     }
 
     /** Writes the runs of a spill. It must precede the methods below, and can be called again after a failure. */
-    public void writeRuns(StoreDirectory directory) throws IOException {
+    public void writeRuns(StoreDirectory directory, long position) throws IOException {
         spilledKeyCount.set(0);
         Counts.Spill running = spill;
         if (running == null) {
             return;
         }
+        SharedRunFiles.deleteFilesOfSpill(directory, position);
+        List<SpillGroup> groups = SpillGroup.createGroups(
+                running.rankings(), running.retainedIds(), RunWriter.supportsColumns(directory));
+        totalKeyCount = groups.stream().mapToLong(SpillGroup::getIdCount).sum();
         var nextIndex = new AtomicInteger();
         Callable<Integer> worker = () -> {
             int index;
-            while ((index = nextIndex.getAndIncrement()) < rankings.size()) {
-                RankingSpill ranking = running.rankings().get(index);
-                long runBytes = estimateRunBytes(running, ranking);
-                ranking.writeRun(directory, running.keys(), running.retainedIds(), runBytes, spilledKeyCount);
+            while ((index = nextIndex.getAndIncrement()) < groups.size()) {
+                groups.get(index)
+                        .writeRuns(directory, running, SharedRunFiles.formatName(position, index), spilledKeyCount);
             }
             return index;
         };
-        // Ingest waits for this memory, and one thread needs longer for six rankings than the next table takes to fill.
+        // Ingest waits for this memory, and one thread can need longer for several groups than the next table takes to
+        // fill.
         var first = new BackgroundTask<>(worker);
-        BackgroundTask<Integer> second = rankings.size() > 1 ? directory.startTask(worker) : first;
+        BackgroundTask<Integer> second = groups.size() > 1 ? directory.startTask(worker) : first;
         first.run();
         second.getResult();
         first.getResult();

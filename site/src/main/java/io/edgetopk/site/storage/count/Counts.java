@@ -42,6 +42,7 @@ public final class Counts implements Closeable {
     private final List<RankingCounts> deletedRankings = new ArrayList<>();
 
     private final Map<Integer, long[]> retainedTotalsByNumber = new HashMap<>();
+    private final SharedRunFiles sharedFiles = new SharedRunFiles();
     private KeyDictionary dictionary;
     private @Nullable Spill spill;
     private int nextNumber;
@@ -202,7 +203,9 @@ public final class Counts implements Closeable {
             spill.keys().release();
             spill = null;
         }
+        updateSharedFiles();
         deletedRankings.removeAll(saved.deleteObsoleteRuns());
+        updateSharedFiles();
     }
 
     /**
@@ -213,6 +216,7 @@ public final class Counts implements Closeable {
         for (RankingCounts ranking : streamAllRankings().toList()) {
             ranking.getRuns().emptyRunsBefore(ranking.getFirstNeededPane());
         }
+        updateSharedFiles();
         if (spill != null) {
             spill.rankings().forEach(RankingSpill::discardObsoleteParts);
         }
@@ -227,10 +231,18 @@ public final class Counts implements Closeable {
 
     /** Installs finished merges of runs. Starts those that this makes due or, with {@code startsAll}, all that are. */
     public void mergeRuns(boolean startsAll) throws IOException {
+        boolean hasChanged = false;
         for (RankingCounts ranking : getRankings()) {
-            if (ranking.getRuns().collectMerge() || startsAll) {
-                ranking.getRuns().startMergeIfDue(ranking.getTotals().createRetention());
+            boolean hasMerged = ranking.getRuns().collectMerge();
+            if (hasMerged || startsAll) {
+                RunSet.Retention retention = ranking.getTotals().createRetention();
+                ranking.getRuns().startPurgeIfDue(retention, number -> findByNumber(number) == null);
+                ranking.getRuns().startMergeIfDue(retention);
             }
+            hasChanged |= hasMerged;
+        }
+        if (hasChanged || startsAll) {
+            updateSharedFiles();
         }
     }
 
@@ -253,6 +265,11 @@ public final class Counts implements Closeable {
 
     void setNextNumber(int number) {
         nextNumber = number;
+    }
+
+    /** Call it after runs have been added, and after any has been dropped. */
+    void updateSharedFiles() {
+        sharedFiles.deleteUnusedFiles(context.directory(), listRuns());
     }
 
     private Stream<RankingCounts> streamAllRankings() {

@@ -1,71 +1,68 @@
 package io.edgetopk.site.storage.run;
 
-import io.edgetopk.site.storage.disk.BlockFileReader;
-import io.edgetopk.site.storage.disk.Blocks;
-import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Disk;
-import io.edgetopk.site.storage.disk.DiskFile;
 import io.edgetopk.site.storage.disk.ReferenceCount;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.zip.DataFormatException;
-import java.util.zip.Inflater;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An immutable file of sorted entries: data blocks, an index block, and a trailer block with the index's offset.
- *
- * <p>Entries with one hash are in one block, so a lookup reads one block. Blocks grow with the file, so the index in
- * memory stays within a few megabytes. A compressed data block is its length, and then raw DEFLATE. Thread-safe.
- */
+/** The sorted entries of one map: a {@link RunFile}, or a column of one that several rankings share. Thread-safe. */
 public final class Run {
-    private static final int TRAILER_BYTES = Blocks.HEADER_BYTES + Long.BYTES;
-
     private final String name;
-    private final DiskFile file;
-    private final long size;
-    private final long indexOffset;
     private final long entryCount;
     private final long maxFirstValue;
     private final long newestPane;
-    private final boolean isCompressed;
+    private final RunFile.Reference source;
+    private final RunFile file;
     private final ReferenceCount references = new ReferenceCount();
-    private final int[] firstHashes;
-    private final long[] blockOffsets;
 
-    private Run(String name, DiskFile file) throws IOException {
-        this.name = name;
+    private Run(RunFile named, RunFile.Reference source, RunFile file) {
+        name = named.name;
+        entryCount = named.entryCount;
+        maxFirstValue = named.maxFirstValue;
+        newestPane = named.newestPane;
+        this.source = source;
         this.file = file;
-        size = file.getSize();
-        indexOffset = readBlockAt(size - TRAILER_BYTES).readLong();
-        ByteReader index = readBlockAt(indexOffset);
-        entryCount = index.readVarint();
-        maxFirstValue = index.readVarint();
-        blockOffsets = index.readVarintArray();
-        firstHashes = new int[blockOffsets.length];
-        Arrays.setAll(firstHashes, i -> index.readInt());
-        newestPane = index.hasRemaining() ? index.readVarint() : 0;
-        isCompressed = index.hasRemaining() && index.readVarint() != 0;
     }
 
     public static Run open(Disk disk, String name) throws IOException {
-        DiskFile file = disk.openFile(name);
-        try {
-            return new Run(name, file);
-        } catch (IOException e) {
-            file.close();
-            throw e;
+        RunFile named = RunFile.open(disk, name);
+        RunFile.Reference source = named.reference;
+        if (source == null) {
+            return new Run(named, new RunFile.Reference(name, 0, 1, -1), named);
         }
+        named.close();
+        if (!disk.listFiles().contains(source.fileName())) {
+            throw new CorruptDataException("file " + source.fileName() + " is missing");
+        }
+        return new Run(named, source, RunFile.open(disk, source.fileName()));
     }
 
     public String getName() {
         return name;
     }
 
+    /** Returns the name of the file that has the entries. It differs from {@link #getName()} if that is shared. */
+    public String getDataName() {
+        return file.name;
+    }
+
+    /** Returns the size of that file. */
+    public long getDataSize() {
+        return file.size;
+    }
+
+    /** Returns this run's part of that size. */
     public long getSize() {
-        return size;
+        return file.size / source.columnCount();
+    }
+
+    /** Returns true if the shared file has keys that this run lacks, for a ranking that is deleted. */
+    boolean hasKeysOfDeletedRanking(IntPredicate isDeleted) {
+        return source.keyOwner() >= 0 && isDeleted.test(source.keyOwner());
     }
 
     public long getEntryCount() {
@@ -106,22 +103,10 @@ public final class Run {
     }
 
     public long @Nullable [] findValues(int hash, byte[] key) throws IOException {
-        int blockIndex = findBlockIndex(hash);
-        if (blockIndex < 0) {
-            return null;
-        }
-        for (ByteReader block = decodeBlock(readBlockAt(blockOffsets[blockIndex])); block.hasRemaining(); ) {
-            int entryHash = block.readInt();
-            if (entryHash > hash) {
-                break;
-            }
-            int length = block.readVarintAsInt();
-            int offset = block.skip(length);
-            if (entryHash == hash && Arrays.equals(block.getBytes(), offset, offset + length, key, 0, key.length)) {
-                return block.readVarintArray();
-            }
-            for (int count = block.readVarintAsInt(); count > 0; count--) {
-                block.readVarint();
+        RunCursor entries = openCursor(hash, hash);
+        for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
+            if (Arrays.equals(entry.key(), key)) {
+                return entry.values();
             }
         }
         return null;
@@ -129,23 +114,7 @@ public final class Run {
 
     /** Returns the entries with a hash from {@code firstHash} to {@code lastHash}. */
     public RunCursor openCursor(int firstHash, int lastHash) {
-        int blockIndex = findBlockIndex(firstHash);
-        var reader = new BlockFileReader(name, file, blockIndex < 0 ? 0 : blockOffsets[blockIndex], indexOffset);
-        return new RunCursor() {
-            private ByteReader block = new ByteReader(new byte[0], 0, 0);
-
-            @Override
-            public @Nullable RunEntry readNext() throws IOException {
-                while (block.hasRemaining() || reader.hasRemaining()) {
-                    block = block.hasRemaining() ? block : decodeBlock(reader.getInput());
-                    RunEntry entry = RunEntry.readFrom(block);
-                    if (entry.hash() >= firstHash) {
-                        return entry.hash() <= lastHash ? entry : null;
-                    }
-                }
-                return null;
-            }
-        };
+        return file.openCursor(source.column(), firstHash, lastHash);
     }
 
     /** Keeps the file open until a matching {@link #release()}. */
@@ -158,38 +127,5 @@ public final class Run {
         if (references.release()) {
             file.close();
         }
-    }
-
-    /** Returns the last block that starts at or before {@code hash}, or -1. */
-    private int findBlockIndex(int hash) {
-        int searchResult = Arrays.binarySearch(firstHashes, hash);
-        return searchResult >= 0 ? searchResult : -searchResult - 2;
-    }
-
-    /** Consumes the {@code payload} of a data block, and returns its entries. */
-    private ByteReader decodeBlock(ByteReader payload) throws IOException {
-        int length = isCompressed ? payload.readVarintAsInt() : payload.getRemainingBytes();
-        int storedLength = payload.getRemainingBytes();
-        int offset = payload.skip(storedLength);
-        if (!isCompressed) {
-            return new ByteReader(payload.getBytes(), offset, length);
-        }
-        var inflater = new Inflater(/* nowrap= */ true);
-        try {
-            byte[] bytes = new byte[length];
-            inflater.setInput(payload.getBytes(), offset, storedLength);
-            if (inflater.inflate(bytes) != length) {
-                throw new DataFormatException("it is shorter than length=" + length);
-            }
-            return new ByteReader(bytes, 0, length);
-        } catch (DataFormatException e) {
-            throw new CorruptDataException("file " + name + " has a block that cannot be inflated: " + e.getMessage());
-        } finally {
-            inflater.end();
-        }
-    }
-
-    private ByteReader readBlockAt(long offset) throws IOException {
-        return new BlockFileReader(name, file, offset, size).getInput();
     }
 }

@@ -1,7 +1,6 @@
 package io.edgetopk.site.storage.run;
 
 import io.edgetopk.site.storage.disk.ByteReader;
-import io.edgetopk.site.storage.disk.ByteWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -15,11 +14,5 @@ public record RunEntry(int hash, byte[] key, long[] values) {
 
     public static RunEntry readFrom(ByteReader input) {
         return new RunEntry(input.readInt(), input.readByteArray(), input.readVarintArray());
-    }
-
-    public void writeTo(ByteWriter output) {
-        output.writeInt(hash);
-        output.writeByteArray(key);
-        output.writeVarintArray(values);
     }
 }

@@ -1,7 +1,6 @@
 package io.edgetopk.site.storage.run;
 
 import io.edgetopk.site.storage.disk.BackgroundTask;
-import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.Closeable;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,14 +29,8 @@ public final class RunSet implements Closeable {
     /** A run is merged with all newer ones when they together have this many times its entries. */
     private static final double MERGE_SIZE_RATIO = 2.5;
 
-    /**
-     * A merge of this many spills is compressed, which doubles its CPU time. Smaller ones still repeat the recurring keys
-     * and are soon merged again, and ingest waits for the memory of a spill.
-     */
-    private static final int MIN_COMPRESSED_SPILL_COUNT = 8;
-
-    /** A block of a smaller run would gain nothing. */
-    private static final long MIN_COMPRESSED_BYTES = 64 << 10;
+    /** It only chooses the size of a merged run's blocks. */
+    private static final int EXPECTED_COMPRESSION_RATIO = 2;
 
     /** Runs that expire are not merged unless they are more than this, which an hour's window does not reach. */
     private static final int MAX_EXPIRING_RUN_COUNT = 64;
@@ -133,7 +127,7 @@ public final class RunSet implements Closeable {
         for (Run run : merge == null ? runs : List.<Run>of()) {
             if (run.hasOnlyEntriesBefore(firstPane)) {
                 try {
-                    RunWriter.writeAndSync(directory, run.getName(), () -> null, 0, 0, /* compresses= */ false);
+                    RunWriter.writeAndSync(directory, run.getName(), () -> null, 0, 0);
                 } catch (IOException e) {
                     LOGGER.debug("cannot empty {}, will retry", run.getName(), e);
                     return;
@@ -180,8 +174,29 @@ public final class RunSet implements Closeable {
             LOGGER.warn("cannot merge {} files, will retry: {}", prefix, e.getMessage());
             return false;
         }
-        replaceRuns(finished.inputs(), List.of(Run.open(directory.getDisk(), name)));
+        List<Run> output = List.of(Run.open(directory.getDisk(), name));
+        if (finished.inputs().size() == 1) {
+            swapRuns(finished.inputs(), output); // It has replaced its input's file.
+        } else {
+            replaceRuns(finished.inputs(), output);
+        }
         return true;
+    }
+
+    /** Takes the next run out of a shared file that has keys of a deleted ranking, unless a merge is running. */
+    public void startPurgeIfDue(Retention retention, IntPredicate isRankingDeleted) throws IOException {
+        if (runs.stream().noneMatch(run -> run.hasKeysOfDeletedRanking(isRankingDeleted))) {
+            return;
+        }
+        emptyRunsBefore(retention.firstPane()); // A snapshot may delete those at any time.
+        for (Run run : runs) {
+            if (merge == null
+                    && run.hasKeysOfDeletedRanking(isRankingDeleted)
+                    && run.getNewestPane() >= retention.firstPane()
+                    && directory.hasSpaceFor(run.getDataSize())) {
+                startMerge(List.of(run), retention);
+            }
+        }
     }
 
     public void startMergeIfDue(Retention retention) throws IOException {
@@ -189,7 +204,6 @@ public final class RunSet implements Closeable {
             return;
         }
         List<Run> inputs = List.of();
-        long inputBytes = 0;
         long newerBytes = 0;
         long newerEntryCount = 0;
         long minPane = Long.MAX_VALUE;
@@ -203,15 +217,14 @@ public final class RunSet implements Closeable {
             }
             if (newerBytes > 0
                     && newerEntryCount >= MERGE_SIZE_RATIO * (double) run.getEntryCount()
-                    && directory.hasSpaceFor(newerBytes + run.getSize())) {
+                    && directory.hasSpaceFor(newerBytes + run.getDataSize())) {
                 inputs = runs.subList(index, runs.size());
-                inputBytes = newerBytes + run.getSize();
             }
-            newerBytes += run.getSize();
+            newerBytes += run.getDataSize();
             newerEntryCount += run.getEntryCount();
         }
         if (!inputs.isEmpty()) {
-            startMerge(inputs, inputBytes, retention);
+            startMerge(inputs, retention);
         }
     }
 
@@ -245,16 +258,15 @@ public final class RunSet implements Closeable {
         }
     }
 
-    private void startMerge(List<Run> inputs, long inputBytes, Retention retention) {
-        String name = formatName(inputs.get(0).getFirstSpill(), spillCount);
+    private void startMerge(List<Run> inputs, Retention retention) {
+        String name = formatName(
+                inputs.get(0).getFirstSpill(), inputs.get(inputs.size() - 1).getEndSpill());
         long newestPane = inputs.stream().mapToLong(Run::getNewestPane).max().orElseThrow();
-        boolean compresses = spillCount - inputs.get(0).getFirstSpill() >= MIN_COMPRESSED_SPILL_COUNT
-                && inputBytes >= MIN_COMPRESSED_BYTES
-                && directory.getFormatVersion() != Blocks.FIRST_FORMAT_VERSION;
+        long expectedBytes = EXPECTED_COMPRESSION_RATIO
+                * inputs.stream().mapToLong(Run::getDataSize).sum();
         merge = new Merge(inputs, directory.startTask(() -> {
             RunCursor merged = openCursor(inputs);
-            RunWriter.writeAndSync(
-                    directory, name, () -> readNextNeeded(merged, retention), inputBytes, newestPane, compresses);
+            RunWriter.writeAndSync(directory, name, () -> readNextNeeded(merged, retention), expectedBytes, newestPane);
             return name;
         }));
     }

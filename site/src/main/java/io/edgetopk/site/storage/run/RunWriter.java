@@ -1,107 +1,171 @@
 package io.edgetopk.site.storage.run;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.edgetopk.site.storage.disk.BlockFileWriter;
+import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteWriter;
+import io.edgetopk.site.storage.disk.Sections;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.zip.Deflater;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** Writes a {@link Run}. */
-public final class RunWriter {
-    /** A lookup reads and inflates one block. */
-    private static final int MIN_BLOCK_BYTES = 4 << 10;
+/** Writes a {@link RunFile} with one or more columns of values. */
+public final class RunWriter implements Closeable {
+    /** A lookup reads and expands one block. With a quarter of this, keys take 3% more space and 30% more time. */
+    private static final int MIN_BLOCK_BYTES = 16 << 10;
 
     private static final int MAX_BLOCK_COUNT = 1 << 16;
 
+    private final StoreDirectory directory;
+    private final String name;
+    private final RunLayout layout;
+    private final long blockBytes;
     private final BlockFileWriter file;
-    private final @Nullable Deflater deflater;
-    private final ByteWriter block = new ByteWriter();
-    private final byte[] deflateBuffer = new byte[MIN_BLOCK_BYTES];
+    private final ByteWriter headers = new ByteWriter();
+    private final ByteWriter keys = new ByteWriter();
+    private final ByteWriter[] columns;
+    private final long[] entryCounts;
+    private final long[] maxFirstValues;
     private final IntArrayList firstHashes = new IntArrayList();
     private final LongArrayList blockOffsets = new LongArrayList();
-    private long entryCount;
-    private long maxFirstValue;
+    private long keyCount;
+    private int previousHash;
 
-    private RunWriter(BlockFileWriter file, @Nullable Deflater deflater) {
-        this.file = file;
-        this.deflater = deflater;
+    /** {@code expectedBytes} is about the size before compression. */
+    public RunWriter(StoreDirectory directory, String name, int columnCount, long expectedBytes) throws IOException {
+        this.directory = directory;
+        this.name = name;
+        layout = supportsColumns(directory) ? RunLayout.COLUMNS : RunLayout.ROWS;
+        blockBytes = Math.max(MIN_BLOCK_BYTES, expectedBytes / MAX_BLOCK_COUNT);
+        columns = new ByteWriter[columnCount];
+        Arrays.setAll(columns, column -> new ByteWriter());
+        entryCounts = new long[columnCount];
+        maxFirstValues = new long[columnCount];
+        file = new BlockFileWriter(directory, name, directory.getFormatVersion());
     }
 
-    /** Writes a run of about {@code expectedBytes}, and returns its {@link Run#getMaxFirstValue()}. */
-    public static long writeAndSync(
-            StoreDirectory directory,
-            String name,
-            RunCursor entries,
-            long expectedBytes,
-            long newestPane,
-            boolean compresses)
+    /** Returns false for the log of an earlier release, whose files have one column. */
+    public static boolean supportsColumns(StoreDirectory directory) {
+        return directory.getFormatVersion() >= 3;
+    }
+
+    /** Writes a run of one column. */
+    public static void writeAndSync(
+            StoreDirectory directory, String name, RunCursor entries, long expectedBytes, long newestPane)
             throws IOException {
-        Deflater deflater = compresses ? new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true) : null;
-        try (var file = new BlockFileWriter(directory, name, directory.getFormatVersion())) {
-            var writer = new RunWriter(file, deflater);
-            writer.writeEntries(entries, Math.max(MIN_BLOCK_BYTES, expectedBytes / MAX_BLOCK_COUNT));
-            writer.writeIndex(newestPane);
-            file.finishAndSync();
-            return writer.maxFirstValue;
-        } finally {
-            if (deflater != null) {
-                deflater.end();
+        try (var writer = new RunWriter(directory, name, 1, expectedBytes)) {
+            for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
+                writer.addKey(entry.hash(), entry.key());
+                writer.addValues(0, entry.values());
             }
+            writer.finishAndSync(newestPane);
         }
     }
 
-    private void writeEntries(RunCursor entries, long blockBytes) throws IOException {
-        int previousHash = 0;
-        for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
-            if (block.getSize() >= blockBytes && entry.hash() != previousHash) {
-                writeBlock();
-            }
-            if (block.getSize() == 0) {
-                firstHashes.add(entry.hash());
-            }
-            entry.writeTo(block);
-            previousHash = entry.hash();
-            entryCount++;
-            maxFirstValue = Math.max(maxFirstValue, entry.values()[0]);
-        }
-        if (entryCount > 0) {
+    /** Starts the next entry in {@link RunEntry#ORDER}. Every column must then get its values. */
+    public void addKey(int hash, byte[] key) throws IOException {
+        if (keys.getSize() + columns[0].getSize() >= blockBytes && hash != previousHash) {
             writeBlock();
         }
+        if (keys.getSize() == 0) {
+            firstHashes.add(hash);
+            previousHash = Integer.MIN_VALUE;
+        }
+        if (layout == RunLayout.ROWS) {
+            keys.writeInt(hash);
+            keys.writeByteArray(key);
+        } else {
+            headers.writeVarintPair(Integer.toUnsignedLong(hash - previousHash), key.length);
+            keys.writeBytes(key, 0, key.length);
+        }
+        previousHash = hash;
+        keyCount++;
+    }
+
+    /** Empty {@code values} give the key no entry in this column. */
+    public void addValues(int column, long[] values) {
+        (layout == RunLayout.ROWS ? keys : columns[column]).writeVarintArray(values);
+        if (values.length > 0) {
+            entryCounts[column]++;
+            maxFirstValues[column] = Math.max(maxFirstValues[column], values[0]);
+        }
+    }
+
+    /** See {@link Run#getMaxFirstValue()}. */
+    public long getMaxFirstValue(int column) {
+        return maxFirstValues[column];
+    }
+
+    /** Makes the file durable under its name, as the run of column 0. */
+    public void finishAndSync(long newestPane) throws IOException {
+        if (keys.getSize() > 0) {
+            writeBlock();
+        }
+        long indexOffset = file.getBlockOffset();
+        ByteWriter index = file.getOutput();
+        index.writeVarint(entryCounts[0]);
+        index.writeVarint(maxFirstValues[0]);
+        index.writeVarintArray(blockOffsets.toLongArray());
+        firstHashes.forEach(index::writeInt);
+        if (directory.getFormatVersion() != Blocks.FIRST_FORMAT_VERSION) {
+            index.writeVarint(newestPane);
+            index.writeVarint(layout.ordinal());
+        }
+        writeTrailerAndSync(file, indexOffset);
+    }
+
+    /**
+     * Writes the run {@code runName} as a reference to a column of this file, which is finished.
+     *
+     * @param keyOwner the number of a ranking that counts all of the file's keys
+     */
+    public void writeReferenceAndSync(String runName, int column, long newestPane, int keyOwner) throws IOException {
+        try (var reference = new BlockFileWriter(directory, runName, directory.getFormatVersion())) {
+            ByteWriter index = reference.getOutput();
+            index.writeVarint(entryCounts[column]);
+            index.writeVarint(maxFirstValues[column]);
+            index.writeVarintArray(new long[0]);
+            index.writeVarint(newestPane);
+            index.writeVarint(RunLayout.REFERENCE.ordinal());
+            index.writeByteArray(name.getBytes(US_ASCII));
+            index.writeVarint(column);
+            index.writeVarint(columns.length);
+            index.writeVarint(entryCounts[column] == keyCount ? 0 : keyOwner + 1L);
+            writeTrailerAndSync(reference, 0);
+        }
+    }
+
+    /** Deletes the file unless it was finished. */
+    @Override
+    public void close() throws IOException {
+        file.close();
     }
 
     private void writeBlock() throws IOException {
         blockOffsets.add(file.getBlockOffset());
         ByteWriter output = file.getOutput();
-        if (deflater == null) {
-            output.writeBytes(block.getBytes(), 0, block.getSize());
+        if (layout == RunLayout.ROWS) {
+            output.writeBytes(keys.getBytes(), 0, keys.getSize());
         } else {
-            output.writeVarint(block.getSize());
-            deflater.reset();
-            deflater.setInput(block.getBytes(), 0, block.getSize());
-            deflater.finish();
-            while (!deflater.finished()) {
-                output.writeBytes(deflateBuffer, 0, deflater.deflate(deflateBuffer));
+            Sections.writeSection(output, headers);
+            Sections.writeSection(output, keys);
+            for (ByteWriter column : columns) {
+                Sections.writeSection(output, column);
+                column.clear();
             }
         }
-        block.clear();
+        headers.clear();
+        keys.clear();
         file.endBlock();
     }
 
-    private void writeIndex(long newestPane) throws IOException {
-        ByteWriter output = file.getOutput();
-        long indexOffset = file.getBlockOffset();
-        output.writeVarint(entryCount);
-        output.writeVarint(maxFirstValue);
-        output.writeVarintArray(blockOffsets.toLongArray());
-        firstHashes.forEach(output::writeInt);
-        if (newestPane > 0 || deflater != null) { // Format version 1 has neither.
-            output.writeVarint(newestPane);
-            output.writeVarint(deflater == null ? 0 : 1);
-        }
-        file.endBlock();
-        output.writeLong(indexOffset);
+    private static void writeTrailerAndSync(BlockFileWriter writer, long indexOffset) throws IOException {
+        writer.endBlock();
+        writer.getOutput().writeLong(indexOffset);
+        writer.finishAndSync();
     }
 }

@@ -75,7 +75,7 @@ final class CountTableTest {
         }
         var directory = new StoreDirectory(new MemoryDisk(), Runnable::run);
         var entries = new HashOrderCursor(dictionary, Integer.MIN_VALUE, Integer.MAX_VALUE, id -> new long[] {id + 1});
-        RunWriter.writeAndSync(directory, "run", entries, 0, 0, /* compresses= */ true);
+        RunWriter.writeAndSync(directory, "run", entries, 0, 0);
         Run run = Run.open(directory.getDisk(), "run");
         for (int id : ids) {
             byte[] key = keys.get(id).getBytes(UTF_8);
