@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that the next sync saves: their log records, and the results that hold if it succeeds.
@@ -38,8 +39,11 @@ final class CommitGroup implements SenderStates {
     // The state as it will be after this group.
     private final Map<Sender, long[]> senderStates = new HashMap<>();
     private final Map<RankingCounts, Long> totalsByRanking = new HashMap<>();
+    private @Nullable BatchTimes batchTimes;
     private long recordCount;
     private long futureEventCount;
+
+    private boolean isClockChecked;
 
     CommitGroup(StoreState state) {
         this.state = state;
@@ -62,6 +66,11 @@ final class CommitGroup implements SenderStates {
     /** Returns how many records of this group have a time after that of their acknowledgement. */
     long getFutureEventCount() {
         return futureEventCount;
+    }
+
+    /** See {@link BatchTimes}. */
+    void markClockChecked() {
+        isClockChecked = true;
     }
 
     void addBatch(EventBatch batch, Consumer<AppendResult> callback) throws IOException {
@@ -111,6 +120,7 @@ final class CommitGroup implements SenderStates {
         records.clear();
         senderStates.clear();
         totalsByRanking.clear();
+        batchTimes = null;
         recordCount = 0;
         futureEventCount = 0;
     }
@@ -206,6 +216,9 @@ final class CommitGroup implements SenderStates {
     }
 
     private AppendResult.Saved writeRecords(EventBatch batch, int[] newRecords) {
+        if (newRecords.length > 0) {
+            writeBatchTime(batch.getTimeMs());
+        }
         // After the site's clock has gone back, events without a time would otherwise be too old.
         for (RankingCounts ranking : state.getCounts().getRankings()) {
             if (!ranking.isClosing()) {
@@ -220,6 +233,15 @@ final class CommitGroup implements SenderStates {
         }
         int repeatedCount = batch.getEventCount() - newRecords.length;
         return new AppendResult.Saved(first, getEndWatermark(), false, repeatedCount, batch.getTimeMs());
+    }
+
+    private void writeBatchTime(long timeMs) {
+        BatchTimes previous = batchTimes == null ? state.getBatchTimes() : batchTimes;
+        BatchTimes next = previous.addTime(timeMs, isClockChecked);
+        if (!next.equals(previous)) {
+            LogRecords.writeBatchTimes(records, next);
+            batchTimes = next;
+        }
     }
 
     /**

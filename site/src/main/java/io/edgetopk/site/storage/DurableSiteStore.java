@@ -52,6 +52,10 @@ final class DurableSiteStore implements SiteStore {
 
     private long loggedKeyBytes;
     private boolean writeFailed;
+
+    /** What earlier processes have left for the first agreement of the clocks to judge. */
+    private BatchTimes recoveredTimes;
+
     private ActiveProjections projections;
     private long commitCount;
     private long spillCount;
@@ -67,6 +71,7 @@ final class DurableSiteStore implements SiteStore {
         spillPolicy = new SpillPolicy(settings, counts);
         reserve = new DiskReserve(logged.getDirectory().getDisk(), settings);
         projections = ActiveProjections.collectFrom(counts.getRankings());
+        recoveredTimes = state.getBatchTimes();
         markKeysLogged();
     }
 
@@ -230,14 +235,21 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public void saveClockCorrection(ClockCorrection correction) {
+    public void saveClockCorrection(ClockCorrection received) {
         checkNoUnwrittenBatch();
+        ClockCorrection correction = recoveredTimes.extendCorrection(received);
+        recoveredTimes = BatchTimes.NONE;
+        group.markClockChecked();
         for (RankingCounts ranking : counts.getRankings()) {
             ranking.findDamage(correction).ifPresent(damage -> {
                 if (!trySaveRecord(output -> LogRecords.writeWindowDamage(output, ranking.getNumber(), damage))) {
                     ranking.addDamage(damage); // The next snapshot saves it.
                 }
             });
+        }
+        var judged = new BatchTimes(state.getBatchTimes().checkedMs(), 0, 0);
+        if (!judged.equals(state.getBatchTimes())) {
+            trySaveRecord(output -> LogRecords.writeBatchTimes(output, judged));
         }
     }
 

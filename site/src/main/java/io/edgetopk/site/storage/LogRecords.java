@@ -60,6 +60,7 @@ final class LogRecords {
     private static final int MERGE_COMMIT = 18;
     private static final int WINDOW_DAMAGE = 19;
     private static final int KEYS = 20;
+    private static final int BATCH_TIMES = 21;
     private static final int PANE_CLOSE = 25;
 
     /** Release 0.2.0 and earlier write this one. */
@@ -184,6 +185,11 @@ final class LogRecords {
         damage.writeTo(output);
     }
 
+    static void writeBatchTimes(ByteWriter output, BatchTimes times) {
+        output.writeVarint(BATCH_TIMES);
+        times.writeTo(output);
+    }
+
     static void writeMergeStep(ByteWriter output, long attemptId, long sequence) {
         output.writeVarint(MERGE_STEP);
         output.writeLong(attemptId);
@@ -241,6 +247,7 @@ final class LogRecords {
                             .ifPresent(ranking -> ranking.stopAt(state.getWatermark()));
                 case PANE_CLOSE -> applyPaneClose(input.readVarintAsInt(), input.readVarint());
                 case WINDOW_DAMAGE -> applyWindowDamage(input);
+                case BATCH_TIMES -> state.setBatchTimes(BatchTimes.readFrom(input));
                 case MERGE_STEP -> applyMergeStep(input.readLong(), input.readVarint());
                 case MERGE_COMMIT -> applyMergeCommit(input);
                 case SPILL ->

@@ -99,13 +99,17 @@ final class MergeEncoder {
             if (catalog.allEntries().stream().noneMatch(entry -> entry.getCountsId() == start.getKey())
                     && catalog.version() <= step.catalogVersion()) {
                 return Optional.of("this site has not adopted every ranking of the directory" + RETRY_ADVICE);
-            } else if (findTarget(step, start.getKey())
-                    .filter(ranking -> !ranking.isClosing() && ranking.getWindowStartMs() < start.getValue())
-                    .isPresent()) {
-                return Optional.of("a window of this site starts before that of the directory" + RETRY_ADVICE);
             }
         }
-        return Optional.empty();
+        Set<Integer> ids = step.windowStartsMs().keySet();
+        boolean hasOnlyLateWindows = state.getMerges().getMergedLogs().containsAll(step.logs())
+                && ids.stream().anyMatch(id -> findUnmerged(step, id).isPresent())
+                && ids.stream().allMatch(id -> findTarget(step, id).isEmpty());
+        return hasOnlyLateWindows
+                ? Optional.of(
+                        "the other rankings are merged, but a window of this site starts before that of the directory"
+                                + RETRY_ADVICE)
+                : Optional.empty();
     }
 
     private Optional<String> findCountConflict(MergeStep step) {
@@ -161,8 +165,15 @@ final class MergeEncoder {
         LogRecords.writeRankingEvents(output, ranking.getNumber(), EventCounts.ZERO, events, ids.length);
     }
 
-    /** Returns nothing if the ranking is deleted, has stopped for good, or has one of the step's logs already. */
+    /** Leaves out a window that starts earlier here, because the directory has dropped a part of it. */
     private Optional<RankingCounts> findTarget(MergeStep step, int rankingId) {
+        long startMs = step.windowStartsMs().getOrDefault(rankingId, 0L);
+        return findUnmerged(step, rankingId)
+                .filter(ranking -> ranking.isClosing() || ranking.getWindowStartMs() >= startMs);
+    }
+
+    /** Returns nothing if the ranking is deleted, has stopped for good, or has one of the step's logs already. */
+    private Optional<RankingCounts> findUnmerged(MergeStep step, int rankingId) {
         return state.getCounts()
                 .findById(rankingId)
                 .filter(ranking -> !(ranking.isStopped()

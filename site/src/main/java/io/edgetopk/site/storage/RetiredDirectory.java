@@ -4,6 +4,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.StoreDirectory;
@@ -99,17 +100,20 @@ public final class RetiredDirectory implements Closeable {
             throw new IOException(
                     disk + " has been merged into site " + markedSiteId + ", so its events would count twice");
         }
-        var attempt = new Attempt(receiver, random.nextLong());
-        if (attempt.sendStep(null, null)) {
+        // An attempt leaves out the windows that are behind at the receiver, and the next one is refused for them.
+        for (boolean isNew = false; ; isNew = true) {
+            var attempt = new Attempt(receiver, random.nextLong());
+            if (attempt.sendStep(null, null)) {
+                writeMarker(siteId);
+                return isNew;
+            }
+            List<MergeStep.RankingTotal> totals = new ArrayList<>();
+            for (RankingCounts ranking : listRankings()) {
+                totals.add(attempt.sendRanking(ranking));
+            }
             writeMarker(siteId);
-            return false;
+            attempt.sendStep(null, totals);
         }
-        List<MergeStep.RankingTotal> totals = new ArrayList<>();
-        for (RankingCounts ranking : listRankings()) {
-            totals.add(attempt.sendRanking(ranking));
-        }
-        writeMarker(siteId);
-        return !attempt.sendStep(null, totals);
     }
 
     @Override
@@ -182,7 +186,11 @@ public final class RetiredDirectory implements Closeable {
             // The cut of a closing period can end before the events of later periods.
             long watermark = ranking.isClosing() ? getWatermark() : coverage.watermark();
             coveredLogs.add(new Coverage.MergedLog(logged.getState().getLogId(), coverage.first(), watermark));
-            return new MergeStep.RankingTotal(ranking.getRankingId(), paneTotals, ranking.getDamage(), coveredLogs);
+            WindowDamage damage = coverage.hasWindow()
+                    ? ranking.getDamage()
+                            .add(logged.getState().getBatchTimes().estimateDamage(), ranking.getWindowStartMs())
+                    : WindowDamage.NONE;
+            return new MergeStep.RankingTotal(ranking.getRankingId(), paneTotals, damage, coveredLogs);
         }
 
         private void sendChunk(RankingCounts ranking) throws IOException {

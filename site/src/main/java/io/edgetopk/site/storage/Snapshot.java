@@ -49,6 +49,9 @@ final class Snapshot {
         if (formatVersion != Blocks.FIRST_FORMAT_VERSION) {
             state.getMerges().writeTo(history);
         }
+        if (formatVersion >= 3) {
+            state.getBatchTimes().writeTo(history);
+        }
         RunSet senderRuns = state.getSenders().getRuns();
         senders = state.getSenders().partitionSenders(maxSenderBytes);
         senderRunName = senderRuns.getNextSpillName();
@@ -155,6 +158,9 @@ final class Snapshot {
         state.getHistory().readFrom(header, reader.getFormatVersion());
         if (!isVersion1) {
             state.getMerges().readFrom(header);
+        }
+        if (reader.getFormatVersion() >= 3) {
+            state.setBatchTimes(BatchTimes.readFrom(header));
         }
         for (int i = 0; i < senderCount; i++) {
             ByteReader input = reader.getInput();

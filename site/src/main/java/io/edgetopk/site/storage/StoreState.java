@@ -21,6 +21,7 @@ final class StoreState implements Closeable {
     private final Counts counts;
     private final SenderTable senders;
     private long watermark;
+    private BatchTimes batchTimes = BatchTimes.NONE;
 
     StoreState(StoreDirectory directory, PageMemory memory, long logId, long hashSeed) {
         this.logId = logId;
@@ -52,6 +53,14 @@ final class StoreState implements Closeable {
 
     SenderTable getSenders() {
         return senders;
+    }
+
+    BatchTimes getBatchTimes() {
+        return batchTimes;
+    }
+
+    void setBatchTimes(BatchTimes times) {
+        batchTimes = times;
     }
 
     long getWatermark() {

@@ -117,11 +117,10 @@ final class EventModel {
     /** A rare batch has new keys that exceed one message. */
     private List<String> drawKeys() {
         if (random.nextInt(1000) == 0) {
-            String prefix = random.nextLong() + "x".repeat(8000);
-            return IntStream.range(0, 40).mapToObj(index -> prefix + index).toList();
+            return StoreFixture.createRandomKeys(random.nextLong(), 54, 8000);
         }
         if (hasLongKeys && random.nextBoolean()) {
-            return List.of(random.nextLong() + "x".repeat(8000));
+            return StoreFixture.createRandomKeys(random.nextLong(), 1, 8000);
         }
         return IntStream.rangeClosed(0, random.nextInt(20))
                 .mapToObj(index -> "key" + random.nextInt(1 + random.nextInt(KEY_COUNT)))

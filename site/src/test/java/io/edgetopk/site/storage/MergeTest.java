@@ -142,6 +142,7 @@ final class MergeTest {
         merge(sites.get(0), "s2", sites.get(1));
         StoreFixture last = sites.get(2);
         assertThatThrownBy(() -> merge(sites.get(1), "s3", last)).hasMessageContaining("starts before");
+        assertThat(last.getCount("k399")).isEqualTo(15);
         last.store.sealCut(1, START_MS + 2000);
         merge(sites.get(1), "s3", last);
 
@@ -207,6 +208,7 @@ final class MergeTest {
     private static StoreFixture createSite(long seed) throws IOException {
         var fixture = new StoreFixture(StoreFixture.createSettings(150, 1 << 20, 1 << 20), seed);
         fixture.saveRankings(ALL_KEYS, RECENT_KEYS);
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
         return fixture;
     }
 

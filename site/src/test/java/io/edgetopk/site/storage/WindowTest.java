@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class WindowTest {
     private static final long START_MS = 1_800_000_000_000L;
@@ -199,6 +201,26 @@ final class WindowTest {
         assertThat(fixture.store.sealCut(1, START_MS).isMistimed()).isTrue();
         assertThat(fixture.store.sealCut(1, START_MS + 3_600_000).isMistimed()).isTrue();
         assertThat(fixture.store.sealCut(1, START_MS + 3_602_000).isMistimed()).isFalse();
+    }
+
+    /** The last checked time is 100 s after the start, and the next process agrees at 200 s. */
+    @ParameterizedTest
+    @CsvSource({"50,true", "150,false", "210,true"})
+    void uncheckedTimesOfAnEarlierProcessMustLieBetweenTwoAgreements(int second, boolean isMistimed)
+            throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1, 1 << 20));
+        fixture.saveRankings(null, createDefinition(RecordProjection.KEY, new Window.Sliding(600_000, 60_000)));
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
+        commitAt(fixture, START_MS + 100_000, List.of("checked"));
+        fixture.restartAfterPowerLoss();
+        commitAt(fixture, START_MS + 1000L * second, List.of("unchecked"));
+        fixture.finishTasks();
+        fixture.restartAfterPowerLoss();
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS + 200_000, 0, 0));
+
+        assertThat(fixture.store.sealCut(1, START_MS).isMistimed()).isFalse();
+        assertThat(fixture.store.sealCut(1, START_MS + 180_000).isMistimed()).isEqualTo(isMistimed);
+        assertThat(fixture.store.sealCut(1, START_MS + 240_000).isMistimed()).isFalse();
     }
 
     @Test

@@ -38,7 +38,7 @@ public record WindowDamage(long mistimedFromMs, long mistimedUntilMs, long overf
     }
 
     /** Returns the damage of both, without a range that {@code windowStartMs} has passed. */
-    WindowDamage add(WindowDamage other, long windowStartMs) {
+    public WindowDamage add(WindowDamage other, long windowStartMs) {
         long untilMs = Math.max(mistimedUntilMs, other.mistimedUntilMs);
         long fromMs = untilMs;
         for (WindowDamage damage : new WindowDamage[] {this, other}) {
