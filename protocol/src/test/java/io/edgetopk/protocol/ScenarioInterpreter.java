@@ -65,6 +65,7 @@ final class ScenarioInterpreter {
             }
             case "clock" -> setClock(site, Long.parseLong(arguments.get(0)));
             case "disk" -> site.isDiskFull = arguments.get(0).equals("full");
+            case "total-limit" -> site.isAtTotalLimit = arguments.get(0).equals("reached");
             case "failover" -> cluster.failOver();
             case "rebuild" -> rebuildCluster();
             case "replicas-support" ->

@@ -38,6 +38,7 @@ final class TestSite implements SiteLog, JournalStore {
     long epochOffsetMs;
     long readDelayMs;
     boolean isDiskFull;
+    boolean isAtTotalLimit;
     int laggingSenderCount;
 
     /** They take effect at the next start. */
@@ -203,7 +204,7 @@ final class TestSite implements SiteLog, JournalStore {
                         progress,
                         MapCut.sumCounts(counts),
                         false,
-                        false,
+                        isAtTotalLimit,
                         adoption.windowStartMs(),
                         windowEndMs,
                         mergedSites.stream()

@@ -85,8 +85,12 @@ final class BorderPolicy {
         VerificationResult result = input.reachableResult();
         List<Certificate> certificates = input.getReachableCertificates();
         long nowMs = input.nowMs();
-        if (provedAtMs == Long.MIN_VALUE || result.isProved()) {
+        if (provedAtMs == Long.MIN_VALUE || result.isProved() || input.isAtTotalLimit()) {
             provedAtMs = nowMs;
+        }
+        if (input.isAtTotalLimit() && !current.equals(Limits.NONE)) {
+            // No rule helps, and a window gets below the limit only with later cuts.
+            return new Limits(current.borderShare(), current.capacity(), false, current.dormancyThreshold());
         }
         adaptRatio(input);
         // A cut that needs more keys than the sites can hold or have sent is not kept: a later one may need none.

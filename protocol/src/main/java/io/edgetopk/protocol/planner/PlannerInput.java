@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.IndexedCertificate;
 import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.VerificationResult;
@@ -52,6 +53,12 @@ public record PlannerInput(
     boolean isFlooded() {
         return getReachableCertificates().stream()
                 .anyMatch(certificate -> certificate.backlog().growing());
+    }
+
+    boolean isAtTotalLimit() {
+        return getReachableTotal() >= 2.0 * Coverage.MAX_PROGRESS
+                || getReachableCertificates().stream()
+                        .anyMatch(certificate -> certificate.coverage().stopped());
     }
 
     boolean hasWindow() {
