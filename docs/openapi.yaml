@@ -211,6 +211,34 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/RetryLater"}
 
+  /v1/sites:
+    get:
+      operationId: listSites
+      tags: [coordinator]
+      summary: List the registered sites with their labels
+      security: [{readToken: []}]
+      responses:
+        "200":
+          description: In order of id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sites]
+                properties:
+                  sites:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, labels]
+                      properties:
+                        id: {type: string}
+                        labels: {type: object, additionalProperties: {type: string}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+
   /v1/topk:
     get:
       operationId: getTopK
@@ -366,18 +394,22 @@ paths:
     get:
       operationId: getHistory
       tags: [coordinator]
-      summary: Get a stored answer with at, or a key's series with key
+      summary: Get a stored answer with at, a calendar period's answer with period, or a key's series with key
       security: [{readToken: []}]
       parameters:
         - $ref: "#/components/parameters/RankingName"
         - $ref: "#/components/parameters/Limit"
         - {name: at, in: query, schema: {type: string, format: date-time}}
+        - name: period
+          in: query
+          description: A time within the hour or day of a calendar ranking, or `last` for the last one that has ended.
+          schema: {type: string}
         - {name: key, in: query, schema: {type: string}, example: /a}
         - {name: from, in: query, description: By default 24 hours before to., schema: {type: string, format: date-time}}
         - {name: to, in: query, description: By default now., schema: {type: string, format: date-time}}
       responses:
         "200":
-          description: The last answer stored at or before at, or the key in each stored answer.
+          description: The last answer stored at or before at; the period's answer; or the key in each stored answer and in the current view.
           content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/TopK"}, {$ref: "#/components/schemas/KeyHistory"}]}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -765,6 +797,17 @@ components:
             The sum of all keys' counts over the same events. Absent in an answer that release 0.2 proved, and in the
             prefix of a ranking that is blocked by `total_limit` or `merge_conflict`.
         event_rate: {$ref: "#/components/schemas/Rate", description: Records per second at the fresh sites.}
+        final:
+          type: boolean
+          description: >-
+            Only with `period`, like the next three. True if the counts are exact over the period's events that were
+            saved until its grace ended.
+        period_start: {type: string, format: date-time}
+        period_end: {type: string, format: date-time, description: Exclusive.}
+        awaited_sites:
+          type: array
+          items: {type: string}
+          description: The sites that must still report. If there are none and `final` is false, it stays false.
         blocked_by: {type: array, items: {type: string}}
         blocked_reason: {enum: [unreachable_sites, resolving, state_limit, link_limit, total_limit, merge_conflict]}
         ranking:
@@ -832,6 +875,7 @@ components:
         window: {type: string, default: all}
         step: {type: string}
         time_zone: {type: string}
+        grace: {type: string, default: 1m, description: From 0s to 1d. How long after a calendar period its events still count in its final answer.}
         k: {type: integer, minimum: 1, maximum: 10000, default: 100}
         exact_counts: {type: boolean, default: false}
         sites: {type: object, additionalProperties: {type: string}, description: Only sites with all of these labels are ranked.}

@@ -126,7 +126,7 @@ public final class Main {
     }
 
     /** Takes an RFC 3339 time, or a duration with a unit for that long ago. */
-    private static Instant parseTime(String text) {
+    static Instant parseTime(String text) {
         if (text.matches("[0-9]+[smhd]")) {
             return Instant.now().minus(new DurationConverter().convert(text));
         }

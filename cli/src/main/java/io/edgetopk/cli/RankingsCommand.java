@@ -62,6 +62,13 @@ final class RankingsCommand {
                 description = "Rank only the sites with all of these labels, such as region=asia. Default: all sites.")
         private List<String> siteLabels;
 
+        @Option(
+                names = "--grace",
+                paramLabel = "DURATION",
+                description =
+                        "How long after a calendar period's end its events count in its final answer. Default: 1m.")
+        private String grace;
+
         @Option(names = "--k", paramLabel = "K", description = "The number of ranked keys. Default: 100.")
         private Integer k;
 
@@ -71,7 +78,8 @@ final class RankingsCommand {
 
     @Command(
             name = "create",
-            description = "Create a ranking, or change its --k or --exact-counts. It counts events from now on.")
+            description =
+                    "Create a ranking, or change its --k, --exact-counts or --grace. It counts events from now on.")
     void createRanking(
             @Mixin CoordinatorOptions coordinators,
             @Mixin DefinitionOptions options,
@@ -87,7 +95,8 @@ final class RankingsCommand {
                 options.timeZone,
                 options.k,
                 options.exactCounts,
-                options.siteLabels == null ? null : parseLabels(options.siteLabels));
+                options.siteLabels == null ? null : parseLabels(options.siteLabels),
+                options.grace);
         coordinators
                 .getOutput()
                 .println(coordinators

@@ -1,7 +1,10 @@
 package io.edgetopk.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ApiException;
 import io.edgetopk.client.api.RankingList;
+import io.edgetopk.client.api.SiteList;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.tls.NodeIdentity;
@@ -11,18 +14,34 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "sites", description = "List, retire or reset sites.")
 final class SitesCommand {
+    private record LabelledSite(@JsonUnwrapped TopK.Site site, Map<String, String> labels) {}
+
     @Command(name = "list", description = "List every registered site, as of its latest report.")
     void listSites(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
-        List<TopK.Site> sites = fetchSites(coordinators.createClient());
+        AdminClient client = coordinators.createClient();
+        Map<String, Map<String, String>> labels = fetchLabels(client);
+        List<LabelledSite> sites = fetchSites(client).stream()
+                .map(site -> new LabelledSite(site, labels.getOrDefault(site.id(), Map.of())))
+                .toList();
         var table = new TextTable(
-                "SITE", "STATE", "GENERATION", "WATERMARK", "REACHABLE", "STALE", "LAG_MS", "LAGGING_SENDERS");
-        for (TopK.Site site : sites) {
+                "SITE",
+                "STATE",
+                "GENERATION",
+                "WATERMARK",
+                "REACHABLE",
+                "STALE",
+                "LAG_MS",
+                "LAGGING_SENDERS",
+                "LABELS");
+        for (LabelledSite labelled : sites) {
+            TopK.Site site = labelled.site();
             Long lagMs = site.lagMs() < 0 ? null : site.lagMs();
             table.addRow(
                     site.id(),
@@ -32,7 +51,8 @@ final class SitesCommand {
                     site.reachable(),
                     site.stale(),
                     lagMs,
-                    site.laggingSenders());
+                    site.laggingSenders(),
+                    labelled.labels().isEmpty() ? null : CountCommand.formatLabels(labelled.labels()));
         }
         listing.printListing(Map.of("sites", sites), table::printTo);
     }
@@ -85,6 +105,18 @@ final class SitesCommand {
                             (first, second) -> first.state() == TopK.SiteState.RETIRED ? second : first));
         }
         return List.copyOf(sites.values());
+    }
+
+    private static Map<String, Map<String, String>> fetchLabels(AdminClient client) throws IOException {
+        try {
+            return client.get("/v1/sites", SiteList.class).sites().stream()
+                    .collect(Collectors.toMap(SiteList.Site::id, SiteList.Site::labels));
+        } catch (ApiException e) {
+            if (e.getStatusCode() != 404) {
+                throw e;
+            }
+            return Map.of(); // During an upgrade, a coordinator of release 0.2 can answer.
+        }
     }
 
     private static String getResource(String siteId) {

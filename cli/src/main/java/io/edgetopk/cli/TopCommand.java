@@ -8,6 +8,7 @@ import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
+import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "top", description = "Print a ranking's current view, or watch it.")
 final class TopCommand implements Callable<Integer> {
@@ -76,19 +79,32 @@ final class TopCommand implements Callable<Integer> {
                     "Show the last stored answer at or before this time, such as 2027-01-08T10:00:00Z, or 10m for that long ago.")
     private @Nullable Instant time;
 
+    @Option(
+            names = "--period",
+            paramLabel = "TIME|last",
+            description =
+                    "Show the final answer of the hour or day that contains this time, or of the last one that has ended.")
+    private @Nullable String period;
+
     @Override
     public Integer call() throws IOException {
         if (limit < 1) {
             throw new ParameterException(spec.commandLine(), "--limit=" + limit + " must be at least 1");
         }
-        if ((reachable && prefix) || (time != null && (reachable || prefix || watch))) {
+        boolean isPast = time != null || period != null;
+        if ((reachable && prefix) || (time != null && period != null) || (isPast && (reachable || prefix || watch))) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "--reachable and --prefix exclude each other, and --at excludes both and --watch");
+                    "--reachable, --prefix, --at and --period exclude each other, and the last two exclude --watch");
         }
         PrintWriter out = spec.commandLine().getOut();
         var reader = new TopKReader(
                 coordinators.getUrls(), coordinators.createBuilder().build(), rankingName);
+        if (period != null) {
+            printLines(out, formatPeriod(reader.getPeriod(parsePeriod(period)).limitRanking(limit)));
+            checkWritten(out);
+            return 0;
+        }
         // Also with --watch, so that a wrong URL or token is an error and not an endless retry.
         TopK answer = readAnswer(reader);
         if (output == Output.CSV) {
@@ -100,9 +116,7 @@ final class TopCommand implements Callable<Integer> {
         if (!watch) {
             explainScope(reader, answer).forEach(out::println);
             printAnswer(out, answer);
-            if (out.checkError()) {
-                throw new IOException("cannot write to standard output");
-            }
+            checkWritten(out);
         } else if (output == Output.TABLE) {
             try (var display = RankingDisplay.open(out, limit, Thread.currentThread()::interrupt)) {
                 watchAnswers(
@@ -196,7 +210,44 @@ final class TopCommand implements Callable<Integer> {
                 yield RankingCsv.formatRows(rankingName, Objects.requireNonNullElse(answer.scope(), requested), answer);
             }
         };
+        printLines(out, lines);
+    }
+
+    private @Nullable Instant parsePeriod(String text) {
+        try {
+            return text.equalsIgnoreCase("last") ? null : Main.parseTime(text);
+        } catch (TypeConversionException e) {
+            throw new ParameterException(spec.commandLine(), "--period must be last or a time: " + e.getMessage());
+        }
+    }
+
+    private List<String> formatPeriod(PeriodAnswer period) {
+        return switch (output) {
+            case TABLE ->
+                Stream.concat(
+                                Stream.of(RankingText.describePeriod(period)),
+                                RankingText.formatTables(List.of(new Section(rankingName, period.answer())), limit)
+                                        .stream())
+                        .toList();
+            case JSON -> List.of(ListingOptions.formatJson(period));
+            case CSV -> {
+                if (!period.isFinal()) {
+                    LOG.warn("{}", RankingText.describePeriod(period));
+                }
+                yield Stream.concat(Stream.of(RankingCsv.HEADER), RankingCsv.formatRows(rankingName, period).stream())
+                        .toList();
+            }
+        };
+    }
+
+    private static void printLines(PrintWriter out, List<String> lines) {
         lines.forEach(line -> out.append(line).append('\n'));
         out.flush();
+    }
+
+    private static void checkWritten(PrintWriter out) throws IOException {
+        if (out.checkError()) {
+            throw new IOException("cannot write to standard output");
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.edgetopk.client;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.KeyTotal;
+import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
@@ -81,6 +82,14 @@ public final class TopKReader {
     /** Returns the last stored answer at or before {@code time}. The error code is {@code no_history} if there is none. */
     public TopK getTopKAt(Instant time) throws IOException {
         return endpoints.get(rankingPath + "/history?at=" + time, TopK.class);
+    }
+
+    /**
+     * Returns the answer of the calendar period that contains {@code time}, or without it of the last period that has
+     * ended. The error code is {@code no_history} if there is none.
+     */
+    public PeriodAnswer getPeriod(@Nullable Instant time) throws IOException {
+        return endpoints.get(rankingPath + "/history?period=" + (time == null ? "last" : time), PeriodAnswer.class);
     }
 
     /** Returns the rank and count of {@code key} in each answer that was stored between {@code from} and {@code to}. */

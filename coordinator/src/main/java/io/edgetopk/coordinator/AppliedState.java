@@ -6,9 +6,12 @@ import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
+import io.edgetopk.protocol.coordinator.Stamp;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -21,38 +24,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * What other threads may know of the protocol's state, as of the entry at {@code logIndex}. Immutable.
  *
- * @param epochMs the leader's wall clock in that entry, or {@link #UNKNOWN_TIME} after a snapshot
+ * @param clock the time of that entry, or {@link TrustedClock#UNKNOWN} after a snapshot
  * @param rankings by name, and empty before initialization
  * @param isCatalogKnown false while a rebuilt cluster may still recover more rankings
  * @param unavailableReason why a ranking has no answer
  * @param clusterId in hexadecimal, or null before initialization
  * @param expiry when the next stale flag is due
+ * @param closings by the name of the calendar ranking
  */
 record AppliedState(
         long logIndex,
-        long epochMs,
+        TrustedClock clock,
         SortedMap<String, PublishedRanking> rankings,
         boolean isCatalogKnown,
         String unavailableReason,
         @Nullable String clusterId,
         int featureLevel,
         Statistics statistics,
-        LeaderTime expiry) {
+        LeaderTime expiry,
+        List<RegisteredSite> sites,
+        int catalogVersion,
+        Map<String, ClosingPeriod> closings) {
 
-    static final long UNKNOWN_TIME = Long.MIN_VALUE;
     static final AppliedState INITIAL = new AppliedState(
             -1,
-            UNKNOWN_TIME,
+            TrustedClock.UNKNOWN,
             Collections.emptySortedMap(),
             false,
             "no log entry is applied yet",
             null,
             FormatVersion.FIRST,
             new Statistics(0, 0, 0, 0, 0),
-            new LeaderTime(0, 0));
+            new LeaderTime(0, 0),
+            List.of(),
+            0,
+            Map.of());
 
     boolean isFromSnapshot() {
-        return epochMs == UNKNOWN_TIME;
+        return clock.equals(TrustedClock.UNKNOWN);
     }
 
     /** Returns whether the stale flags are still true at {@code time}. Clocks of different terms do not compare. */
@@ -87,9 +96,9 @@ record AppliedState(
     /**
      * Returns the current state of {@code protocol}.
      *
-     * @param term of the last applied entry, or 0 if it is unknown
+     * @param stamp of the last applied entry, or null after a snapshot
      */
-    AppliedState captureNext(CoordinatorProtocol protocol, long nextLogIndex, long term, long nextEpochMs) {
+    AppliedState captureNext(CoordinatorProtocol protocol, long nextLogIndex, @Nullable Stamp stamp) {
         OptionalLong id = protocol.getClusterId();
         var nextRankings = new TreeMap<String, PublishedRanking>();
         if (id.isPresent()) {
@@ -97,16 +106,24 @@ record AppliedState(
                     .forEach((name, view) ->
                             nextRankings.put(name, PublishedRanking.capture(name, view, rankings.get(name))));
         }
+        Map<String, ClosingPeriod> nextClosings = new TreeMap<>();
+        for (String name : nextRankings.keySet()) {
+            ClosingPeriod.capture(protocol, name).ifPresent(closing -> nextClosings.put(name, closing));
+        }
+        List<RegisteredSite> nextSites = protocol.getSites();
         ProtocolStatistics next = protocol.getStatistics();
         return new AppliedState(
                 nextLogIndex,
-                nextEpochMs,
+                stamp == null ? TrustedClock.UNKNOWN : clock.advance(stamp, nextSites),
                 nextRankings,
                 protocol.isCatalogKnown(),
                 protocol.getUnavailableReason(),
                 id.isPresent() ? HexFormat.of().toHexDigits(id.getAsLong()) : null,
                 protocol.getFeatureLevel(),
                 new Statistics(next.tickMs(), next.trackedEntries(), next.watchedKeys(), next.rounds(), next.plans()),
-                new LeaderTime(term, protocol.getAnswerExpiryMs()));
+                new LeaderTime(stamp == null ? 0 : stamp.term(), protocol.getAnswerExpiryMs()),
+                nextSites,
+                protocol.getCatalog().version(),
+                nextClosings);
     }
 }

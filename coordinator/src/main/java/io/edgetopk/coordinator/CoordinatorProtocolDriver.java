@@ -98,9 +98,10 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
         return callAndWait(() -> {
-            runStep(nowMs -> protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, nowMs));
+            var stamp = new Stamp(term, monotonicMs, epochMs);
+            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs));
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
-            publishState(logIndex, term, epochMs);
+            publishState(logIndex, stamp);
             adoptionWaiters.completeWaiters(protocol);
             return protocol.getLastCommandError();
         });
@@ -115,7 +116,7 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     public void restoreSnapshot(long logIndex, byte[] snapshot) {
         callAndWait(() -> {
             protocol.restoreSnapshot(snapshot);
-            publishState(logIndex, 0, AppliedState.UNKNOWN_TIME);
+            publishState(logIndex, null);
             return Optional.empty();
         });
     }
@@ -276,9 +277,9 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
         runStep(protocol::handleTimer);
     }
 
-    private void publishState(long logIndex, long term, long epochMs) {
+    private void publishState(long logIndex, @Nullable Stamp stamp) {
         AppliedState previous = recentStates.getLatest();
-        AppliedState current = previous.captureNext(protocol, logIndex, term, epochMs);
+        AppliedState current = previous.captureNext(protocol, logIndex, stamp);
         recentStates.addState(current);
         environment.handleNewState(previous, current);
     }

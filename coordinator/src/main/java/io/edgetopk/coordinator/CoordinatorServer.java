@@ -2,6 +2,7 @@ package io.edgetopk.coordinator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.replication.Leadership;
@@ -192,7 +193,26 @@ public final class CoordinatorServer implements Closeable {
                 credentials.createTrustManager(NodeRole.COORDINATOR));
     }
 
+    private final class CloserEnvironment implements PeriodCloser.Environment {
+        @Override
+        public boolean isLeader() {
+            return replica.getLeadership().isSelf();
+        }
+
+        @Override
+        public CompletableFuture<?> proposeCommand(byte[] command) {
+            return replica.proposeCommand(command);
+        }
+
+        @Override
+        public CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer) {
+            return new PeriodHistory(answerHistory).addAnswer(ranking, answer);
+        }
+    }
+
     private final class DriverEnvironment implements CoordinatorProtocolDriver.Environment {
+        private final HistorySampler sampler = new HistorySampler();
+        private final PeriodCloser periodCloser = new PeriodCloser(new CloserEnvironment());
         private final Map<String, AnswerLog> answerLogs = new HashMap<>();
 
         @Override
@@ -204,7 +224,8 @@ public final class CoordinatorServer implements Closeable {
 
         @Override
         public void handleNewState(AppliedState previous, AppliedState current) {
-            HistorySampler.sampleAnswers(previous, current, answerHistory);
+            sampler.sampleAnswers(previous, current, answerHistory);
+            periodCloser.handleNewState(previous, current, MonotonicClock.getNowMs());
             if (!current.collectVersions().equals(previous.collectVersions())) {
                 streams.announceVersions(current.logIndex());
             }

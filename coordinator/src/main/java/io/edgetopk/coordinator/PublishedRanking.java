@@ -61,6 +61,11 @@ record PublishedRanking(
         return name + "." + view.id();
     }
 
+    /** Returns the history's directory for the answers of whole calendar periods. */
+    String getPeriodDirectory() {
+        return getHistoryDirectory() + ".periods";
+    }
+
     RankingList.Ranking createSummary() {
         Optional<TopK> current = Optional.ofNullable(answer).map(PublishedAnswer::getTopK);
         return new RankingList.Ranking(

@@ -1,6 +1,7 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.RankingList;
+import io.edgetopk.client.api.SiteList;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
@@ -26,6 +27,7 @@ final class ReadApi {
 
     void addRoutes() {
         router.addRoute("/v1/rankings", List.of(), this::listRankings);
+        router.addRoute("/v1/sites", List.of(), this::listSites);
         router.addRoute("/metrics/rankings", List.of("limit", "ranking"), this::scrapeKeys);
         router.addRankingRoute("", LIMIT, request -> serveAnswer(request, PublishedRanking::answer));
         router.addRankingRoute("/reachable", LIMIT, request -> serveAnswer(request, PublishedRanking::reachableAnswer));
@@ -45,6 +47,14 @@ final class ReadApi {
         return router.readState(request)
                 .thenApply(state -> new RankingList(state.rankings().values().stream()
                         .map(PublishedRanking::createSummary)
+                        .toList()))
+                .thenApply(list -> new EncodedJson(list).getResponse(request));
+    }
+
+    private CompletableFuture<Response> listSites(Request request) {
+        return router.readState(request)
+                .thenApply(state -> new SiteList(state.sites().stream()
+                        .map(site -> new SiteList.Site(site.id(), site.labels()))
                         .toList()))
                 .thenApply(list -> new EncodedJson(list).getResponse(request));
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.coordinator.replication.LeaderTime;
 import io.edgetopk.coordinator.replication.ReadPoint;
+import io.edgetopk.protocol.coordinator.Stamp;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +28,10 @@ class ConsistentReaderTest {
     void servesTheStateAtTheReadPointOrElseAtABarrier(
             String name, Long logIndex, long term, long nowMs, long expectedIndex) {
         var recentStates = new RecentStates();
-        recentStates.addState(createState(2, 0));
-        recentStates.addState(createState(10, AppliedState.UNKNOWN_TIME));
+        recentStates.addState(createState(2));
+        recentStates.addState(createState(10, TrustedClock.UNKNOWN));
         for (long index : new long[] {20, BARRIER_INDEX, 40}) {
-            recentStates.addState(createState(index, 0));
+            recentStates.addState(createState(index));
         }
         Optional<ReadPoint> point =
                 Optional.ofNullable(logIndex).map(index -> new ReadPoint(index, new LeaderTime(term, nowMs)));
@@ -41,16 +44,23 @@ class ConsistentReaderTest {
                 .isSameAs(recentStates.findState(expectedIndex).orElseThrow());
     }
 
-    private static AppliedState createState(long logIndex, long epochMs) {
+    private static AppliedState createState(long logIndex) {
+        return createState(logIndex, TrustedClock.UNKNOWN.advance(new Stamp(3, 0, 0), List.of()));
+    }
+
+    private static AppliedState createState(long logIndex, TrustedClock clock) {
         return new AppliedState(
                 logIndex,
-                epochMs,
+                clock,
                 new TreeMap<>(),
                 true,
                 "",
                 null,
                 1,
                 AppliedState.INITIAL.statistics(),
-                new LeaderTime(3, 1_000));
+                new LeaderTime(3, 1_000),
+                List.of(),
+                0,
+                Map.of());
     }
 }

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.KeyTotal;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.HourFiles;
@@ -180,6 +181,19 @@ class CoordinatorServerTest {
                     .endsWith(
                             "\"initial\":false,\"entered\":[{\"rank\":2,\"key\":\"/c\",\"count_min\":6,\"count_max\":6}],\"exited\":[\"/\\\"a\\\\\"],\"status\":\"live\",\"scope\":\"all\"}");
 
+            assertThat(Json.MAPPER
+                            .readValue(
+                                    cluster.sendGet("c1", TOPK + "/history?key=/c")
+                                            .body(),
+                                    KeyHistory.class)
+                            .points())
+                    .as("a key that has just entered")
+                    .last()
+                    .extracting(KeyHistory.Point::rank)
+                    .isEqualTo(2);
+            assertThat(cluster.sendGet("c1", "/v1/sites").body())
+                    .isEqualToIgnoringNewLines("{\"sites\":[{\"id\":\"s1\",\"labels\":{\"region\":\"of s1\"}}]}");
+
             assertError(cluster.sendGet("c1", "/v1/rankings/other"), 404, "unknown_ranking");
             assertError(cluster.sendGet("c1", TOPK + "/history?at=2020-01-01T00:00:00+01:00"), 404, "no_history");
             for (String query : List.of(
@@ -191,6 +205,8 @@ class CoordinatorServerTest {
                     "/count",
                     "/history?at=yesterday",
                     "/history?key=",
+                    "/history?period=last",
+                    "/history?period=today",
                     "/history?key=a&at=2020-01-01T00:00:00Z",
                     "/history?key=a&from=2020-01-02T00:00:00Z&to=2020-01-01T00:00:00Z")) {
                 assertError(cluster.sendGet("c1", TOPK + query), 400, "invalid_parameter");

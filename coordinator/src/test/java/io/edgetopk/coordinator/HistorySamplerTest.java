@@ -1,64 +1,56 @@
 package io.edgetopk.coordinator;
 
+import static io.edgetopk.coordinator.StateSequence.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgetopk.protocol.coordinator.Answer;
-import io.edgetopk.protocol.coordinator.RankingStatus;
-import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistorySamplerTest {
-    private static final long HOUR_MS = 3_600_000;
-
+    private final StateSequence states = new StateSequence();
+    private final HistorySampler sampler = new HistorySampler();
     private final List<String> samples = new ArrayList<>();
-    private AppliedState state = AppliedState.INITIAL;
 
     @Test
-    void samplesTheFirstAnswerEachMinuteAndTheEndOfAPeriod() {
-        applyAnswer(1, HOUR_MS - 70_000, 0);
-        applyAnswer(2, HOUR_MS - 61_000, 0);
-        applyAnswer(3, HOUR_MS - 59_000, 0);
-        applyAnswer(4, HOUR_MS - 1_000, 0);
-        applyAnswer(5, HOUR_MS + 500, HOUR_MS);
-        applyAnswer(6, HOUR_MS + 2_000, HOUR_MS);
+    void storesAtEachMinuteTheAnswerThatWasCurrentThen() {
+        applyEntries(50_000, 59_500, 60_000, 61_000, 119_000, 120_500, 400_000);
 
-        assertThat(samples).containsExactly("1 at -70000", "3 at -59000", "4 at -1", "5 at 500");
+        assertThat(samples).containsExactly("59500 at 60000", "119000 at 120000", "400000 at 400000");
     }
 
-    private void applyAnswer(long version, long epochMs, long windowStartMs) {
-        var site = new Answer.Site(
-                "s1", 1, version, false, true, Answer.SiteState.ACTIVE, 0, false, 0, 1, windowStartMs, null, 0);
-        var answer = new Answer(
-                version, 1, Answer.Status.LIVE, epochMs, List.of(), null, List.of(), List.of(site), List.of(), 0, null);
-        var view = new RankingStatus(
-                1,
-                RankingDefinition.fromFields(Map.of("window", "hour")),
-                0,
-                answer,
-                null,
-                null,
-                answer,
-                EventCounts.ZERO,
-                true);
-        var next = new AppliedState(
-                version,
-                epochMs,
-                new TreeMap<>(Map.of("r", PublishedRanking.capture("r", view, null))),
-                true,
-                "",
-                "1",
-                2,
-                state.statistics(),
-                state.expiry());
-        HistorySampler.forEachSample(
-                state,
-                next,
-                (ranking, timeMs, sample) -> samples.add(sample.getVersion() + " at " + (timeMs - HOUR_MS)));
-        state = next;
+    @Test
+    void storesTheLastAnswerOfAPeriodThatEndsWithinAMinute() {
+        states.definition = RankingDefinition.fromFields(Map.of("window", "hour", "time_zone", "-00:00:30"));
+
+        applyEntries(20_000, 29_000, 31_000, 32_000);
+
+        assertThat(samples).containsExactly("29000 at 30000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-60_000, 40 * 24 * StateSequence.HOUR_MS})
+    void stepOfTheLeadersClockChangesNoSample(long errorMs) {
+        applyEntries(59_000, 61_000, 110_000);
+        states.leaderErrorMs = errorMs;
+        applyEntries(111_000, 119_000, 121_000, 130_000);
+        assertThat(states.current.clock().getExpiryTimeMs()).isEqualTo(START_MS + 130_000);
+        states.leaderErrorMs = 0;
+        applyEntries(131_000, 179_000, 181_000);
+
+        assertThat(samples).containsExactly("59000 at 60000", "119000 at 120000", "179000 at 180000");
+    }
+
+    private void applyEntries(long... elapsedTimesMs) {
+        for (long elapsedMs : elapsedTimesMs) {
+            states.applyEntry(elapsedMs);
+            sampler.forEachSample(
+                    states.current,
+                    (ranking, timeMs, sample) -> samples.add(sample.getVersion() + " at " + (timeMs - START_MS)));
+        }
     }
 }

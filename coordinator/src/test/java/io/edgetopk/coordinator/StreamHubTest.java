@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.edgetopk.coordinator.replication.UnavailableException;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Addresses;
@@ -140,13 +141,16 @@ class StreamHubTest {
                 null);
         return new AppliedState(
                 version,
-                0,
+                initial.clock().advance(new Stamp(0, 0, 0), List.of()),
                 new TreeMap<>(Map.of("r", ranking)),
                 true,
                 "",
                 null,
                 1,
                 initial.statistics(),
-                initial.expiry());
+                initial.expiry(),
+                List.of(),
+                0,
+                Map.of());
     }
 }

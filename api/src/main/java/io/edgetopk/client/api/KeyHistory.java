@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The response of {@code GET /v1/rankings/NAME/history?key=KEY}: one point for each stored answer, oldest first. */
+/** The response of {@code GET /v1/rankings/NAME/history?key=KEY}: one point for each stored answer, oldest first, and one for the current view if the range reaches the present. */
 public record KeyHistory(String key, List<Point> points) {
     /** The nullable fields are absent if the key was not ranked at {@code time}. */
     public record Point(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param step how far the start of a duration window moves at a time
  * @param timeZone of a calendar period
  * @param sites the labels that a site must all have to be ranked
+ * @param grace how long after the end of a calendar period its events still count in its final answer
  */
 public record RankingSpec(
         @Nullable List<String> key,
@@ -25,7 +26,8 @@ public record RankingSpec(
         @Nullable String timeZone,
         @Nullable Integer k,
         @Nullable Boolean exactCounts,
-        @Nullable Map<String, String> sites) {
+        @Nullable Map<String, String> sites,
+        @Nullable String grace) {
     /** Creates a definition with only the fields of release 0.2. */
     public RankingSpec(
             @Nullable List<String> key,
@@ -37,6 +39,6 @@ public record RankingSpec(
             @Nullable String timeZone,
             @Nullable Integer k,
             @Nullable Boolean exactCounts) {
-        this(key, separator, where, weight, window, step, timeZone, k, exactCounts, null);
+        this(key, separator, where, weight, window, step, timeZone, k, exactCounts, null, null);
     }
 }

@@ -2,7 +2,9 @@ package io.edgetopk.cli.terminal;
 
 import static io.edgetopk.cli.terminal.TerminalText.escape;
 
+import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -24,6 +26,29 @@ public final class RankingCsv {
 
     /** Returns the rows under {@link #HEADER}. A key that a spreadsheet would evaluate gets a leading apostrophe. */
     public static List<String> formatRows(String rankingName, TopK.Scope scope, TopK answer) {
+        String start = RankingText.findPeriodStart(answer).map(Object::toString).orElse("");
+        return formatRows(
+                rankingName,
+                scope,
+                answer,
+                start + "," + answer.asOf(),
+                answer.status().name());
+    }
+
+    /** The status of a period's final answer is {@code final}. Any other ends where its events end. */
+    public static List<String> formatRows(String rankingName, PeriodAnswer period) {
+        TopK answer = period.answer();
+        Instant end = answer.asOf().isBefore(period.periodEnd()) ? answer.asOf() : period.periodEnd();
+        return formatRows(
+                rankingName,
+                Objects.requireNonNullElse(answer.scope(), TopK.Scope.ALL),
+                answer,
+                period.periodStart() + "," + end,
+                period.isFinal() ? "final" : answer.status().name());
+    }
+
+    private static List<String> formatRows(
+            String rankingName, TopK.Scope scope, TopK answer, String period, String status) {
         Stream<String> staleIds = answer.sites().stream()
                 .filter(site -> site.stale() && site.state() != TopK.SiteState.RETIRED)
                 .map(TopK.Site::id);
@@ -31,10 +56,9 @@ public final class RankingCsv {
                 ",",
                 Long.toString(answer.version()),
                 formatField(rankingName),
-                RankingText.findPeriodStart(answer).map(Object::toString).orElse(""),
-                answer.asOf().toString(),
+                period,
                 scope.name().toLowerCase(Locale.ROOT),
-                answer.status().name().toLowerCase(Locale.ROOT),
+                status.toLowerCase(Locale.ROOT),
                 Objects.toString(answer.total(), ""),
                 formatField(
                         Stream.concat(answer.excludedSites().stream(), staleIds).collect(Collectors.joining(" "))));

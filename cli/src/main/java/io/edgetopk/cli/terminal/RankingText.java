@@ -4,6 +4,7 @@ import static io.edgetopk.cli.terminal.TerminalText.escape;
 import static io.edgetopk.cli.terminal.TerminalText.formatCompact;
 import static io.edgetopk.cli.terminal.TerminalText.formatCount;
 
+import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -36,6 +37,18 @@ public final class RankingText {
             lines.addAll(formatTable(section.answer().limitRanking(rowLimit)));
         }
         return lines;
+    }
+
+    /** Returns whether the period's answer is final, and what it waits for. */
+    public static String describePeriod(PeriodAnswer period) {
+        String bounds = "  Period " + period.periodStart() + " to " + period.periodEnd() + ". ";
+        if (period.isFinal()) {
+            return "FINAL" + bounds + "The counts are exact, and will not change.";
+        }
+        return "NOT FINAL" + bounds
+                + (period.awaitedSites().isEmpty()
+                        ? "It has no final answer; this is the last one that was proved."
+                        : "It waits for the reports that follow its grace" + formatSites(period.awaitedSites()));
     }
 
     /** Returns a summary, the warnings and the ranking. */

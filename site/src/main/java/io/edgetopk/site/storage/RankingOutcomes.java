@@ -2,6 +2,7 @@ package io.edgetopk.site.storage;
 
 import io.edgetopk.client.api.RankingOutcome;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
 import java.util.LinkedHashMap;
@@ -18,7 +19,7 @@ final class RankingOutcomes {
         Map<String, RankingOutcome> outcomes = new LinkedHashMap<>();
         RankingCatalog catalog =
                 state.getHistory().getRegistration().map(Registration::catalog).orElse(RankingCatalog.INITIAL);
-        for (RankingCatalog.Entry entry : catalog.entries()) {
+        for (RankingCatalog.Entry entry : catalog.listRankings()) {
             state.getCounts()
                     .findById(entry.id())
                     .filter(ranking -> batch.getEventCount() > 0 && batch.canSupply(ranking.getDefinition()))
@@ -32,6 +33,10 @@ final class RankingOutcomes {
         long[] timesMs = ranking.getDefinition().window().isAllTime() ? null : batch.getStatedTimesMs();
         boolean countsAll =
                 timesMs == null && column.weights() == null && !column.keys().hasAbsentKey();
+        // A record of a period that has ended still counts in that period's final answer until the grace ends.
+        long graceStartMs = ranking.getDefinition().window() instanceof Window.Calendar calendar
+                ? calendar.getPaneStartMs(batch.getTimeMs() - calendar.graceMs())
+                : Long.MAX_VALUE;
         int filteredCount = 0;
         int skippedCount = 0;
         int invalidCount = 0;
@@ -46,7 +51,9 @@ final class RankingOutcomes {
                 skippedCount++;
             } else if (weight == EventBatch.INVALID || (timesMs != null && batch.hasUnreadableTime(record))) {
                 invalidCount++;
-            } else if (timesMs != null && BatchEncoder.isTooOld(batch, ranking, record)) {
+            } else if (timesMs != null
+                    && BatchEncoder.isTooOld(batch, ranking, record)
+                    && batch.getEventTimeMs(record) < graceStartMs) {
                 tooOldCount++;
             } else if (timesMs != null) {
                 untimedCount += timesMs[record] == EventBatch.NO_TIME ? 1 : 0;

@@ -1,0 +1,223 @@
+package io.edgetopk.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.edgetopk.cli.cluster.ClusterSettings;
+import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.PeriodAnswer;
+import io.edgetopk.client.api.TopK;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The final answer of an hour. Each test chooses a UTC offset in which the hour ends a few seconds later. */
+@Tag("system")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ClosedPeriodIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int K = 20;
+    private static final int GRACE_SECONDS = 10;
+
+    /** An acknowledged record. */
+    private record Event(String siteId, long position, String key, long bytes, Instant time, Instant savedAt) {}
+
+    private final HttpClient http = HttpClient.newHttpClient();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Event> events = new ArrayList<>();
+    private FaultCluster cluster;
+    private String name;
+    private Instant end;
+
+    @BeforeAll
+    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        var settings = ClusterSettings.builder(directory)
+                .siteCount(3)
+                .coordinatorCount(3)
+                .basePort(0);
+        cluster = new FaultCluster(settings.build(), false, UnaryOperator.identity());
+    }
+
+    @AfterAll
+    void stopCluster() throws IOException {
+        try (FaultCluster running = cluster) {
+            running.checkNoUnexpectedExit();
+        }
+    }
+
+    @Test
+    void finalAnswerHasTheEventsThatWereSavedUntilTheGraceEnded() throws Exception {
+        createRanking("late");
+        postAroundTheEnd(cluster.getSiteIds());
+        PeriodAnswer open = waitForPeriod("c1", answer -> true);
+        if (Instant.now().isBefore(end.plusSeconds(GRACE_SECONDS))) {
+            assertThat(open.isFinal()).isFalse();
+            assertThat(open.awaitedSites()).isEqualTo(cluster.getSiteIds());
+        }
+        postAfterTheGrace(cluster.getSiteIds());
+
+        PeriodAnswer closed = checkFinalAnswer();
+
+        assertThat(events).anyMatch(event -> isCounted(event) && event.savedAt().isAfter(end));
+        String json = cluster.runAdminCommand("c2", "top", "--ranking", name, "--period", "last", "--output", "json");
+        assertThat(Json.MAPPER.readValue(json, PeriodAnswer.class)).isEqualTo(closed);
+        assertThat(cluster.runAdminCommand("c2", "top", "--ranking", name, "--period", end.minusSeconds(1)))
+                .contains("FINAL", closed.answer().ranking().get(0).key());
+    }
+
+    @Test
+    void periodWaitsForASiteThatIsDownThroughFailoverAndRestarts() throws Exception {
+        createRanking("faults");
+        postEvents(List.of("s3"), Instant.now());
+        cluster.killNodes(List.of("s3"));
+        List<String> running = List.of("s1", "s2");
+        postAroundTheEnd(running);
+        cluster.killNodes(List.of("s1"));
+        cluster.restartNodes(List.of("s1"));
+        postAfterTheGrace(running);
+
+        PeriodAnswer partial =
+                waitForPeriod("c1", answer -> answer.awaitedSites().equals(List.of("s3")));
+        assertThat(partial.isFinal()).isFalse();
+        assertThat(partial.answer().excludedSites()).containsExactly("s3");
+        assertThat(partial.answer().ranking()).isEqualTo(rankEvents(running));
+
+        String leaderId = cluster.waitForLeader();
+        cluster.killNodes(List.of(leaderId, "s2"));
+        cluster.waitForLeader();
+        cluster.restartNodes(List.of(leaderId, "s2", "s3"));
+        postAfterTheGrace(List.of("s3"));
+        PeriodAnswer closed = checkFinalAnswer();
+
+        cluster.killNodes(List.of("c1"));
+        cluster.removeData("c1");
+        cluster.restartNodes(List.of("c1"));
+        assertThat(waitForPeriod("c1", PeriodAnswer::isFinal)).isEqualTo(closed);
+    }
+
+    private void createRanking(String newName) throws IOException, InterruptedException {
+        String leaderId = cluster.waitForLeader();
+        name = newName;
+        events.clear();
+        end = Instant.now().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS);
+        ZoneOffset zone = ZoneOffset.ofTotalSeconds(3600 - (int) (end.getEpochSecond() % 3600));
+        String options = " --window=hour --weight=bytes --k=%d --grace=%ds --time-zone=%s";
+        cluster.runAdminCommand(leaderId, (Object[])
+                ("rankings create " + name + options.formatted(K, GRACE_SECONDS, zone)).split(" ", -1));
+    }
+
+    /** Posts events of the period until 3 s after its end, and some of the next one. */
+    private void postAroundTheEnd(List<String> siteIds) throws Exception {
+        while (Instant.now().isBefore(end.plusSeconds(3))) {
+            postEvents(siteIds, end.minusMillis(1));
+            postEvents(siteIds, Instant.now());
+            Thread.sleep(200);
+        }
+    }
+
+    private void postAfterTheGrace(List<String> siteIds) {
+        await().atMost(TIMEOUT).until(() -> Instant.now().isAfter(end.plusSeconds(GRACE_SECONDS)));
+        postEvents(siteIds, end.minusSeconds(1));
+    }
+
+    private void postEvents(List<String> siteIds, Instant time) {
+        for (String siteId : siteIds) {
+            List<String> keys = random.doubles(200)
+                    .mapToObj(value -> "/" + (int) Math.pow(2000, value))
+                    .toList();
+            long bytes = random.nextLong(1, 1000);
+            var body = new StringBuilder();
+            keys.forEach(
+                    key -> body.append("{\"key\":\"%s\",\"bytes\":%d,\"time\":\"%s\"}\n".formatted(key, bytes, time)));
+            HttpRequest request = HttpRequest.newBuilder(
+                            cluster.getSpec(siteId).url().resolve("/v1/events?time_field=time"))
+                    .header("Content-Type", "application/x-ndjson")
+                    .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
+                    .build();
+            IngestAck ack = await().atMost(TIMEOUT)
+                    .pollDelay(Duration.ZERO)
+                    .ignoreExceptionsInstanceOf(IOException.class)
+                    .until(() -> sendBatch(request), result -> result != null);
+            Instant savedAt = Instant.ofEpochMilli(ack.timeMs());
+            for (int index = 0; index < keys.size(); index++) {
+                Instant countedAt = time.isAfter(savedAt) ? savedAt : time;
+                events.add(new Event(siteId, ack.first() + index, keys.get(index), bytes, countedAt, savedAt));
+            }
+        }
+    }
+
+    private IngestAck sendBatch(HttpRequest request) throws IOException, InterruptedException {
+        HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+        return response.statusCode() == 200 ? Json.MAPPER.readValue(response.body(), IngestAck.class) : null;
+    }
+
+    private PeriodAnswer checkFinalAnswer() {
+        PeriodAnswer closed = waitForPeriod("c1", PeriodAnswer::isFinal);
+        TopK answer = closed.answer();
+        assertThat(closed.periodEnd()).isEqualTo(end);
+        assertThat(closed.awaitedSites()).isEmpty();
+        assertThat(answer.scope()).isEqualTo(TopK.Scope.ALL);
+        assertThat(answer.ranking()).hasSize(K).isEqualTo(rankEvents(cluster.getSiteIds()));
+        assertThat(answer.total())
+                .isEqualTo(events.stream()
+                        .filter(this::isCounted)
+                        .mapToLong(Event::bytes)
+                        .sum());
+        for (TopK.Site site : answer.sites()) {
+            assertThat(events)
+                    .filteredOn(event ->
+                            event.siteId().equals(site.id()) && event.time().isBefore(end))
+                    .allMatch(event -> isCounted(event) == (event.position() <= site.watermark()));
+        }
+        cluster.getCoordinatorIds()
+                .forEach(id -> assertThat(waitForPeriod(id, any -> true)).isEqualTo(closed));
+        return closed;
+    }
+
+    private boolean isCounted(Event event) {
+        return event.time().isBefore(end) && event.savedAt().isBefore(end.plusSeconds(GRACE_SECONDS));
+    }
+
+    private List<TopK.Entry> rankEvents(List<String> siteIds) {
+        Map<String, Long> counts = new TreeMap<>();
+        events.stream()
+                .filter(event -> isCounted(event) && siteIds.contains(event.siteId()))
+                .forEach(event -> counts.merge(event.key(), event.bytes(), Long::sum));
+        List<TopK.Entry> ranking = new ArrayList<>();
+        counts.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .limit(K)
+                .forEachOrdered(count -> ranking.add(
+                        new TopK.Entry(ranking.size() + 1, count.getKey(), count.getValue(), count.getValue())));
+        return ranking;
+    }
+
+    private PeriodAnswer waitForPeriod(String coordinatorId, Predicate<PeriodAnswer> condition) {
+        String path = "/v1/rankings/" + name + "/history?period=" + end.minusSeconds(1);
+        return await().atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> cluster.fetchResource(coordinatorId, path, PeriodAnswer.class), condition);
+    }
+}

@@ -1,0 +1,138 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.client.api.PeriodAnswer;
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
+import io.edgetopk.protocol.ranking.Window;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A calendar ranking's oldest period without a stored final answer, as of an applied entry.
+ *
+ * @param id that of the internal ranking which proves the answer
+ * @param status that of the same ranking; null until the period is due
+ * @param mistimedSiteIds the sites at which a wrong clock may have moved events into or out of the period
+ */
+record ClosingPeriod(
+        int id, Window.Closing window, @Nullable RankingStatus status, Set<String> mistimedSiteIds) {
+    static Optional<ClosingPeriod> capture(CoordinatorProtocol protocol, String rankingName) {
+        return protocol.getCatalog().findClosingEntry(rankingName).map(entry -> {
+            var window = (Window.Closing) entry.definition().window();
+            Set<String> mistimedIds = window.isDue()
+                    ? protocol.getSites().stream()
+                            .map(RegisteredSite::id)
+                            .filter(siteId -> protocol.getCertificate(entry.name(), siteId)
+                                    .filter(certificate ->
+                                            certificate.coverage().windowEndMs() > window.getEndMs())
+                                    .isPresent())
+                            .collect(Collectors.toSet())
+                    : Set.of();
+            return new ClosingPeriod(
+                    entry.id(), window, window.isDue() ? protocol.getStatus(entry) : null, mistimedIds);
+        });
+    }
+
+    /**
+     * Returns the proved answer that covers the most sites. A site that has not reported past the grace has an empty
+     * certificate, so the answer is exact without it.
+     */
+    Optional<PeriodAnswer> findAnswer(PublishedRanking ranking) {
+        Answer live = ranking.view().prefixAnswer();
+        if (status == null || live == null) {
+            return Optional.empty();
+        }
+        return Stream.of(status.answer(), status.reachableAnswer())
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(answer ->
+                        answer.sites().stream().filter(this::isReported).count()))
+                .map(proved -> createAnswer(proved, live.sites(), status.createdAtMs()));
+    }
+
+    /** Returns true if a limit prevents the proof, whichever sites return. */
+    boolean isAtLimit() {
+        Answer answer = status == null ? null : status.reachableAnswer();
+        return answer != null
+                && (answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT
+                        || answer.blockedReason() == Answer.BlockedReason.TOTAL_LIMIT);
+    }
+
+    /** {@code liveSites} are all sites of the calendar ranking itself. */
+    private PeriodAnswer createAnswer(Answer proved, List<Answer.Site> liveSites, long createdAtMs) {
+        Map<String, Answer.Site> reported = proved.sites().stream()
+                .filter(this::isReported)
+                .collect(Collectors.toMap(Answer.Site::id, site -> site));
+        List<Answer.Site> sites = new ArrayList<>();
+        List<String> excludedIds = new ArrayList<>();
+        List<String> awaitedIds = new ArrayList<>();
+        for (Answer.Site live : liveSites) {
+            boolean isRetired = live.state() == Answer.SiteState.RETIRED;
+            // A lost site's window stops at the end of its last period with events.
+            Answer.Site site = reported.getOrDefault(
+                    live.id(), isRetired && live.windowStartMs() < window.startMs() ? live : null);
+            if (site != null) {
+                sites.add(removeLiveFlags(site));
+            } else {
+                excludedIds.add(live.id());
+                if (!isRetired) {
+                    awaitedIds.add(live.id());
+                }
+            }
+        }
+        var answer = new Answer(
+                proved.version(),
+                proved.k(),
+                awaitedIds.isEmpty() && sites.stream().noneMatch(site -> site.stale() || site.forked())
+                        ? Answer.Status.LIVE
+                        : Answer.Status.DEGRADED,
+                proved.asOfEpochMs(),
+                List.of(),
+                null,
+                proved.ranking(),
+                sites,
+                excludedIds,
+                proved.total(),
+                excludedIds.isEmpty() ? Answer.Scope.ALL : Answer.Scope.REACHABLE);
+        TopK converted = AnswerConverter.convertAnswer(answer, createdAtMs);
+        return new PeriodAnswer(
+                converted,
+                Instant.ofEpochMilli(window.startMs()),
+                Instant.ofEpochMilli(window.getEndMs()),
+                awaitedIds.isEmpty(),
+                awaitedIds);
+    }
+
+    private boolean isReported(Answer.Site site) {
+        return site.windowStartMs() == window.startMs();
+    }
+
+    /** A closed period gets no more events, so only a wrong clock makes a site stale in it. */
+    private Answer.Site removeLiveFlags(Answer.Site site) {
+        return new Answer.Site(
+                site.id(),
+                site.generation(),
+                site.watermark(),
+                mistimedSiteIds.contains(site.id()),
+                site.reachable(),
+                site.state(),
+                -1,
+                site.forked(),
+                site.clockOffsetMs(),
+                site.first(),
+                site.windowStartMs(),
+                site.mergedInto(),
+                site.laggingSenders());
+    }
+}

@@ -1,0 +1,156 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.client.api.PeriodAnswer;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.Window;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes each calendar ranking through its periods, one at a time. Every replica stores the answers. The leader proposes
+ * the transitions, and none of them can make an answer wrong. Protocol thread only.
+ *
+ * <table>
+ *   <caption>Transitions of the closing period</caption>
+ *   <tr><th>from<th>when<th>to
+ *   <tr><td>none<td>release 0.2 created the ranking<td>the next period, open
+ *   <tr><td>open<td>a site of release 0.2 does not keep its counts, or it starts too late<td>the next period, open
+ *   <tr><td>open<td>the grace ends<td>due: the sites report it
+ *   <tr><td>due<td>the leader has stored its final answer<td>its successor, so the sites delete its counts
+ *   <tr><td>due<td>it cannot be proved, or has waited for a day<td>the same, with an answer that is not final
+ * </table>
+ */
+final class PeriodCloser {
+    /** Sites keep the counts of all later periods meanwhile, so this bounds their disk use. */
+    private static final long MAX_WAIT_MS = Duration.ofDays(1).toMillis();
+
+    /** After a long outage, an overdue period still gets this long for its proof. */
+    private static final long MIN_WAIT_MS = Duration.ofMinutes(1).toMillis();
+
+    /** The effects on the rest of the server. No method may block. */
+    interface Environment {
+        boolean isLeader();
+
+        CompletableFuture<?> proposeCommand(byte[] command);
+
+        /** Completes once the answer is durable. */
+        CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer);
+    }
+
+    /** What this replica has done for one due period. */
+    private static final class Attempt {
+        final long startedAtMs;
+        Optional<CompletableFuture<?>> finalWrite = Optional.empty();
+
+        Attempt(long startedAtMs) {
+            this.startedAtMs = startedAtMs;
+        }
+    }
+
+    private final Environment environment;
+    private Map<Integer, Attempt> attempts = new HashMap<>();
+    private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
+
+    PeriodCloser(Environment environment) {
+        this.environment = environment;
+    }
+
+    void handleNewState(AppliedState previous, AppliedState current, long monotonicMs) {
+        Map<Integer, Attempt> nextAttempts = new HashMap<>();
+        SortedMap<String, Window.Closing> changes = new TreeMap<>();
+        for (PublishedRanking ranking : current.rankings().values()) {
+            if (!(ranking.view().definition().window() instanceof Window.Calendar calendar)) {
+                continue;
+            }
+            ClosingPeriod closing = current.closings().get(ranking.name());
+            Optional<Window.Closing> next;
+            if (closing != null && closing.window().isDue()) {
+                Attempt attempt = attempts.getOrDefault(closing.id(), new Attempt(monotonicMs));
+                nextAttempts.put(closing.id(), attempt);
+                next = advanceDuePeriod(current, ranking, closing, attempt, monotonicMs);
+            } else {
+                next = advanceOpenPeriod(current, ranking, calendar);
+            }
+            next.ifPresent(window -> changes.put(ranking.name(), window));
+            storeAbandonedPeriod(previous, current, ranking);
+        }
+        attempts = nextAttempts;
+        if (!changes.isEmpty()
+                && current.featureLevel() > 2
+                && current.isCatalogKnown()
+                && environment.isLeader()
+                && proposal.isDone()) {
+            proposal = environment.proposeCommand(Commands.setClosings(current.catalogVersion(), changes));
+        }
+    }
+
+    private static Optional<Window.Closing> advanceOpenPeriod(
+            AppliedState state, PublishedRanking ranking, Window.Calendar defined) {
+        Window.Calendar calendar = defined.resolveZone().orElse(null);
+        if (calendar == null || state.clock().findTimeMs().isEmpty()) {
+            return Optional.empty();
+        }
+        long nowMs = state.clock().findTimeMs().getAsLong();
+        long nextStartMs = calendar.getPaneEndMs(nowMs);
+        ClosingPeriod closing = state.closings().get(ranking.name());
+        boolean hasOldSite = state.sites().stream()
+                .anyMatch(site -> site.wireVersion() < 3
+                        && site.state() != Answer.SiteState.RETIRED
+                        && ranking.view().definition().selectsSite(site.labels()));
+        if (closing == null
+                || closing.window().startMs() > nextStartMs
+                || (hasOldSite && closing.window().startMs() < nextStartMs)) {
+            return Optional.of(createClosing(calendar, nextStartMs, nowMs));
+        }
+        return Optional.of(createClosing(calendar, closing.window().startMs(), nowMs))
+                .filter(Window.Closing::isDue);
+    }
+
+    private Optional<Window.Closing> advanceDuePeriod(
+            AppliedState state, PublishedRanking ranking, ClosingPeriod closing, Attempt attempt, long monotonicMs) {
+        if (attempt.finalWrite.map(CompletableFuture::isCompletedExceptionally).orElse(true)) {
+            attempt.finalWrite = closing.findAnswer(ranking)
+                    .filter(PeriodAnswer::isFinal)
+                    .map(answer -> environment.storeAnswer(ranking, answer));
+        }
+        if (state.clock().findTimeMs().isEmpty()) {
+            return Optional.empty();
+        }
+        long nowMs = state.clock().findTimeMs().getAsLong();
+        Window.Closing window = closing.window();
+        Window.Closing next = createClosing(window.calendar(), window.getEndMs(), nowMs);
+        boolean isStored = attempt.finalWrite
+                .filter(write -> write.isDone() && !write.isCompletedExceptionally())
+                .isPresent();
+        boolean isOverdue = nowMs >= window.getGraceEndMs() + MAX_WAIT_MS || (next.isDue() && closing.isAtLimit());
+        return Optional.of(next)
+                .filter(unused -> isStored || (isOverdue && monotonicMs - attempt.startedAtMs >= MIN_WAIT_MS));
+    }
+
+    private void storeAbandonedPeriod(AppliedState previous, AppliedState current, PublishedRanking ranking) {
+        ClosingPeriod before = previous.closings().get(ranking.name());
+        ClosingPeriod after = current.closings().get(ranking.name());
+        if (before != null
+                && after != null
+                && before.window().countsId() == after.window().countsId()
+                && before.window().startMs() != after.window().startMs()) {
+            before.findAnswer(ranking)
+                    .filter(answer ->
+                            !answer.isFinal() && !answer.answer().sites().isEmpty())
+                    .ifPresent(answer -> {
+                        var unused = environment.storeAnswer(ranking, answer);
+                    });
+        }
+    }
+
+    private static Window.Closing createClosing(Window.Calendar calendar, long startMs, long nowMs) {
+        boolean isDue = nowMs >= calendar.getPaneEndMs(startMs) + calendar.graceMs();
+        return new Window.Closing(calendar, 0, startMs, isDue);
+    }
+}

@@ -1,0 +1,110 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.client.api.PeriodAnswer;
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.history.AnswerHistory;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.Window;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Stores and finds the answers of calendar periods. A final answer is stored at its period's last millisecond, and any
+ * other one millisecond before, so that the replicas' union by time keeps both.
+ */
+final class PeriodHistory {
+    private final AnswerHistory history;
+
+    PeriodHistory(AnswerHistory history) {
+        this.history = history;
+    }
+
+    /** Completes once the answer is durable. */
+    CompletableFuture<Void> addAnswer(PublishedRanking ranking, PeriodAnswer answer) {
+        long timeMs = getStorageTime(answer.periodEnd(), answer.isFinal()).toEpochMilli();
+        return history.addAnswer(ranking.getPeriodDirectory(), timeMs, answer::answer);
+    }
+
+    /** Returns the period's stored answer, or else what is proved of it now, or else its last current view. */
+    CompletableFuture<Optional<PeriodAnswer>> findAnswer(
+            AppliedState state, PublishedRanking ranking, Window window, long timeMs) {
+        Instant start = Instant.ofEpochMilli(window.getPaneStartMs(timeMs));
+        Instant end = Instant.ofEpochMilli(window.getPaneEndMs(timeMs));
+        CompletableFuture<Optional<PeriodAnswer>> stored =
+                history.awaitWrites().thenCompose(ignored -> findStoredAnswer(ranking, start, end, true));
+        return findFirst(
+                findFirst(stored, () -> findStoredAnswer(ranking, start, end, false)),
+                () -> findUnstoredAnswer(state, ranking, start, end));
+    }
+
+    private CompletableFuture<Optional<PeriodAnswer>> findStoredAnswer(
+            PublishedRanking ranking, Instant start, Instant end, boolean isFinal) {
+        Instant time = getStorageTime(end, isFinal);
+        return history.findAnswer(ranking.getPeriodDirectory(), time, time)
+                .thenApply(stored -> stored.map(answer -> new PeriodAnswer(answer, start, end, isFinal, List.of())));
+    }
+
+    private CompletableFuture<Optional<PeriodAnswer>> findUnstoredAnswer(
+            AppliedState state, PublishedRanking ranking, Instant start, Instant end) {
+        ClosingPeriod closing = state.closings().get(ranking.name());
+        Optional<PeriodAnswer> oldest = Optional.ofNullable(closing).flatMap(period -> period.findAnswer(ranking));
+        if (oldest.filter(proved -> proved.periodStart().equals(start)
+                        && !proved.answer().sites().isEmpty())
+                .isPresent()) {
+            return CompletableFuture.completedFuture(oldest);
+        }
+        List<String> awaitedIds = closing == null
+                        || start.toEpochMilli() < closing.window().startMs()
+                ? List.of()
+                : oldest.map(PeriodAnswer::awaitedSites)
+                        .filter(ids -> !ids.isEmpty()
+                                && state.clock().estimateTimeMs()
+                                        >= end.toEpochMilli()
+                                                + closing.window().calendar().graceMs())
+                        .orElseGet(() -> listActiveSites(ranking));
+        return findLastView(ranking, start, end)
+                .thenApply(view -> view.map(answer -> new PeriodAnswer(answer, start, end, false, awaitedIds)));
+    }
+
+    /** The sample at the period's end is its last view, unless the sites' clocks had passed the end by then. */
+    private CompletableFuture<Optional<TopK>> findLastView(PublishedRanking ranking, Instant start, Instant end) {
+        Optional<TopK> live = Optional.ofNullable(ranking.currentAnswer()).map(PublishedAnswer::getTopK);
+        CompletableFuture<Optional<TopK>> view =
+                CompletableFuture.completedFuture(live.filter(answer -> hasStart(answer, start)));
+        for (Instant last : List.of(end, end.minusMillis(1))) {
+            view = findFirst(
+                    view,
+                    () -> history.findAnswer(ranking.getHistoryDirectory(), start, last)
+                            .thenApply(stored -> stored.filter(answer -> hasStart(answer, start))));
+        }
+        return view;
+    }
+
+    private static Instant getStorageTime(Instant end, boolean isFinal) {
+        return end.minusMillis(isFinal ? 1 : 2);
+    }
+
+    private static <T> CompletableFuture<Optional<T>> findFirst(
+            CompletableFuture<Optional<T>> first, Supplier<CompletableFuture<Optional<T>>> second) {
+        return first.thenCompose(found -> found.isPresent() ? first : second.get());
+    }
+
+    /** Returns true if {@code start} is the latest start of a site's window. */
+    private static boolean hasStart(TopK answer, Instant start) {
+        return answer.sites().stream()
+                .flatMap(site -> Optional.ofNullable(site.windowStart()).stream())
+                .max(Instant::compareTo)
+                .equals(Optional.of(start));
+    }
+
+    private static List<String> listActiveSites(PublishedRanking ranking) {
+        return Optional.ofNullable(ranking.view().prefixAnswer()).stream()
+                .flatMap(answer -> answer.sites().stream())
+                .filter(site -> site.state() != Answer.SiteState.RETIRED)
+                .map(Answer.Site::id)
+                .toList();
+    }
+}

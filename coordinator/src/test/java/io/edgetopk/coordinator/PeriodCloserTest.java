@@ -1,0 +1,157 @@
+package io.edgetopk.coordinator;
+
+import static io.edgetopk.coordinator.StateSequence.HOUR_MS;
+import static io.edgetopk.coordinator.StateSequence.START_MS;
+import static io.edgetopk.coordinator.StateSequence.createSite;
+import static io.edgetopk.protocol.coordinator.Answer.SiteState.ACTIVE;
+import static io.edgetopk.protocol.coordinator.Answer.SiteState.RETIRED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.client.api.PeriodAnswer;
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.Window;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PeriodCloserTest implements PeriodCloser.Environment {
+    private static final Window.Calendar HOUR = new Window.Calendar(Window.Period.HOUR, ZoneId.of("UTC"));
+    private static final long GRACE_END_MS = HOUR_MS + HOUR.graceMs();
+
+    private final StateSequence states = new StateSequence();
+    private final PeriodCloser closer = new PeriodCloser(this);
+    private final List<byte[]> commands = new ArrayList<>();
+    private final List<PeriodAnswer> stored = new ArrayList<>();
+    private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
+
+    @Test
+    void periodIsDueWhenItsGraceEndsWhateverTheLeadersClockSays() {
+        states.closing = createClosing(0, false);
+        applyEntry(HOUR_MS);
+        states.leaderErrorMs = 1000 * HOUR_MS;
+        applyEntry(GRACE_END_MS - 1);
+        assertThat(commands).isEmpty();
+
+        applyEntry(GRACE_END_MS);
+        checkProposed(0, true);
+    }
+
+    @Test
+    void sitesKeepThePeriodUntilItsFinalAnswerIsDurable() {
+        states.closing = createClosing(0, true);
+        states.closingSites = states.sites;
+        write = CompletableFuture.failedFuture(new IOException("the disk is full"));
+        applyEntry(GRACE_END_MS);
+        write = new CompletableFuture<>();
+        applyEntry(GRACE_END_MS + 1000);
+        applyEntry(GRACE_END_MS + 2000);
+        assertThat(commands).isEmpty();
+        assertThat(stored).hasSize(2).allMatch(PeriodAnswer::isFinal);
+
+        write.complete(null);
+        applyEntry(GRACE_END_MS + 3000);
+        checkProposed(HOUR_MS, false);
+    }
+
+    @Test
+    void waitsADayForALostSiteAndThenStoresTheAnswerWithoutIt() {
+        states.closing = createClosing(0, true);
+        states.sites = List.of(createSite("s1", ACTIVE, START_MS + HOUR_MS), createSite("s2", ACTIVE, START_MS));
+        states.closingSites = List.of(createSite("s1", ACTIVE, START_MS), createSite("s2", ACTIVE, 0));
+        applyEntry(GRACE_END_MS);
+        applyEntry(GRACE_END_MS + 24 * HOUR_MS - 1);
+        assertThat(commands).isEmpty();
+        assertThat(stored).isEmpty();
+
+        applyEntry(GRACE_END_MS + 24 * HOUR_MS);
+        checkProposed(HOUR_MS, true);
+        states.closing = createClosing(HOUR_MS, true);
+        applyEntry(GRACE_END_MS + 24 * HOUR_MS + 1000);
+
+        assertThat(commands).as("the next period gets time for its proof").isEmpty();
+        assertThat(stored).singleElement().satisfies(answer -> {
+            assertThat(answer.isFinal()).isFalse();
+            assertThat(answer.answer().excludedSites()).containsExactly("s2");
+        });
+    }
+
+    @Test
+    void retiredSiteIsNotAwaitedAndIsExcludedOnlyIfItMayHaveEvents() {
+        states.closing = createClosing(0, true);
+        states.sites = List.of(
+                createSite("earlier", RETIRED, START_MS - HOUR_MS),
+                createSite("recent", RETIRED, START_MS + HOUR_MS),
+                createSite("s1", ACTIVE, START_MS + HOUR_MS));
+        states.closingSites = List.of(createSite("s1", ACTIVE, START_MS));
+
+        applyEntry(GRACE_END_MS);
+
+        assertThat(stored).singleElement().satisfies(answer -> {
+            assertThat(answer.isFinal()).isTrue();
+            assertThat(answer.answer().scope()).isEqualTo(TopK.Scope.REACHABLE);
+            assertThat(answer.answer().excludedSites()).containsExactly("recent");
+        });
+    }
+
+    @Test
+    void upgradedRankingStartsWithTheFirstPeriodThatAllSitesKeep() {
+        states.definition = states.definition.withWindow(new Window.Calendar(Window.Period.HOUR, "UTC"));
+        states.wireVersion = 2;
+        applyEntry(1000);
+        checkProposed(HOUR_MS, false);
+
+        states.closing = createClosing(HOUR_MS, false);
+        applyEntry(HOUR_MS + 1000);
+        checkProposed(2 * HOUR_MS, false);
+
+        states.closing = createClosing(2 * HOUR_MS, false);
+        states.wireVersion = 3;
+        applyEntry(2 * HOUR_MS + 1000);
+        assertThat(commands).isEmpty();
+    }
+
+    @Test
+    void rankingOfAnUnknownZoneIsLeftAlone() {
+        states.definition = states.definition.withWindow(new Window.Calendar(Window.Period.HOUR, "Mars/Olympus"));
+        applyEntry(1000);
+        assertThat(commands).isEmpty();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<?> proposeCommand(byte[] command) {
+        commands.add(command);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer) {
+        stored.add(answer);
+        return write;
+    }
+
+    private void applyEntry(long elapsedMs) {
+        states.applyEntry(elapsedMs);
+        closer.handleNewState(states.previous, states.current, elapsedMs);
+    }
+
+    private void checkProposed(long elapsedMs, boolean isDue) {
+        assertThat(commands)
+                .containsExactly(Commands.setClosings(1, new TreeMap<>(Map.of("r", createClosing(elapsedMs, isDue)))));
+        commands.clear();
+    }
+
+    private static Window.Closing createClosing(long elapsedMs, boolean isDue) {
+        return new Window.Closing(HOUR, 0, START_MS + elapsedMs, isDue);
+    }
+}

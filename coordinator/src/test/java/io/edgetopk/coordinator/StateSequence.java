@@ -1,0 +1,78 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
+import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The applied states of a cluster with the hourly ranking {@code r}. A test sets the fields, and applies an entry. */
+final class StateSequence {
+    static final long HOUR_MS = 3_600_000;
+    static final long START_MS = 500_000 * HOUR_MS;
+
+    AppliedState previous = AppliedState.INITIAL;
+    AppliedState current = AppliedState.INITIAL;
+    RankingDefinition definition = RankingDefinition.fromFields(Map.of("window", "hour"));
+    List<Answer.Site> sites = List.of(createSite("s1", Answer.SiteState.ACTIVE, START_MS));
+    int wireVersion = 3;
+    long leaderErrorMs;
+    Window.Closing closing;
+
+    /** The sites of the closing period's proof. */
+    List<Answer.Site> closingSites = List.of();
+
+    static Answer.Site createSite(String id, Answer.SiteState state, long windowStartMs) {
+        return new Answer.Site(id, 1, 1, false, true, state, 0, false, 0, 1, windowStartMs, null, 0);
+    }
+
+    /** The answers' version is {@code elapsedMs}, the true time since {@link #START_MS}. */
+    void applyEntry(long elapsedMs) {
+        List<RegisteredSite> registered = new ArrayList<>();
+        sites.forEach(site -> registered.add(
+                new RegisteredSite(site.id(), site.state(), true, wireVersion, -leaderErrorMs, Map.of())));
+        Map<String, ClosingPeriod> closings = new TreeMap<>();
+        if (closing != null) {
+            RankingStatus status = closing.isDue() ? createStatus(elapsedMs, closingSites) : null;
+            closings.put("r", new ClosingPeriod(closing.hashCode(), closing, status, Set.of()));
+        }
+        var stamp = new Stamp(1, elapsedMs, START_MS + elapsedMs + leaderErrorMs);
+        previous = current;
+        current = new AppliedState(
+                previous.logIndex() + 1,
+                previous.clock().advance(stamp, previous.logIndex() < 0 ? List.of() : registered),
+                new TreeMap<>(Map.of("r", PublishedRanking.capture("r", createStatus(elapsedMs, sites), null))),
+                true,
+                "",
+                "1",
+                3,
+                previous.statistics(),
+                previous.expiry(),
+                registered,
+                1,
+                closings);
+    }
+
+    private RankingStatus createStatus(long version, List<Answer.Site> listed) {
+        var answer = new Answer(
+                version,
+                1,
+                Answer.Status.LIVE,
+                START_MS + version,
+                List.of(),
+                null,
+                List.of(),
+                listed,
+                List.of(),
+                0,
+                null);
+        return new RankingStatus(1, definition, START_MS, answer, answer, answer, answer, EventCounts.ZERO, true);
+    }
+}

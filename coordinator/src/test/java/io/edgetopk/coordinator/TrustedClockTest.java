@@ -1,0 +1,86 @@
+package io.edgetopk.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
+import io.edgetopk.protocol.coordinator.Stamp;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TrustedClockTest {
+    private static final long DAY_MS = 86_400_000;
+
+    private TrustedClock clock = TrustedClock.UNKNOWN;
+    private long term = 1;
+    private long nowMs = 1_800_000_000_000L;
+    private long[] reportedOffsetsMs = {0, 0, 0};
+
+    @ParameterizedTest
+    @ValueSource(longs = {-60_000, 5000, 40 * DAY_MS})
+    void ignoresAStepOfTheLeader(long errorMs) {
+        runFor(10, 0, 0, 0, 0);
+        assertThat(runFor(600, errorMs, 0, 0, 0)).containsExactly(0L);
+        assertThat(runFor(20, 0, 0, 0, 0)).containsExactly(0L);
+        assertThat(clock.getExpiryTimeMs()).isEqualTo(nowMs);
+    }
+
+    @Test
+    void ignoresAStepOfAllSites() {
+        runFor(10, 0, 0, 0, 0);
+        assertThat(runFor(60, 0, DAY_MS, DAY_MS, DAY_MS)).containsExactly(0L);
+        term++;
+        assertThat(runFor(60, 0, DAY_MS, DAY_MS, DAY_MS)).containsExactly(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-60_000, 30_000, 40 * DAY_MS})
+    void takesTheSitesTimeFromANewLeaderWithAWrongClock(long errorMs) {
+        runFor(10, 0, 0, 0, 0);
+        term++;
+        assertThat(runFor(60, errorMs, 0, 0, DAY_MS)).containsExactly(0L);
+    }
+
+    @Test
+    void staysUnknownIfTheClocksDisagreeFromTheStart() {
+        assertThat(runFor(60, 40 * DAY_MS, 0, 0, 0)).isEmpty();
+        assertThat(clock.getExpiryTimeMs()).isZero();
+        assertThat(runFor(10, 0, 0, 0, DAY_MS)).containsExactly(0L);
+    }
+
+    @Test
+    void followsAStepOfAllNodesButDelaysExpiry() {
+        long errorMs = 40 * DAY_MS;
+        runFor(10, 0, 0, 0, 0);
+        assertThat(runFor(600, errorMs, errorMs, errorMs, errorMs)).containsExactly(0L, errorMs);
+        assertThat(clock.getExpiryTimeMs()).isZero();
+        runFor((int) Duration.ofHours(1).toSeconds(), errorMs, errorMs, errorMs, errorMs);
+        assertThat(clock.getExpiryTimeMs()).isEqualTo(nowMs + errorMs);
+    }
+
+    /** Applies an entry a second, and returns the errors of the known times. The sites' offsets arrive 3 s late. */
+    private Set<Long> runFor(int seconds, long leaderErrorMs, long... siteErrorsMs) {
+        Set<Long> errorsMs = new TreeSet<>();
+        for (int second = 0; second < seconds; second++) {
+            nowMs += 1000;
+            if (second == 3) {
+                reportedOffsetsMs = Arrays.stream(siteErrorsMs)
+                        .map(errorMs -> errorMs - leaderErrorMs)
+                        .toArray();
+            }
+            List<RegisteredSite> sites = Arrays.stream(reportedOffsetsMs)
+                    .mapToObj(offsetMs -> new RegisteredSite("s", Answer.SiteState.ACTIVE, true, 3, offsetMs, Map.of()))
+                    .toList();
+            clock = clock.advance(new Stamp(term, nowMs - term * DAY_MS, nowMs + leaderErrorMs), sites);
+            clock.findTimeMs().ifPresent(timeMs -> errorsMs.add(timeMs - nowMs));
+        }
+        return errorsMs;
+    }
+}
