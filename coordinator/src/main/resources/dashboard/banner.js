@@ -1,97 +1,189 @@
-/** @file The status badge, and the banner for every state other than live. */
+/** @file The status badge, and the banner that states what the shown answer covers. */
 
-/** @import {Answer} from "./types.js" */
+/** @import {RankingFeed} from "./feed.js" */
+/** @import {RankingState} from "./ranking-state.js" */
+/** @import {Answer, BlockedReason, Site} from "./types.js" */
+/** @import {View} from "./view.js" */
 
+import { getStaleSiteIds } from "./coverage.js";
 import { getElement, setText } from "./dom.js";
-import { formatCount, formatSiteList, formatTime } from "./format.js";
+import { formatCount, formatQuantity, formatSiteList, formatTime } from "./format.js";
+import { isLiveView } from "./view.js";
 
 const BLOCKED_CAUSES = {
-  unreachable_sites: "The proof needs counts from sites that do not report",
-  resolving: "Sites are still sending the counts that the proof needs",
-  state_limit: "The proof needs more entries than --max-tracked-entries allows",
-  link_limit: "The proof needs every key, and new keys arrive faster than the links carry them",
-  merge_conflict: "A merged log is also counted elsewhere",
-  total_limit: "A site's total has reached its limit, so the ranking has stopped",
+  unreachable_sites: "the proof needs counts from sites that do not report",
+  resolving: "sites are still sending the counts that the proof needs",
+  state_limit: "the proof needs more entries than --max-tracked-entries allows",
+  link_limit: "the proof needs every key, and new keys arrive faster than the links carry them",
+  merge_conflict: "a merged log is also counted elsewhere",
+  total_limit: "a site's total has reached its limit",
 };
 
-/** @typedef {{status: string, title?: string, text?: string}} Banner it is hidden without a title */
+/** @typedef {{status: string, title: string, sentences: string[]}} Banner */
 
-/** @param {Banner} banner */
-export function renderBanner({ status, title = "", text = "" }) {
+/**
+ * The banner is always shown, so that a change of status does not move the rows under the pointer.
+ * @param {RankingFeed} feed
+ * @param {View} view
+ * @param {BlockedReason | undefined} blockedReason of the complete ranking now
+ */
+export function renderBanner(feed, view, blockedReason) {
+  const { status, title, sentences } = createBanner(feed, view, blockedReason);
+  const replacement = feed.wasReplaced && feed.ranking ? `${feed.name} was deleted and created again.` : "";
   document.body.dataset.status = status;
   document.title = status === "live" ? "edgetopk" : `${status.toUpperCase()} · edgetopk`;
   setText(getElement("status"), status);
-  getElement("banner").hidden = title === "";
   setText(getElement("banner-title"), title);
-  setText(getElement("banner-text"), text);
+  setText(getElement("banner-text"), sentences.filter(Boolean).join(" "));
+  setText(getElement("replacement"), replacement);
 }
 
 /**
- * @param {Answer | null} answer
+ * @param {RankingFeed} feed
+ * @param {View} view
+ * @param {BlockedReason | undefined} blockedReason
+ * @returns {Banner}
+ */
+function createBanner(feed, view, blockedReason) {
+  const { name, ranking } = feed;
+  if (feed.isUnknown) {
+    return { status: "unknown", title: `There is no ranking named ${name}`, sentences: ["Choose another one below."] };
+  }
+  const cause = feed.getDisconnectionCause();
+  if (cause !== null) return describeDisconnection(ranking?.findAnswer(view), cause);
+  if (ranking === null) return { status: "connecting", title: "Connecting", sentences: [] };
+  return isLiveView(view) ? describeAnswer(ranking.current, blockedReason) : describeStoredAnswer(ranking);
+}
+
+/**
+ * @param {Answer | null | undefined} answer
  * @param {string} cause the server's explanation, or ""
  * @returns {Banner}
  */
-export function describeDisconnection(answer, cause) {
-  const shown = answer === null ? "" : `This page shows the answer of ${formatTime(answer.as_of)}. `;
+function describeDisconnection(answer, cause) {
   return {
     status: "disconnected",
     title: "Disconnected: no coordinator has a current answer",
-    text: `${shown}${cause === "" ? "No replica can be reached" : `A replica reports: ${cause}`}. Retrying.`,
+    sentences: [
+      answer ? `This page shows the answer of ${formatTime(answer.as_of)}.` : "",
+      cause === "" ? "No replica can be reached." : `A replica reports: ${cause}.`,
+      "Retrying.",
+    ],
   };
 }
 
 /**
- * @param {Answer} answer
+ * @param {RankingState} ranking
  * @returns {Banner}
  */
-export function describeStoredAnswer(answer) {
+function describeStoredAnswer({ stored: { value: answer, failure }, createdAt }) {
+  const status = "history";
+  if (answer === null) {
+    return failure === ""
+      ? { status, title: "History: loading", sentences: [] }
+      : {
+          status,
+          title: "History: no answer",
+          sentences: [
+            `The last request failed: ${failure}.`,
+            createdAt ? `The ranking was created at ${formatTime(createdAt)}.` : "",
+          ],
+        };
+  }
+  const { title, sentences } = describeAnswer(answer, undefined);
+  if (answer.final === undefined) {
+    return {
+      status,
+      title: `History: the ranking of ${formatTime(answer.as_of)}`,
+      sentences: [`${title}.`, ...sentences],
+    };
+  }
+  const period = `the period from ${formatTime(answer.period_start ?? "")} to ${formatTime(answer.period_end ?? "")}`;
+  if (answer.final) {
+    return {
+      status: "final",
+      title: `Final answer of ${period}`,
+      sentences: ["Its counts are exact, and will not change."],
+    };
+  }
+  const awaitedIds = answer.awaited_sites ?? [];
   return {
-    status: "history",
-    title: `History: the ranking of ${formatTime(answer.as_of)}`,
-    text: answer.status === "live" ? "" : `It was ${answer.status} when it was stored.`,
+    status: "provisional",
+    title: `Not final: ${period}`,
+    sentences: [
+      awaitedIds.length === 0 ? "It is final after its grace." : `It waits for ${formatSiteList(awaitedIds)}.`,
+      ...(answer.scope === "all" || answer.scope === undefined ? [] : [`${title}.`, ...sentences]),
+    ],
   };
 }
 
 /**
  * @param {Answer} answer
+ * @param {BlockedReason | undefined} blockedReason
  * @returns {Banner}
  */
-export function describeAnswer(answer) {
-  const banner = describeStatus(answer);
-  const forkedIds = answer.sites.filter((site) => site.forked).map((site) => site.id);
-  const offsetIds = answer.sites.filter((site) => site.clock_offset_ms).map((site) => site.id);
-  const warnings = [
-    forkedIds.length > 0 &&
-      `Events that a second process of ${formatSiteList(forkedIds)} acknowledged are not counted.`,
-    offsetIds.length > 0 && `A wrong clock shifts the windows of ${formatSiteList(offsetIds)}.`,
-  ].filter(Boolean);
+function describeAnswer(answer, blockedReason) {
+  const banner = describeScope(answer, blockedReason);
+  /** @type {[(site: Site) => unknown, (ids: string) => string][]} */
+  const rules = [
+    [(site) => site.lagging_senders, (ids) => `Shippers have stopped or are behind their logs at ${ids}.`],
+    [(site) => site.forked, (ids) => `Events that a second process of ${ids} acknowledged are not counted.`],
+    [(site) => site.clock_offset_ms, (ids) => `A wrong clock shifts the windows of ${ids}.`],
+  ];
+  const warnings = rules.flatMap(([isAffected, formatWarning]) => {
+    const ids = answer.sites.filter(isAffected).map((site) => site.id);
+    return ids.length === 0 ? [] : [formatWarning(formatSiteList(ids))];
+  });
   if (warnings.length === 0) return banner;
-  return { title: "Sites need attention", ...banner, text: [banner.text ?? "", ...warnings].join(" ").trim() };
+  return banner.status === "live"
+    ? { status: "incomplete", title: "Incomplete input", sentences: warnings }
+    : { ...banner, sentences: [...banner.sentences, ...warnings] };
 }
 
 /**
  * @param {Answer} answer
+ * @param {BlockedReason | undefined} blockedReason
  * @returns {Banner}
  */
-function describeStatus({ status, sites, as_of: asOf, blocked_by: blockedBy, blocked_reason: reason }) {
+function describeScope(answer, blockedReason) {
+  const { status, scope, sites, as_of: asOf, blocked_by: blockedBy, excluded_sites: excludedIds } = answer;
+  const reason = answer.blocked_reason ?? blockedReason;
+  const siteNote = blockedBy.length === 0 ? "" : `: ${formatSiteList(blockedBy)}`;
+  const blockage = reason ? `The complete ranking is blocked: ${BLOCKED_CAUSES[reason] ?? reason}${siteNote}.` : "";
   if (status === "blocked") {
-    const cause = BLOCKED_CAUSES[reason ?? "resolving"] ?? reason;
+    return { status, title: `Blocked: no new answer since ${formatTime(asOf)}`, sentences: [blockage] };
+  }
+  const staleIds = getStaleSiteIds(answer);
+  const staleness =
+    staleIds.length === 0
+      ? ""
+      : `Recent events of ${formatSiteList(staleIds)} may be missing, and could change any rank.`;
+  const siteCount = sites.filter((site) => site.state !== "retired").length;
+  if (scope === "reachable") {
     return {
-      status,
-      title: `Blocked: the complete ranking has not advanced since ${formatTime(asOf)}`,
-      text: `${cause}${blockedBy.length === 0 ? "" : `: ${formatSiteList(blockedBy)}`}.`,
+      status: "partial",
+      title: `Reachable sites only: ${formatCount(siteCount)} of ${formatCount(siteCount + excludedIds.length)}`,
+      sentences: [
+        excludedIds.length === 0 ? "" : `Every event of ${formatSiteList(excludedIds)} is excluded.`,
+        staleness,
+        blockage,
+      ],
     };
   }
-  if (status === "degraded") {
-    const ids = sites.filter((site) => site.stale && site.state !== "retired").map((site) => site.id);
-    const progress = sites.some((site) => !site.stale)
-      ? "The ranking advances with the other sites"
-      : `The ranking has not advanced since ${formatTime(asOf)}`;
+  if (scope === "prefix") {
+    const title = `Leading ranks only: ${formatCount(answer.ranking.length)} proved over each site's last report`;
+    return { status: "partial", title, sentences: [staleness, blockage] };
+  }
+  if (staleIds.length === 0) {
     return {
-      status,
-      title: `Degraded: ${formatCount(ids.length)} ${ids.length === 1 ? "site is" : "sites are"} stale`,
-      text: `${progress}. It may lack recent events of ${formatSiteList(ids)}.`,
+      status: "live",
+      title: `All sites: exact over ${formatQuantity(siteCount, "site")}`,
+      sentences: ["No site is missing or stale."],
     };
   }
-  return { status };
+  return {
+    status: "degraded",
+    title: `Degraded: ${formatQuantity(staleIds.length, "site")} ${staleIds.length === 1 ? "is" : "are"} stale`,
+    sentences: [staleness, staleIds.length === siteCount ? `No site has reported since ${formatTime(asOf)}.` : ""],
+  };
 }

@@ -1,25 +1,69 @@
 /** @file The list of keys that entered or left the ranking. */
 
-/** @import {RankingTrend} from "./trend.js" */
+/** @import {Change, ChangeLog} from "./change-log.js" */
+/** @import {Cell} from "./dom.js" */
 
-import { getElement, setText, updateRows } from "./dom.js";
+import { getElement, setText } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
-import { createKeyCell } from "./ranking.js";
+import { KeyRows } from "./key-rows.js";
+
+export class ChangeList {
+  #list = getElement("change-list");
+  #rows;
+  /** @type {WeakMap<ChangeLog, Change[]>} the changes that were shown last */
+  #shownChanges = new WeakMap();
+
+  /** @param {() => void} requestRender */
+  constructor(requestRender) {
+    this.#rows = new KeyRows(getElement("change-rows"), requestRender);
+    this.#list.addEventListener("scroll", requestRender);
+    getElement("change-resume").addEventListener("click", () => this.#list.scrollTo(0, 0));
+  }
+
+  /**
+   * The list pauses while it is scrolled.
+   * @param {ChangeLog | null} log null hides the list
+   */
+  render(log) {
+    getElement("changes").hidden = log === null;
+    if (log === null) return;
+    const { createdAt, startTime, entryCount, exitCount, isTruncated } = log.data;
+    if (!this.#shownChanges.has(log)) this.#list.scrollTo(0, 0);
+    const isPaused = this.#list.scrollTop > 0;
+    const changes = (isPaused && this.#shownChanges.get(log)) || log.data.changes;
+    this.#shownChanges.set(log, changes);
+    const changesByKey = new Map(changes.map((change) => [change.key, change]));
+    this.#rows.renderRows({
+      subject: [createdAt, startTime],
+      keys: [...changesByKey.keys()],
+      createCells: (key, keyCell) => [...createChangeCells(changesByKey.get(key)), keyCell],
+    });
+    getElement("change-resume").hidden = !isPaused;
+    setText(
+      getElement("change-summary"),
+      `${formatCount(entryCount)} in, ${formatCount(exitCount)} out since ${formatTime(startTime)}`,
+    );
+    const notes = [
+      isTruncated ? `Only the latest ${formatCount(changes.length)} keys are listed.` : "",
+      changes.some((change) => change.isScopeChange) ? "* Sites were excluded or included at the same time." : "",
+    ];
+    setText(getElement("change-note"), notes.join(" ").trim());
+  }
+}
 
 /**
- * The rows stay in place while the user points at them, has focused one or has scrolled.
- * @param {RankingTrend} trend
+ * @param {Change | undefined} change
+ * @returns {Cell[]}
  */
-export function renderChanges({ changes, entryCount, exitCount }) {
-  const list = getElement("change-list");
-  const rows = getElement("change-rows");
-  const isHeld = rows.childElementCount > 0 && (list.matches(":hover, :has(:focus-visible)") || list.scrollTop > 0);
-  const totals = `${formatCount(entryCount)} in, ${formatCount(exitCount)} out since this view was opened`;
-  setText(getElement("change-summary"), totals + (isHeld ? " (list paused)" : ""));
-  if (isHeld) return;
-  updateRows(rows, changes, ({ timeMs, key, rank, isEntry }) => [
-    { text: formatTime(timeMs) },
-    isEntry ? { text: `in at ${rank}`, className: "up" } : { text: `out from ${rank}`, className: "down" },
-    createKeyCell(key),
-  ]);
+function createChangeCells(change) {
+  if (change === undefined) return [{ text: "" }, { text: "" }];
+  const { time, rank, isEntry, isAfterGap, isScopeChange } = change;
+  const text = (isAfterGap ? "by " : "") + formatTime(time);
+  return [
+    { text, title: text },
+    {
+      text: `${isEntry ? "in at" : "out from"} ${rank}${isScopeChange ? "*" : ""}`,
+      className: isEntry ? "up" : "down",
+    },
+  ];
 }

@@ -11,11 +11,12 @@ const TOKEN_STORAGE_KEY = "edgetopk.token";
 export class ApiError extends Error {
   /**
    * @param {number} status
-   * @param {string} message
+   * @param {{code?: string, message?: string}} body
    */
-  constructor(status, message) {
+  constructor(status, { code = "", message = `HTTP ${status}` }) {
     super(message);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -128,8 +129,7 @@ export class Connection {
     const headers = this.#token === null ? {} : { Authorization: `Bearer ${this.#token}` };
     const response = await fetch(this.#currentUrl + path, { headers, signal, cache: "no-store" });
     if (!response.ok) {
-      const body = await response.json().catch(() => ({}));
-      throw new ApiError(response.status, body.message ?? `HTTP ${response.status}`);
+      throw new ApiError(response.status, await response.json().catch(() => ({})));
     }
     return response;
   }
@@ -144,12 +144,12 @@ export function getFailureCause(error) {
 }
 
 /**
- * Counts can pass 2^53, so they become BigInts from their source text.
+ * Counts and totals can pass 2^53, so they become BigInts from their source text.
  * @param {string} text
  */
 function parseJson(text) {
   return JSON.parse(text, (name, value, /** @type {{source?: string}} */ { source } = {}) =>
-    name.startsWith("count_") && typeof value === "number" ? BigInt(source ?? value) : value,
+    (name.startsWith("count_") || name === "total") && typeof value === "number" ? BigInt(source ?? value) : value,
   );
 }
 

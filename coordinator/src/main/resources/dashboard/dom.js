@@ -13,17 +13,6 @@ export function getElement(id) {
 }
 
 /**
- * @param {HTMLElement} parent
- * @param {string} selector
- * @returns {HTMLElement}
- */
-export function getChild(parent, selector) {
-  const element = parent.querySelector(selector);
-  if (!(element instanceof HTMLElement)) throw new Error(`id=${parent.id} has no element with selector=${selector}`);
-  return element;
-}
-
-/**
  * Leaves an unchanged text node in place, which keeps the user's selection.
  * @param {Element} element
  * @param {string} text
@@ -66,20 +55,23 @@ export function updateChildren(parent, tagName, items, updateChild) {
 }
 
 /**
- * Gives body one row for each item. The keyboard focus follows its link to another row.
+ * @param {HTMLElement} row
+ * @param {Cell[]} cells
+ * @param {number} [share] the length of the row's bar, from 0 to 1
+ */
+export function updateRow(row, cells, share) {
+  updateChildren(row, "td", cells, updateCell);
+  if (share !== undefined) row.style.setProperty("--share", `${(100 * share).toFixed(1)}%`);
+}
+
+/**
+ * Gives body one row for each item.
  * @template T
  * @param {HTMLElement} body
  * @param {readonly T[]} items
  * @param {(item: T) => Cell[]} createCells
- * @param {(item: T) => number} [getShare] the length of the row's bar, from 0 to 1
+ * @param {(item: T) => number} [getShare]
  */
 export function updateRows(body, items, createCells, getShare) {
-  const focusedText = body.querySelector("a:focus")?.textContent;
-  updateChildren(body, "tr", items, (row, item) => {
-    updateChildren(row, "td", createCells(item), updateCell);
-    if (getShare) row.style.setProperty("--share", `${(100 * getShare(item)).toFixed(1)}%`);
-  });
-  if (focusedText !== undefined) {
-    [...body.querySelectorAll("a")].find((link) => link.textContent === focusedText)?.focus({ preventScroll: true });
-  }
+  updateChildren(body, "tr", items, (row, item) => updateRow(row, createCells(item), getShare?.(item)));
 }

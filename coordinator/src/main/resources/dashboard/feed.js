@@ -1,23 +1,24 @@
-/** @file The live answers of one ranking: the complete one and, while that is not live, the partial ones. */
+/** @file The stream of the current view of whichever ranking has a given name. */
 
 /** @import {Connection} from "./connection.js" */
+/** @import {Answer} from "./types.js" */
 
 import { ApiError, getFailureCause } from "./connection.js";
-import { RankingTrend } from "./trend.js";
+import { RankingState } from "./ranking-state.js";
 
 /** A failover that ends within the freshness promise shows no banner. */
 const DISCONNECTION_DELAY_MS = 2000;
 
 export class RankingFeed {
-  complete = new RankingTrend();
-  prefix = new RankingTrend();
-  reachable = new RankingTrend();
+  /** @type {RankingState | null} null before the first answer, and while no ranking has this name */
+  ranking = null;
   /** Whether the cluster has no ranking of this name. */
   isUnknown = false;
+  /** Whether an earlier ranking of this name was shown. */
+  wasReplaced = false;
   /** @type {{sinceMs: number, cause: string} | null} */
   #disconnection = null;
   #controller = new AbortController();
-  #connection;
 
   /**
    * @param {Connection} connection
@@ -25,20 +26,22 @@ export class RankingFeed {
    * @param {() => void} handleChange
    */
   constructor(connection, name, handleChange) {
-    this.#connection = connection;
     this.name = name;
-    this.path = `v1/rankings/${encodeURIComponent(name)}`;
+    const path = `v1/rankings/${encodeURIComponent(name)}`;
     connection.streamAnswers(
-      `${this.path}/stream`,
+      `${path}/current/stream?rates=true`,
       {
-        handleAnswer: (answer) => {
-          this.complete.addAnswer(answer);
+        handleAnswer: (/** @type {Answer} */ answer) => {
+          if (this.ranking?.createdAt !== answer.created_at) this.#discardRanking();
+          this.ranking ??= new RankingState(connection, name, path, answer, handleChange);
+          this.ranking.addAnswer(answer);
           this.#disconnection = null;
           this.isUnknown = false;
           handleChange();
         },
         handleFailure: (error) => {
-          this.isUnknown = error instanceof ApiError && error.status === 404;
+          if (error instanceof ApiError) this.isUnknown = error.code === "unknown_ranking";
+          if (this.isUnknown) this.#discardRanking();
           this.#disconnection = {
             sinceMs: this.#disconnection?.sinceMs ?? Date.now(),
             cause: getFailureCause(error) || (this.#disconnection?.cause ?? ""),
@@ -56,20 +59,14 @@ export class RankingFeed {
     return isLasting ? (this.#disconnection?.cause ?? "") : null;
   }
 
-  async pollPartialAnswers() {
-    const status = this.complete.answer?.status ?? "live";
-    if (status === "live") {
-      [this.prefix, this.reachable] = [new RankingTrend(), new RankingTrend()];
-      return;
-    }
-    await Promise.all(
-      /** @type {const} */ (["prefix", "reachable"]).map(async (part) =>
-        this[part].addAnswer(await this.#connection.fetchJson(`${this.path}/${part}`)),
-      ),
-    );
-  }
-
   close() {
     this.#controller.abort();
+    this.#discardRanking();
+  }
+
+  #discardRanking() {
+    this.wasReplaced ||= this.ranking !== null;
+    this.ranking?.close();
+    this.ranking = null;
   }
 }

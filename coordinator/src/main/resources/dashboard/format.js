@@ -1,6 +1,6 @@
-/** @file Text forms of numbers and keys. */
+/** @file Text forms of numbers, keys and definitions. */
 
-/** @import {Answer, Bounds, RateBounds} from "./types.js" */
+/** @import {Bounds, Definition, RateBounds} from "./types.js" */
 
 const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
@@ -10,6 +10,25 @@ const MAX_LISTED_SITES = 8;
 /** @param {number | bigint} count */
 export function formatCount(count) {
   return COUNT_FORMAT.format(count);
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun in the singular
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
+ * Rounds down, so that the share of a lower bound is a lower bound.
+ * @param {bigint} count
+ * @param {bigint | undefined} total
+ */
+export function formatShare(count, total) {
+  if (!total) return "–";
+  const percent = Number((10_000n * count) / total) / 100;
+  return count > 0n && percent === 0 ? "<0.01%" : `${percent.toFixed(2)}%`;
 }
 
 /** @param {Bounds} bounds */
@@ -79,22 +98,21 @@ export function escapeKey(key) {
   });
 }
 
-/**
- * Returns the same text as `edgetopk top --output csv`.
- * @param {Answer} answer
- */
-export function formatCsv(answer) {
-  const rows = answer.ranking.map((entry) =>
-    [entry.rank, formatCsvField(entry.key), entry.count_min, entry.count_max, answer.version].join(","),
-  );
-  return ["rank,key,count_min,count_max,version", ...rows, ""].join("\n");
-}
-
-/**
- * A key that a spreadsheet would evaluate gets a leading apostrophe.
- * @param {string} key
- */
-function formatCsvField(key) {
-  const text = (/^\s*[=+\-@]/.test(key) ? "'" : "") + escapeKey(key);
-  return /[",;]|^ | $/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+/** @param {Definition} definition */
+export function formatDefinition({
+  key = ["key"],
+  where = [],
+  weight,
+  window = "all",
+  time_zone: zone = "UTC",
+  sites,
+}) {
+  const period = `per ${window} (${zone})`;
+  const range = { all: "over all time", hour: period, day: period }[window] ?? `in the last ${window}`;
+  const labels = Object.entries(sites ?? {}).map(([name, value]) => `${name}=${value}`);
+  return [
+    `${weight ? `Sum of ${weight}` : "Events"} by ${key.join(" and ")} ${range}`,
+    where.length === 0 ? "" : `, where ${where.join(" and ")}`,
+    labels.length === 0 ? "" : `, at the sites with ${labels.join(" and ")}`,
+  ].join("");
 }

@@ -1,135 +1,165 @@
-/** @file The dialog of one key: its full text, its count by label and by site, and its history. */
+/** @file The dialog of one key: its full text, its rank, its count by label and by site, and its history. */
 
-/** @import {Connection} from "./connection.js" */
-/** @import {Bounds, HistoryPoint, KeyTotal} from "./types.js" */
+/** @import {RankingState} from "./ranking-state.js" */
+/** @import {Resource} from "./resource.js" */
+/** @import {Answer, Bounds, Definition, HistoryPoint, KeyTotal, SiteCount} from "./types.js" */
+/** @import {View} from "./view.js" */
 
 import { renderChart } from "./chart.js";
-import { getFailureCause } from "./connection.js";
 import { getElement, setText, updateRows } from "./dom.js";
-import { escapeKey, formatBounds, formatCompact, formatTime } from "./format.js";
-import { createViewUrl, openView } from "./view.js";
+import {
+  escapeKey,
+  formatBounds,
+  formatCompact,
+  formatDefinition,
+  formatShare,
+  formatSiteList,
+  formatTime,
+} from "./format.js";
+import { createViewUrl, isLiveView, openView } from "./view.js";
 
 const STORED_ANSWER_INTERVAL_MS = 60_000;
 
 export class KeyPanel {
   #dialog = /** @type {HTMLDialogElement} */ (getElement("key-dialog"));
-  #range = /** @type {HTMLSelectElement} */ (getElement("key-range"));
-  #connection;
-  #subject = { path: "", key: "", at: "" };
+  #isShown = false;
+  #requestRender;
 
-  /** @param {Connection} connection */
-  constructor(connection) {
-    this.#connection = connection;
-    this.#dialog.addEventListener("close", () => this.#dialog.open || openView({ key: "" }));
-    this.#range.addEventListener("change", () => this.#loadHistory());
-    // A count asks every site, so it is repeated only on request.
-    getElement("key-refresh").addEventListener("click", () => this.#load());
+  /** @param {() => void} requestRender */
+  constructor(requestRender) {
+    this.#requestRender = requestRender;
+    this.#dialog.addEventListener("close", () => {
+      if (!this.#isShown || this.#dialog.open) return; // The view has closed it, not the user.
+      this.#isShown = false;
+      openView({ key: "" });
+    });
   }
 
   /**
-   * @param {string} path of the ranking
-   * @param {string} key "" closes the dialog
-   * @param {string} at the end of the history, or "" for now
+   * @param {RankingState | null} ranking
+   * @param {Definition | undefined} definition
+   * @param {View} view
    */
-  show(path, key, at) {
-    if (JSON.stringify(this.#subject) === JSON.stringify({ path, key, at })) return;
-    this.#subject = { path, key, at };
-    if (key === "") {
+  render(ranking, definition, view) {
+    if (ranking === null || view.key === "") {
+      this.#isShown = false;
       this.#dialog.close();
       return;
     }
-    setText(getElement("key-text"), escapeKey(key));
-    if (!this.#dialog.open) this.#dialog.showModal();
-    this.#load();
-  }
-
-  #load() {
-    this.#loadSection("key-count", "count", {}, renderTotal);
-    this.#loadHistory();
-  }
-
-  #loadHistory() {
-    const toMs = this.#subject.at === "" ? Date.now() : Date.parse(this.#subject.at);
-    const from = new Date(toMs - 3_600_000 * Number(this.#range.value)).toISOString();
-    const range = this.#subject.at === "" ? { from } : { from, to: this.#subject.at };
-    this.#loadSection("key-history", "history", range, (history) => renderHistory(history.points));
-  }
-
-  /**
-   * @param {string} id of the section's details; its summary is the element `${id}-summary`
-   * @param {string} resource
-   * @param {Record<string, string | undefined>} parameters
-   * @param {(response: any) => string} render returns the summary
-   */
-  async #loadSection(id, resource, parameters, render) {
-    const subject = this.#subject;
-    const [details, summary] = [getElement(id), getElement(`${id}-summary`)];
-    details.hidden = true;
-    setText(summary, "Loading…");
-    try {
-      const response = await this.#connection.fetchJson(`${subject.path}/${resource}`, {
-        key: subject.key,
-        ...parameters,
-      });
-      if (subject !== this.#subject) return;
-      setText(summary, render(response));
-      details.hidden = false;
-    } catch (error) {
-      if (subject === this.#subject) setText(summary, `Not available: ${getFailureCause(error) || "no response"}.`);
-    }
+    if (!this.#isShown) this.#dialog.showModal();
+    this.#isShown = true;
+    const unit = definition ? ` ${definition.weight ?? "events"}` : "";
+    const answer = ranking.findAnswer(view);
+    setText(getElement("key-text"), escapeKey(view.key));
+    setText(
+      getElement("key-ranking"),
+      `Ranking ${ranking.name}${definition ? `: ${formatDefinition(definition)}` : ""}.`,
+    );
+    setText(getElement("key-rank"), answer ? describeRank(answer, view.key, unit) : "");
+    renderSection("key-count", ranking.keyCount, (total) => renderTotal(total, unit, isLiveView(view)));
+    renderSection("key-history", ranking.keyHistory, ({ points }) => renderHistory(points, isLiveView(view)));
+    getElement("key-refresh").onclick = () => {
+      ranking.discardKeyData();
+      this.#requestRender();
+    };
   }
 }
 
 /**
- * @param {KeyTotal} total
+ * @template T
+ * @param {string} id of the section's details; its summary is the element `${id}-summary`
+ * @param {Resource<T>} resource
+ * @param {(value: T) => string} renderDetails returns the summary
+ */
+function renderSection(id, { value, failure }, renderDetails) {
+  getElement(id).hidden = value === null;
+  const placeholder = failure === "" ? "Loading…" : `Not available: ${failure}.`;
+  setText(getElement(`${id}-summary`), value === null ? placeholder : renderDetails(value));
+}
+
+/**
+ * @param {Answer} answer
+ * @param {string} key
+ * @param {string} unit
+ */
+function describeRank(answer, key, unit) {
+  const entry = answer.ranking.find((other) => other.key === key);
+  const excluded = answer.excluded_sites.length === 0 ? "" : `, without ${formatSiteList(answer.excluded_sites)}`;
+  const time = `at ${formatTime(answer.period_end ?? answer.as_of)}${excluded}`;
+  if (entry === undefined) return `${answer.scope === "prefix" ? "Not among the proved ranks" : "Not ranked"} ${time}.`;
+  const share = answer.total ? `, ${formatShare(entry.count_min, answer.total)} of the total` : "";
+  return `Rank ${entry.rank} ${time}: ${formatBounds(entry)}${unit}${share}.`;
+}
+
+/**
+ * @param {KeyTotal & {receivedAtMs: number}} total
+ * @param {string} unit
+ * @param {boolean} isLive
  * @returns {string} the summary
  */
-function renderTotal(total) {
-  /** @type {Map<string, Bounds>} */
+function renderTotal(total, unit, isLive) {
+  /** @type {Map<string, SiteCount[]>} */
   const groups = new Map();
-  /** @type {Map<string, Bounds>} */
+  /** @type {Map<string, SiteCount[]>} */
   const sites = new Map();
   for (const site of total.sites) {
     const labels = Object.entries(site.labels ?? {}).map(([name, value]) => `${name}=${value}`);
-    sites.set([site.id, ...labels].join("  "), site);
-    for (const label of labels) {
-      const sum = groups.get(label) ?? { count_min: 0n, count_max: 0n };
-      groups.set(label, { count_min: sum.count_min + site.count_min, count_max: sum.count_max + site.count_max });
-    }
+    sites.set([site.id, ...labels].join("  "), [site]);
+    labels.forEach((label) => groups.set(label, [...(groups.get(label) ?? []), site]));
   }
   renderShares("key-groups", groups, total);
   renderShares("key-sites", sites, total);
-  if (total.count_max === 0n) return "No event in this ranking has exactly this key.";
-  const lostSiteNote = total.count_min === total.count_max ? "" : " A site that did not reply gives a range.";
-  return `${formatBounds(total)} at ${formatTime(Date.now())}.${lostSiteNote}`;
+  const staleIds = total.sites.filter((site) => site.stale).map((site) => site.id);
+  const time = formatTime(total.receivedAtMs);
+  return [
+    total.count_max === 0n
+      ? `The ranking counts no event of exactly this key at ${time}.`
+      : `${formatBounds(total)}${unit} at ${time}.`,
+    staleIds.length === 0
+      ? ""
+      : ` The count of ${formatSiteList(staleIds)} is not current: it is the last one reported.`,
+    isLive ? "" : " Counts by site are not stored for earlier times.",
+  ].join("");
 }
 
 /**
  * @param {string} id of the table's container
- * @param {Map<string, Bounds>} parts by name
+ * @param {Map<string, SiteCount[]>} parts by name
  * @param {Bounds} total
  */
 function renderShares(id, parts, total) {
-  /** @param {[string, Bounds]} part */
-  const getShare = ([, bounds]) => Number(bounds.count_min) / Math.max(1, Number(total.count_min));
-  getElement(id).hidden = parts.size === 0;
+  const rows = [...parts].map(([name, sites]) => {
+    /** @param {"count_min" | "count_max" | "total"} field */
+    const sumField = (field) => sites.reduce((sum, site) => sum + (site[field] ?? 0n), 0n);
+    const staleCount = sites.filter((site) => site.stale).length;
+    return {
+      name: name + (staleCount === 0 ? "" : sites.length === 1 ? "  (stale)" : `  (${staleCount} stale)`),
+      count_min: sumField("count_min"),
+      count_max: sumField("count_max"),
+      total: sites.every((site) => site.total !== undefined) ? sumField("total") : undefined,
+      className: staleCount === 0 ? "bar" : "bar warning",
+    };
+  });
+  getElement(id).hidden = rows.length === 0 || total.count_max === 0n;
   updateRows(
     getElement(`${id}-rows`),
-    [...parts].sort((a, b) => getShare(b) - getShare(a)),
-    (part) => [
-      { text: part[0], className: "bar", title: part[0] },
-      { text: formatBounds(part[1]), className: "number" },
-      { text: `${(100 * getShare(part)).toFixed(1)}%`, className: "number" },
+    rows.sort((a, b) => Number(b.count_min - a.count_min)),
+    (row) => [
+      { text: row.name, className: row.className },
+      { text: formatBounds(row), className: "number" },
+      { text: formatShare(row.count_min, total.count_min), className: "number" },
+      { text: formatShare(row.count_min, row.total), className: "number" },
     ],
-    getShare,
+    (row) => Number(row.count_min) / Math.max(1, Number(total.count_min)),
   );
 }
 
 /**
  * @param {HistoryPoint[]} points oldest first
+ * @param {boolean} isLive whether the last point is the current answer
  * @returns {string} the summary
  */
-function renderHistory(points) {
+function renderHistory(points, isLive) {
   const ranked = points.filter((point) => point.rank !== undefined);
   const maxCount = ranked.reduce((max, point) => Math.max(max, Number(point.count_min)), 1);
   const endMs = Date.parse(points.at(-1)?.time ?? "") || Date.now();
@@ -145,7 +175,11 @@ function renderHistory(points) {
   });
   const rankChanges = points.filter((point, index) => index === 0 || point.rank !== points[index - 1].rank);
   updateRows(getElement("key-history-rows"), rankChanges.reverse(), (point) => [
-    { text: formatTime(point.time), href: createViewUrl({ at: point.time, key: "" }), title: "Show the ranking then" },
+    {
+      text: formatTime(point.time),
+      href: createViewUrl({ at: isLive && point === points.at(-1) ? "" : point.time, period: "", key: "" }),
+      title: "Show the ranking then",
+    },
     { text: point.rank === undefined ? "not ranked" : String(point.rank), className: "number" },
     { text: point.rank === undefined ? "" : formatCompact(Number(point.count_min)), className: "number" },
   ]);

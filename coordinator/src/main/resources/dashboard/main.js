@@ -1,54 +1,38 @@
-/** @file Holds the page's state, and connects the data sources to the views. */
+/** @file Connects the view in the URL to the data sources, and renders the page from both. */
 
-/** @import {Banner} from "./banner.js" */
-/** @import {TableContent} from "./ranking.js" */
-/** @import {RankingTrend} from "./trend.js" */
 /** @import {RankingSummary, Replica} from "./types.js" */
 
-import { describeAnswer, describeDisconnection, describeStoredAnswer, renderBanner } from "./banner.js";
-import { renderChanges } from "./changes.js";
+import { renderBanner } from "./banner.js";
+import { ChangeList } from "./changes.js";
 import { Connection } from "./connection.js";
 import { getElement, setText, updateCell, updateChildren } from "./dom.js";
 import { RankingFeed } from "./feed.js";
-import { formatCompact, formatCount, formatRate, formatSiteList, formatTime } from "./format.js";
+import { formatTime } from "./format.js";
 import { KeyPanel } from "./key-panel.js";
 import { RankingTable } from "./ranking.js";
+import { findKeyToOpen, findTypedKey } from "./search.js";
 import { describeSites, renderSites } from "./sites.js";
-import { StoredAnswer } from "./stored.js";
 import { isTokenRequested, requestToken } from "./token.js";
 import { addToolbarListeners, renderToolbar } from "./toolbar.js";
-import { getView } from "./view.js";
-import { WanHistory, estimateForwardingRate, renderWanChart } from "./wan.js";
+import { renderTotals } from "./totals.js";
+import { getView, isLiveView, openView, replaceView } from "./view.js";
+import { WanHistory, renderWan } from "./wan.js";
 
 const TIME_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const POLL_INTERVAL_MS = 1000;
-const BASELINE_REFRESH_MS = 10_000;
+const DEFAULT_RANKING = "default";
 
-const siteSearch = /** @type {HTMLInputElement} */ (getElement("site-search"));
-const movementSelect = /** @type {HTMLSelectElement} */ (getElement("movement-select"));
 const connection = new Connection(requestToken);
-const keyPanel = new KeyPanel(connection);
-const tables = {
-  prefix: new RankingTable("prefix", requestRender),
-  reachable: new RankingTable("reachable", requestRender),
-  complete: new RankingTable("ranking", requestRender),
-};
+const table = new RankingTable(requestRender);
+const changeList = new ChangeList(requestRender);
+const keyPanel = new KeyPanel(requestRender);
 const wan = new WanHistory();
 /** @type {RankingSummary[]} */
-let rankings = [];
+let summaries = [];
 /** @type {Replica[]} */
 let replicas = [];
-let feed = new RankingFeed(connection, getRankingName(), requestRender);
-/** The answer at the view's time. */
-const stored = new StoredAnswer(connection, requestRender);
-/** The answer that movement is measured from. */
-const baseline = new StoredAnswer(connection, requestRender);
+let feed = new RankingFeed(connection, getView().ranking || DEFAULT_RANKING, requestRender);
 let isRenderRequested = false;
-
-function getRankingName() {
-  const names = rankings.map(({ name }) => name);
-  return getView().ranking || (names.length === 0 || names.includes("default") ? "default" : names[0]);
-}
 
 function requestRender() {
   if (isRenderRequested) return;
@@ -57,142 +41,78 @@ function requestRender() {
   setTimeout(() => {
     isRenderRequested = false;
     updateSources();
-    render();
+    renderPage();
   });
 }
 
-/** Opens what the view names. Other requests wait for the stream's first answer, which proves the token. */
+/** A URL without a ranking gets the one that is shown first, so that no deletion can switch the page to another. */
 function updateSources() {
-  const { at, key } = getView();
-  if (feed.name !== getRankingName()) {
-    feed.close();
-    feed = new RankingFeed(connection, getRankingName(), requestRender);
+  if (getView().ranking === "") {
+    const ranking =
+      feed.ranking?.name ?? (summaries.find(({ name }) => name === DEFAULT_RANKING) ?? summaries[0])?.name;
+    if (ranking !== undefined) replaceView({ ranking });
   }
-  if (feed.complete.answer === null) return;
-  keyPanel.show(feed.path, key, at);
-  stored.select(feed.path, at);
-  const baselineMs = (Date.parse(at) || Date.now()) - 60_000 * Number(movementSelect.value);
-  baseline.select(feed.path, new Date(baselineMs - (baselineMs % BASELINE_REFRESH_MS)).toISOString());
+  const view = getView();
+  if (view.ranking !== "" && view.ranking !== feed.name) {
+    feed.close();
+    feed = new RankingFeed(connection, view.ranking, requestRender);
+  }
+  feed.ranking?.selectView(view);
 }
 
-function render() {
-  const view = getView();
-  const isLive = view.at === "";
-  renderBanner(createBanner(isLive));
+function renderPage() {
+  const { ranking } = feed;
+  const view = { ...getView(), ranking: feed.name };
+  const summary = ranking?.findSummary(summaries);
+  renderBanner(feed, view, summary?.blocked_reason);
   if (document.hidden) return;
 
-  const trend = isLive ? feed.complete : stored.trend;
-  const hasRates = isLive && feed.getDisconnectionCause() === null;
-  renderToolbar(view, feed.name, rankings);
-  renderTables(trend, hasRates, view.search);
-  renderChanges(feed.complete);
-  renderWanChart(wan.points);
+  const answer = ranking?.findAnswer(view) ?? null;
+  const definition = summary?.definition;
+  const isLive = isLiveView(view);
+  const isConnected = feed.getDisconnectionCause() === null;
+  const isCurrent = isLive && isConnected && answer?.status !== "blocked";
+  const sites = answer === null ? [] : describeSites(answer, ranking?.prefix.value ?? null, isLive ? Date.now() : 0);
+  const names = summaries.map(({ name }) => name);
+  renderToolbar(view, names, summary, answer);
+  renderTotals(answer, definition, sites, isCurrent);
+  table.render(ranking && answer && { ranking, answer, definition, view, isCurrent });
+  changeList.render(isLive && ranking ? ranking.changeLog : null);
+  keyPanel.render(ranking, definition, view);
+  renderSites(sites, view.site);
+  renderWan(wan.points, isLive && isConnected);
   updateChildren(getElement("replicas"), "li", replicas, (item, { id, role }) => {
     const url = connection.replicaUrls.get(id);
     updateCell(item, { text: `${id} ${role}`, className: role, href: url && url + location.hash });
   });
-  const sites = trend.answer === null ? [] : describeSites(trend.answer, isLive ? Date.now() : 0);
   setText(
     getElement("version"),
-    trend.answer ? `version ${trend.answer.version} as of ${formatTime(trend.answer.as_of)} (${TIME_ZONE})` : "",
-  );
-  renderSites(sites, siteSearch.value);
-  renderTotals(
-    trend,
-    hasRates,
-    sites.map(({ state }) => state).filter((state) => state !== "retired"),
+    answer ? `version ${answer.version} as of ${formatTime(answer.as_of)} (${TIME_ZONE})` : "",
   );
 }
 
 /**
- * @param {boolean} isLive
- * @returns {Banner}
- */
-function createBanner(isLive) {
-  const answer = feed.complete.answer;
-  const cause = feed.getDisconnectionCause();
-  if (feed.isUnknown) {
-    return { status: "unknown", title: `There is no ranking named ${feed.name}`, text: "Choose another one below." };
-  }
-  if (cause !== null) return describeDisconnection(answer, cause);
-  if (isLive) return answer === null ? { status: "connecting" } : describeAnswer(answer);
-  if (stored.trend.answer !== null) return describeStoredAnswer(stored.trend.answer);
-  return { status: "history", title: `History: ${stored.failure || "loading"}` };
-}
-
-/**
- * While the complete ranking is blocked, the partial ones that still advance come first.
- * @param {RankingTrend} trend of the complete ranking
- * @param {boolean} isCurrent
  * @param {string} search
+ * @param {boolean} allowsMatch whether the only match of search may be opened in its place
  */
-function renderTables(trend, isCurrent, search) {
-  const window = rankings.find(({ name }) => name === feed.name)?.definition.window ?? "all";
-  // In a sliding window, counts also fall, so their differences are no rates.
-  const common = { baseline: baseline.trend, hasRates: isCurrent && ["all", "hour", "day"].includes(window) };
-  const fileName = feed.name === "default" ? "topk" : feed.name;
-  const isBlocked = trend.answer?.status === "blocked";
-  const provedCount = isCurrent && isBlocked ? (feed.prefix.answer?.ranking.length ?? 0) : 0;
-  const reachable = isCurrent && trend.answer?.status !== "live" ? feed.reachable.answer : null;
-  /** @type {Record<keyof tables, TableContent | null>} */
-  const contents = {
-    prefix:
-      provedCount === 0
-        ? null
-        : {
-            ...common,
-            trend: feed.prefix,
-            title: `Proved now: top ${formatCount(provedCount)}`,
-            note: "These ranks are exact and current over all sites. The next one cannot be proved yet.",
-            fileName: `${fileName}-prefix`,
-          },
-    reachable:
-      reachable === null || reachable.excluded_sites.length === 0 || reachable.ranking.length === 0
-        ? null
-        : {
-            ...common,
-            trend: feed.reachable,
-            title: "Reachable sites only",
-            note: `Every event of ${formatSiteList(reachable.excluded_sites)} is excluded.`,
-            fileName: `${fileName}-reachable`,
-          },
-    complete: trend.answer && {
-      ...common,
-      trend,
-      title: `Top ${formatCount(trend.answer.k)}`,
-      note: isBlocked ? `This is the last complete ranking, of ${formatTime(trend.answer.as_of)}.` : "",
-      fileName,
-    },
-  };
-  for (const part of /** @type {const} */ (["prefix", "reachable", "complete"])) {
-    tables[part].render(contents[part], search);
-  }
+async function openSearchedKey(search, allowsMatch) {
+  const { ranking } = feed;
+  const url = location.href;
+  const entries = ranking?.findAnswer(getView())?.ranking ?? [];
+  const key =
+    ranking && allowsMatch
+      ? await findKeyToOpen(entries, search, (text) => ranking.hasEvents(text))
+      : findTypedKey(entries, search);
+  if (url === location.href) openView({ key });
 }
 
-/**
- * @param {RankingTrend} trend
- * @param {boolean} hasRates
- * @param {string[]} siteStates of the sites that are not retired
- */
-function renderTotals(trend, hasRates, siteStates) {
-  const { actual, forwarding } = (hasRates && wan.points.at(-1)) || {};
-  const reportingCount = siteStates.filter((state) => state === "current" || state === "reporting").length;
-  const texts = {
-    "total-events": trend.answer ? formatCount(trend.getEventCount()) : "–",
-    "total-rate": formatRate(hasRates ? trend.findEventRate() : undefined),
-    "total-sites": trend.answer ? `${formatCount(reportingCount)} of ${formatCount(siteStates.length)}` : "–",
-    "total-wan": formatCompact(actual && actual / Math.max(1, siteStates.length), "B/s"),
-    "total-saving": actual && forwarding && trend.findEventRate() ? formatRatio(forwarding / actual) : "–",
-    "wan-actual": formatCompact(actual, "B/s"),
-    "wan-forwarding": formatCompact(forwarding, "B/s"),
-  };
-  Object.entries(texts).forEach(([id, text]) => setText(getElement(id), text));
-}
-
-/** @param {number} ratio the cost of forwarding divided by the actual cost */
-function formatRatio(ratio) {
-  const factor = Math.max(ratio, 1 / ratio).toLocaleString("en-US", { maximumSignificantDigits: 2 });
-  return `${factor}× ${ratio >= 1 ? "less" : "more"}`;
+/** The links serve all rankings, so their cost is compared with the events of a ranking over all sites. */
+async function fetchClusterEventRate() {
+  const names = summaries.filter(({ definition }) => definition.sites === undefined).map(({ name }) => name);
+  if (names.includes(feed.name)) return feed.ranking?.current.event_rate;
+  if (names.length === 0) return undefined;
+  const path = `v1/rankings/${encodeURIComponent(names[0])}/current`;
+  return (await connection.fetchJson(path, { limit: "1", rates: "true" })).event_rate;
 }
 
 /**
@@ -207,16 +127,15 @@ async function pollForever(task) {
   }
 }
 
-addToolbarListeners();
-movementSelect.addEventListener("change", requestRender);
-siteSearch.addEventListener("input", requestRender);
+addToolbarListeners(openSearchedKey);
 document.addEventListener("visibilitychange", requestRender);
 addEventListener("hashchange", requestRender);
+addEventListener("resize", requestRender);
 pollForever(async () => {
+  const eventRate = await fetchClusterEventRate().catch(() => undefined);
   replicas = (await connection.fetchStatus()).replicas;
-  wan.addSample(replicas, estimateForwardingRate(feed.complete));
+  wan.addSample(replicas, eventRate);
 });
 pollForever(async () => {
-  rankings = (await connection.fetchJson("v1/rankings")).rankings;
+  summaries = (await connection.fetchJson("v1/rankings")).rankings;
 });
-pollForever(() => feed.pollPartialAnswers());

@@ -1,128 +1,155 @@
-/** @file One ranking's table, with its export. */
+/** @file The ranking's table. */
 
 /** @import {Cell} from "./dom.js" */
-/** @import {RankingTrend} from "./trend.js" */
-/** @import {Answer, Entry} from "./types.js" */
+/** @import {RankingState} from "./ranking-state.js" */
+/** @import {Answer, Definition, Entry} from "./types.js" */
+/** @import {View} from "./view.js" */
 
-import { getChild, getElement, setText, updateRows } from "./dom.js";
-import { escapeKey, formatCompact, formatCount, formatCsv, formatRate } from "./format.js";
-import { createViewUrl } from "./view.js";
+import { hasCalendarWindow } from "./coverage.js";
+import { downloadCsv } from "./csv.js";
+import { getElement, setText } from "./dom.js";
+import { formatCompact, formatCount, formatRate, formatShare, formatTime } from "./format.js";
+import { KeyRows } from "./key-rows.js";
+import { findMatches } from "./search.js";
 
 const PAGE_ROW_COUNT = 200;
 
 /**
  * @typedef {object} TableContent
- * @property {string} title
- * @property {string} [note]
- * @property {string} fileName of the export, without the version
- * @property {RankingTrend} trend
- * @property {RankingTrend} baseline gives the movement. If it has no answer, the page's own first one does
- * @property {boolean} hasRates
+ * @property {RankingState} ranking
+ * @property {Answer} answer
+ * @property {Definition | undefined} definition
+ * @property {View} view
+ * @property {boolean} isCurrent whether answer is live and its stream is connected
  */
 
 export class RankingTable {
-  #card;
+  #card = getElement("ranking");
+  #rows;
   #rowLimit = PAGE_ROW_COUNT;
-  /** @type {{answer: Answer, fileName: string} | null} the shown answer, with only the keys that match the search */
-  #export = null;
 
-  /**
-   * @param {string} id of the element to fill
-   * @param {() => void} requestRender
-   */
-  constructor(id, requestRender) {
-    this.#card = getElement(id);
-    this.#card.append(/** @type {HTMLTemplateElement} */ (getElement("ranking-template")).content.cloneNode(true));
-    getChild(this.#card, ".export").addEventListener("click", () => this.#exportCsv());
-    getChild(this.#card, ".show-more").addEventListener("click", () => {
+  /** @param {() => void} requestRender */
+  constructor(requestRender) {
+    this.#rows = new KeyRows(getElement("ranking-rows"), requestRender);
+    getElement("ranking-more").addEventListener("click", () => {
       this.#rowLimit += PAGE_ROW_COUNT;
       requestRender();
     });
   }
 
-  /**
-   * @param {TableContent | null} content null hides the table
-   * @param {string} search
-   */
-  render(content, search) {
-    const answer = content?.trend.answer;
-    this.#card.hidden = !answer;
-    if (!content || !answer) return;
-    const query = search.trim().toLowerCase();
-    const entries = answer.ranking.filter(({ key }) =>
-      [key, escapeKey(key)].some((text) => text.toLowerCase().includes(query)),
-    );
-    this.#export = { answer: { ...answer, ranking: entries }, fileName: content.fileName };
+  /** @param {TableContent | null} content null hides the table */
+  render(content) {
+    this.#card.hidden = content === null;
+    if (content === null) return;
+    const { ranking, answer, definition, view, isCurrent } = content;
+    const matches = findMatches(answer.ranking, view.search);
     const largestCount = answer.ranking[0]?.count_min ?? 0n;
+    // In a sliding window, counts also fall, so their differences are no rates.
+    const hasRates = isCurrent && ((definition?.window ?? "all") === "all" || hasCalendarWindow(definition));
     this.#card.style.setProperty("--count-length", String(formatCount(largestCount).length));
-    this.#card.classList.toggle("without-rates", !content.hasRates);
-    updateRows(
-      getChild(this.#card, "tbody"),
-      entries.slice(0, this.#rowLimit),
-      (entry) => createCells(entry, content),
-      (entry) => Number(entry.count_min) / Number(largestCount),
+    this.#card.classList.toggle("without-rates", !hasRates);
+    this.#card.classList.toggle("without-shares", answer.total === undefined);
+    this.#card.classList.toggle(
+      "without-margins",
+      answer.ranking.every(isExact) && (!isCurrent || !!definition?.exact_counts),
     );
 
-    const hiddenRowCount = entries.length - this.#rowLimit;
-    const emptyText =
-      query === ""
-        ? "No events in this ranking. It counts from its creation on."
-        : "No ranked key matches. Look up counts any key.";
+    const entries = new Map(answer.ranking.map((entry) => [entry.key, entry]));
+    const createMovementCell = compareRanks(ranking.baseline.value?.answer);
+    const isHeld = this.#rows.renderRows({
+      subject: [ranking.name, ranking.createdAt, view.at, view.period, view.search],
+      keys: matches.slice(0, this.#rowLimit).map(({ key }) => key),
+      createCells: (key, keyCell) => {
+        const entry = entries.get(key);
+        return [
+          { text: entry ? String(entry.rank) : "–", className: "rank" },
+          entry ? createMovementCell(entry) : { text: answer.scope === "prefix" ? "" : "out", className: "move down" },
+          keyCell,
+          ...createFigureCells(entry, answer.total),
+        ];
+      },
+      getShare: (key) => Number(entries.get(key)?.count_min ?? 0) / Math.max(1, Number(largestCount)),
+    });
+
+    const isSearch = view.search.trim() !== "";
+    const hiddenRowCount = matches.length - this.#rowLimit;
     const texts = {
-      h2: content.title + (query === "" ? "" : `, ${formatCount(entries.length)} matching`),
-      ".note": content.note ?? "",
-      ".empty": entries.length === 0 ? emptyText : "",
-      ".show-more": hiddenRowCount > 0 ? `Show more (${formatCount(hiddenRowCount)} left)` : "",
+      "ranking-title": formatTitle(answer) + (isSearch ? `, ${formatCount(matches.length)} matching` : ""),
+      "ranking-note": isHeld ? "Rows are held under the pointer" : describeBaseline(ranking.baseline),
+      "ranking-unit": definition?.weight ?? "Count",
+      "ranking-empty": matches.length === 0 ? describeEmptyTable(answer, isSearch) : "",
+      "ranking-more": hiddenRowCount > 0 ? `Show more (${formatCount(hiddenRowCount)} left)` : "",
     };
-    Object.entries(texts).forEach(([selector, text]) => setText(getChild(this.#card, selector), text));
-    getChild(this.#card, ".export").toggleAttribute("disabled", entries.length === 0);
-  }
-
-  #exportCsv() {
-    if (this.#export === null) return;
-    const { answer, fileName } = this.#export;
-    const link = document.createElement("a");
-    // Without a byte-order mark, Excel reads the file in the system's legacy encoding.
-    link.href = URL.createObjectURL(new Blob(["\uFEFF", formatCsv(answer)], { type: "text/csv;charset=utf-8" }));
-    link.download = `${fileName}-${answer.version}.csv`;
-    link.click();
-    URL.revokeObjectURL(link.href);
+    Object.entries(texts).forEach(([id, text]) => setText(getElement(id), text));
+    const exportButton = getElement("ranking-export");
+    exportButton.toggleAttribute("disabled", matches.length === 0);
+    exportButton.onclick = () => downloadCsv(ranking.name, { ...answer, ranking: matches });
   }
 }
 
+/** @param {Answer} answer */
+function formatTitle({ k, scope }) {
+  const title = `Top ${formatCount(k)}`;
+  return { all: title, reachable: `${title} of the reachable sites`, prefix: "Leading ranks" }[scope ?? "all"];
+}
+
 /**
- * @param {string} key
- * @returns {Cell}
+ * @param {Answer} answer
+ * @param {boolean} isSearch
  */
-export function createKeyCell(key) {
-  const text = escapeKey(key);
-  return { text, className: "key", title: text, href: createViewUrl({ key }) };
+function describeEmptyTable({ scope, ranking }, isSearch) {
+  if (scope === "prefix" && ranking.length === 0) return "No rank is proved.";
+  return isSearch
+    ? "No ranked key matches. Look up counts any key."
+    : "No events in this ranking. It counts from its creation on.";
+}
+
+/** @param {RankingState["baseline"]} baseline */
+function describeBaseline({ value, failure }) {
+  if (value === null) return failure === "" ? "" : "Movement is not available";
+  const { answer, isOldest } = value;
+  const scopeNote = { all: "", reachable: ", of the sites reachable then", prefix: ", of the ranks proved then" };
+  return `Movement since ${formatTime(answer.as_of)}${isOldest ? ", where the history starts" : scopeNote[answer.scope ?? "all"]}`;
 }
 
 /**
- * @param {Entry} entry
- * @param {TableContent} content
+ * @param {Answer | undefined} baseline
+ * @returns {(entry: Entry) => Cell} creates the cell of an entry's movement since baseline
+ */
+function compareRanks(baseline) {
+  const earlierRanks = new Map(baseline?.ranking.map(({ key, rank }) => [key, rank]));
+  return ({ key, rank }) => {
+    const earlierRank = earlierRanks.get(key);
+    if (baseline === undefined || earlierRank === rank) return { text: "", className: "move" };
+    if (earlierRank === undefined) {
+      return baseline.scope === "prefix"
+        ? { text: "?", className: "move", title: "Its earlier rank was not proved" }
+        : { text: "new", className: "move up" };
+    }
+    return earlierRank > rank
+      ? { text: `▲ ${earlierRank - rank}`, className: "move up" }
+      : { text: `▼ ${rank - earlierRank}`, className: "move down" };
+  };
+}
+
+/** @param {Entry} entry */
+function isExact(entry) {
+  return entry.count_min === entry.count_max;
+}
+
+/**
+ * @param {Entry | undefined} entry
+ * @param {bigint | undefined} total
  * @returns {Cell[]}
  */
-function createCells(entry, { trend, baseline }) {
-  const margin = Number(entry.count_max - entry.count_min);
-  const bounds = margin === 0 ? "exact" : `${formatCount(entry.count_min)} to ${formatCount(entry.count_max)}`;
+function createFigureCells(entry, total) {
+  if (entry === undefined) return ["count", "margin", "share", "rate"].map((className) => ({ text: "", className }));
+  const { count_min: min, count_max: max } = entry;
+  const title = isExact(entry) ? "exact" : `${formatCount(min)} to ${formatCount(max)}`;
   return [
-    { text: String(entry.rank), className: "rank" },
-    createMovementCell((baseline.answer ? baseline : trend).findRankGain(entry)),
-    createKeyCell(entry.key),
-    { text: formatCount(entry.count_min), className: "count", title: bounds },
-    { text: margin === 0 ? "" : `+0..${formatCompact(margin)}`, className: "margin", title: bounds },
-    { text: formatRate(trend.findKeyRate(entry.key), "/s"), className: "rate" },
+    { text: formatCount(min), className: "count", title },
+    { text: isExact(entry) ? "" : `+0..${formatCompact(Number(max - min))}`, className: "margin", title },
+    { text: formatShare(min, total), className: "share" },
+    { text: formatRate(entry.rate, "/s"), className: "rate" },
   ];
-}
-
-/**
- * @param {number | undefined} gain
- * @returns {Cell}
- */
-function createMovementCell(gain) {
-  if (gain === undefined) return { text: "new", className: "move up" };
-  if (gain === 0) return { text: "", className: "move" };
-  return gain > 0 ? { text: `▲ ${gain}`, className: "move up" } : { text: `▼ ${-gain}`, className: "move down" };
 }

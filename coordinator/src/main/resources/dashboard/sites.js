@@ -3,44 +3,61 @@
 /** @import {Answer, Site} from "./types.js" */
 
 import { getElement, updateCell, updateChildren, updateRows } from "./dom.js";
-import { formatCount, formatDuration } from "./format.js";
+import { formatCount, formatDuration, formatQuantity } from "./format.js";
 
 /** Most urgent first. */
-const STATES = /** @type {const} */ (["log-lost", "unreachable", "stale", "reporting", "current", "retired"]);
+const STATES = /** @type {const} */ ([
+  "log-lost",
+  "unreachable",
+  "stale",
+  "excluded",
+  "lagging",
+  "reporting",
+  "current",
+  "retired",
+]);
 const MAX_LABELLED_SITE_COUNT = 36;
 const GRID_AREA_PIXELS = 90_000;
 const MIN_TABLE_ROW_COUNT = 3;
 const MAX_TABLE_ROW_COUNT = 8;
 const ID_ORDER = new Intl.Collator("en", { numeric: true });
 
-/** @typedef {{id: string, state: typeof STATES[number], lagMs: number, watermark: number}} SiteRow */
+/** @typedef {{id: string, state: typeof STATES[number], lagMs: number, watermark?: number, laggingSenderCount?: number}} SiteRow */
 
 /**
  * Raises the lag of each stale site to the age of the proof: while no site reports, there is no new version. A fresh
  * site's lag does not use the browser's clock.
- * @param {Answer} answer
+ * @param {Answer} shownAnswer
+ * @param {Answer | null} prefix has the latest report of every site, or is null to use shownAnswer's
  * @param {number} nowMs
  * @returns {SiteRow[]}
  */
-export function describeSites(answer, nowMs) {
+export function describeSites(shownAnswer, prefix, nowMs) {
+  const answer = prefix ?? shownAnswer;
   const ageMs = nowMs - Date.parse(answer.as_of);
-  return answer.sites.map((site) => ({
+  const listed = answer.sites.map((site) => ({
     id: site.id,
     state: getSiteState(site, answer),
     lagMs: site.stale && site.lag_ms >= 0 ? Math.max(site.lag_ms, ageMs) : site.lag_ms,
     watermark: site.watermark,
+    laggingSenderCount: site.lagging_senders,
   }));
+  return [
+    ...listed,
+    ...answer.excluded_sites.map((id) => ({ id, state: /** @type {const} */ ("excluded"), lagMs: -1 })),
+  ];
 }
 
 /**
  * A blocked answer is stale at every site, also at those that report in time.
  * @param {Site} site
  * @param {Answer} answer
+ * @returns {SiteRow["state"]}
  */
 function getSiteState(site, answer) {
   if (site.state !== "active") return site.state === "log_lost" ? "log-lost" : "retired";
   if (!site.reachable) return "unreachable";
-  if (!site.stale) return "current";
+  if (!site.stale) return site.lagging_senders ? "lagging" : "current";
   return answer.status === "blocked" ? "reporting" : "stale";
 }
 
@@ -77,7 +94,7 @@ function renderGrid(sites, matches) {
     const state = site.state;
     updateCell(cell, {
       text: isLabelled ? site.id : "",
-      className: matches.has(site) ? state : `${state} excluded`,
+      className: matches.has(site) ? state : `${state} unmatched`,
       title: `${site.id}: ${formatState(state)}, lag ${formatDuration(site.lagMs)}`,
     });
   });
@@ -91,9 +108,15 @@ function renderTable(sites, rowCount) {
   const worst = sites.toSorted((a, b) => getUrgency(b) - getUrgency(a) || b.lagMs - a.lagMs).slice(0, rowCount);
   updateRows(getElement("site-rows"), worst, (site) => [
     { text: site.id, title: site.id },
-    { text: formatState(site.state), className: site.state },
+    {
+      text:
+        site.state === "lagging"
+          ? formatQuantity(site.laggingSenderCount ?? 0, "lagging sender")
+          : formatState(site.state),
+      className: site.state,
+    },
     { text: formatDuration(site.lagMs), className: "number" },
-    { text: formatCount(site.watermark), className: "number" },
+    { text: site.watermark === undefined ? "–" : formatCount(site.watermark), className: "number" },
   ]);
 }
 
@@ -107,5 +130,5 @@ function getUrgency(site) {
 
 /** @param {string} state */
 function formatState(state) {
-  return state.replace("-", " ");
+  return state === "lagging" ? "with lagging senders" : state.replace("-", " ");
 }

@@ -1,33 +1,67 @@
 /** @file The controls that choose the view, and the description of the chosen ranking. */
 
-/** @import {RankingSummary} from "./types.js" */
+/** @import {Answer, RankingSummary} from "./types.js" */
 /** @import {View} from "./view.js" */
 
+import { hasCalendarWindow } from "./coverage.js";
 import { getElement, setText, updateChildren } from "./dom.js";
-import { formatCount } from "./format.js";
-import { getView, openView, replaceView } from "./view.js";
+import { formatCount, formatDefinition, formatTime } from "./format.js";
+import { getView, isLiveView, openView, replaceView } from "./view.js";
 
 const MINUTE_MS = 60_000;
 
-const rankingSelect = /** @type {HTMLSelectElement} */ (getElement("ranking-select"));
-const timeInput = /** @type {HTMLInputElement} */ (getElement("time"));
-const keySearch = /** @type {HTMLInputElement} */ (getElement("key-search"));
+/** @param {string} id */
+const getField = (id) => /** @type {HTMLInputElement} */ (getElement(id));
+const timeInput = getField("time");
+const keySearch = getField("key-search");
 
-export function addToolbarListeners() {
-  rankingSelect.addEventListener("change", () => openView({ ranking: rankingSelect.value }));
-  timeInput.addEventListener("change", () => openTime(Date.parse(timeInput.value)));
-  getElement("time-earlier").addEventListener("click", () => openTime(getTimeMs() - MINUTE_MS));
-  getElement("time-later").addEventListener("click", () => openTime(getTimeMs() + MINUTE_MS));
-  getElement("time-live").addEventListener("click", () => openView({ at: "" }));
-  keySearch.addEventListener("input", () => replaceView({ search: keySearch.value }));
+/** @type {[HTMLInputElement, keyof View][]} */
+const SELECTS = [
+  [getField("ranking-select"), "ranking"],
+  [getField("movement-select"), "movement"],
+  [getField("key-range"), "range"],
+];
+/** @type {[HTMLInputElement, keyof View][]} */
+const SEARCH_FIELDS = [
+  [keySearch, "search"],
+  [getField("site-search"), "site"],
+];
+
+/** The view's time that timeInput stands for. While it is the same, the field keeps what the user is typing. */
+let inputTime = "";
+/** All changes of one visit to timeInput share an entry in the browser's history. */
+let hasTimeEntry = false;
+
+/** @param {(search: string, allowsMatch: boolean) => void} openSearchedKey */
+export function addToolbarListeners(openSearchedKey) {
+  for (const [select, name] of SELECTS) {
+    // Another ranking need not have calendar periods.
+    select.addEventListener("change", () =>
+      openView({ ...(name === "ranking" && { period: "" }), [name]: select.value }),
+    );
+  }
+  for (const [field, name] of SEARCH_FIELDS) {
+    field.addEventListener("input", () => replaceView({ [name]: field.value }));
+  }
+  timeInput.addEventListener("change", () => {
+    if (timeInput.validity.badInput) return;
+    const change = createTimeChange(Date.parse(timeInput.value));
+    if (change.at === getView().at) return;
+    inputTime = change.at;
+    (hasTimeEntry ? replaceView : openView)(change);
+    hasTimeEntry = true;
+  });
+  timeInput.addEventListener("blur", () => showTime(getView().at));
+  getElement("time-live").addEventListener("click", () => openView({ at: "", period: "" }));
+  getElement("time-period").addEventListener("click", () => openView({ at: "", period: getView().at || "last" }));
+  keySearch.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" || event.isComposing) return;
+    event.preventDefault();
+    if (keySearch.value !== "") openSearchedKey(keySearch.value, true);
+  });
   getElement("key-form").addEventListener("submit", (event) => {
     event.preventDefault();
-    const matches = document.querySelectorAll("#ranking td.key a");
-    if (matches.length === 1 && !event.submitter?.matches(":hover")) {
-      /** @type {HTMLElement} */ (matches[0]).click(); // Enter opens the only match, and a click the exact text.
-    } else {
-      openView({ key: keySearch.value.trim() });
-    }
+    openSearchedKey(keySearch.value, false);
   });
   document.addEventListener("keydown", (event) => {
     if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {
@@ -38,41 +72,73 @@ export function addToolbarListeners() {
 }
 
 /**
- * @param {View} view
- * @param {string} name of the shown ranking
- * @param {RankingSummary[]} rankings
+ * @param {View} view with the name of the shown ranking
+ * @param {string[]} names of all rankings
+ * @param {RankingSummary | undefined} summary of the shown ranking
+ * @param {Answer | null} answer the shown one
  */
-export function renderToolbar({ at, search }, name, rankings) {
-  const names = [...new Set([...rankings.map((ranking) => ranking.name), name])];
-  updateChildren(rankingSelect, "option", names, setText);
-  if (rankingSelect.value !== name) rankingSelect.value = name;
-  if (document.activeElement !== keySearch) keySearch.value = search;
-  if (document.activeElement !== timeInput) timeInput.value = at === "" ? "" : formatLocalTime(new Date(at));
-  for (const id of ["time-later", "time-live"]) getElement(id).toggleAttribute("disabled", at === "");
-  const summary = rankings.find((ranking) => ranking.name === name);
-  setText(getElement("definition"), summary ? describeRanking(summary) : "");
+export function renderToolbar(view, names, summary, answer) {
+  updateChildren(getElement("ranking-select"), "option", [...new Set([...names, view.ranking])], setText);
+  for (const [field, name] of [...SELECTS, ...SEARCH_FIELDS]) {
+    if (field.value !== view[name]) field.value = view[name];
+  }
+  if (view.at !== inputTime) showTime(view.at);
+  renderStepButton("time-earlier", -1, view, answer);
+  renderStepButton("time-later", 1, view, answer);
+  getElement("time-live").toggleAttribute("disabled", isLiveView(view));
+  const periodButton = getElement("time-period");
+  periodButton.hidden = !hasCalendarWindow(summary?.definition) || view.period !== "";
+  setText(periodButton, `${view.at === "" ? "Last" : "Whole"} ${summary?.definition.window}`);
+  setText(getElement("definition"), summary ? describeRanking(summary, view) : "");
 }
 
-/** @param {RankingSummary} summary */
-function describeRanking({ definition, skipped, too_old: tooOld }) {
-  const { key = ["key"], where = [], weight, window = "all", time_zone: timeZone = "UTC" } = definition;
-  const period = `in this ${window} (${timeZone})`;
-  const range = { all: "over all time", hour: period, day: period }[window] ?? `in the last ${window}`;
+/**
+ * @param {string} id
+ * @param {-1 | 1} direction
+ * @param {View} view
+ * @param {Answer | null} answer
+ */
+function renderStepButton(id, direction, view, answer) {
+  const button = getElement(id);
+  const isPeriod = view.period !== "";
+  button.title = button.ariaLabel = `One ${isPeriod ? "period" : "minute"} ${direction < 0 ? "earlier" : "later"}`;
+  button.toggleAttribute("disabled", isPeriod ? answer === null : direction > 0 && isLiveView(view));
+  button.onclick = () => {
+    if (isPeriod) {
+      const timeMs = direction < 0 ? Date.parse(answer?.period_start ?? "") - 1 : Date.parse(answer?.period_end ?? "");
+      openView({ at: "", period: createTimeChange(timeMs).at });
+    } else {
+      const minute = (Date.parse(getView().at) || Date.now()) / MINUTE_MS;
+      openView(createTimeChange((direction < 0 ? Math.ceil(minute) - 1 : Math.floor(minute) + 1) * MINUTE_MS));
+    }
+  };
+}
+
+/**
+ * @param {RankingSummary} summary
+ * @param {View} view
+ */
+function describeRanking({ definition, created_at: createdAt, skipped, too_old: tooOld }, view) {
   return [
-    `${weight ? `Sum of ${weight}` : "Events"} by ${key.join(" and ")} ${range}`,
-    where.length === 0 ? "." : `, where ${where.join(" and ")}.`,
+    `${formatDefinition(definition)}.`,
+    createdAt ? ` Counted since ${formatTime(createdAt)}.` : "",
+    hasCalendarWindow(definition) && isLiveView(view)
+      ? ` This ${definition.window} is still open, so its answer is not final.`
+      : "",
     skipped > 0 ? ` ${formatCount(skipped)} records lacked a valid field.` : "",
     tooOld > 0 ? ` ${formatCount(tooOld)} records arrived too late for the window.` : "",
   ].join("");
 }
 
-function getTimeMs() {
-  return Date.parse(getView().at) || Date.now();
+/** @param {number} timeMs NaN or a future time selects the live answer */
+function createTimeChange(timeMs) {
+  return { at: timeMs < Date.now() ? new Date(timeMs).toISOString() : "", period: "" };
 }
 
-/** @param {number} timeMs NaN or a future time opens the live answer */
-function openTime(timeMs) {
-  openView({ at: timeMs < Date.now() ? new Date(timeMs).toISOString() : "" });
+/** @param {string} at */
+function showTime(at) {
+  [inputTime, hasTimeEntry] = [at, false];
+  timeInput.value = at === "" ? "" : formatLocalTime(new Date(at));
 }
 
 /**

@@ -1,24 +1,43 @@
 /** @file The JSON of the coordinator's API, as far as the dashboard reads it. */
 
 /** @typedef {{count_min: bigint, count_max: bigint}} Bounds */
-/** @typedef {Bounds & {rank: number, key: string}} Entry */
-/** @typedef {Bounds & {sites: (Bounds & {id: string, labels?: Record<string, string>})[]}} KeyTotal */
+/** @typedef {{min: number, max: number}} RateBounds bounds on a mean rate per second */
+/** @typedef {Bounds & {rank: number, key: string, rate?: RateBounds}} Entry */
+/** @typedef {Bounds & {id: string, total?: bigint, stale?: boolean, labels?: Record<string, string>}} SiteCount */
+/** @typedef {Bounds & {total?: bigint, sites: SiteCount[]}} KeyTotal */
 /** @typedef {Partial<Bounds> & {time: string, rank?: number}} HistoryPoint */
 
-/** @typedef {{key?: string[], where?: string[], weight?: string, window?: string, time_zone?: string}} Definition */
-/** @typedef {{name: string, definition: Definition, skipped: number, too_old: number}} RankingSummary */
+/**
+ * @typedef {object} Definition
+ * @property {string[]} [key]
+ * @property {string[]} [where]
+ * @property {string} [weight]
+ * @property {string} [window]
+ * @property {string} [time_zone]
+ * @property {Record<string, string>} [sites]
+ * @property {boolean} [exact_counts]
+ */
 
-/** @typedef {{min: number, max: number}} RateBounds bounds on a mean rate per second */
+/**
+ * @typedef {object} RankingSummary
+ * @property {string} name
+ * @property {string} [created_at]
+ * @property {Definition} definition
+ * @property {BlockedReason} [blocked_reason] of the complete ranking
+ * @property {number} skipped
+ * @property {number} too_old
+ */
+
+/** @typedef {"unreachable_sites" | "resolving" | "state_limit" | "link_limit" | "total_limit" | "merge_conflict"} BlockedReason */
 
 /**
  * @typedef {object} Site
  * @property {string} id
- * @property {number} generation
- * @property {number} first
  * @property {string} [window_start]
  * @property {number} watermark
  * @property {boolean} [forked]
  * @property {number} [clock_offset_ms]
+ * @property {number} [lagging_senders]
  * @property {boolean} stale
  * @property {boolean} reachable
  * @property {"active" | "log_lost" | "retired"} state
@@ -30,12 +49,20 @@
  * @property {number} version
  * @property {number} k
  * @property {"live" | "degraded" | "blocked"} status
+ * @property {"all" | "reachable" | "prefix"} [scope] absent means "all"
  * @property {string} as_of
+ * @property {string} [created_at] absent if release 0.2 created the ranking
+ * @property {bigint} [total]
+ * @property {RateBounds} [event_rate]
  * @property {string[]} blocked_by
- * @property {"unreachable_sites" | "resolving" | "state_limit" | "link_limit" | "total_limit" | "merge_conflict"} [blocked_reason]
+ * @property {BlockedReason} [blocked_reason]
  * @property {Entry[]} ranking
  * @property {Site[]} sites
  * @property {string[]} excluded_sites
+ * @property {boolean} [final] this and the following are only in the answer of a calendar period
+ * @property {string[]} [awaited_sites]
+ * @property {string} [period_start]
+ * @property {string} [period_end]
  */
 
 /**
@@ -44,6 +71,7 @@
  * @property {string} address HOST:PORT of its Raft listener
  * @property {"leader" | "follower" | "recovering" | "unreachable"} role
  * @property {number} [http_port]
+ * @property {number} [site_links]
  * @property {{bytes_sent: number, bytes_received: number}} [wan]
  */
 

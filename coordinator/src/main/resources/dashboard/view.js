@@ -1,20 +1,46 @@
-/** @file What the user has chosen to see. It is kept in the URL's fragment, which no server or proxy receives. */
+/**
+ * @file Everything that the user has chosen to see. It is kept only in the URL's fragment, which no server or proxy
+ * receives.
+ */
 
 /**
  * @typedef {object} View
- * @property {string} ranking the name, or "" for the cluster's first choice
- * @property {string} at an RFC 3339 time, or "" for the live answer
- * @property {string} key the opened key, or ""
+ * @property {string} ranking the name, or "" until the page has chosen the first one
+ * @property {string} at the RFC 3339 time of a stored answer, or ""
+ * @property {string} period "last" or an RFC 3339 time within a calendar period, or "". It overrides at
+ * @property {string} movement in minutes
  * @property {string} search
+ * @property {string} site part of a site ID
+ * @property {string} key the opened key, or ""
+ * @property {string} range of the opened key's history, in hours
  */
 
-/** @returns {View} */
+/** @type {View} */
+const DEFAULTS = { ranking: "", at: "", period: "", movement: "5", search: "", site: "", key: "", range: "6" };
+
+/** @param {string} text */
+const isTime = (text) => !Number.isNaN(Date.parse(text));
+
+/** @type {Record<string, (text: string) => boolean>} */
+const VALIDATORS = {
+  at: isTime,
+  period: (text) => text === "last" || isTime(text),
+  movement: (text) => ["1", "5", "15", "60"].includes(text),
+  range: (text) => ["1", "6", "24", "168"].includes(text),
+};
+
+/** @returns {View} with the default in place of each invalid value */
 export function getView() {
-  const parameters = new URLSearchParams(location.hash.slice(1));
-  /** @param {string} name */
-  const getValue = (name) => parameters.get(name) ?? "";
-  const at = Number.isNaN(Date.parse(getValue("at"))) ? "" : getValue("at");
-  return { ranking: getValue("ranking"), at, key: getValue("key"), search: getValue("search") };
+  const parameters = [...new URLSearchParams(location.hash.slice(1))];
+  const valid = parameters.filter(
+    ([name, text]) => Object.hasOwn(DEFAULTS, name) && VALIDATORS[name]?.(text) !== false,
+  );
+  return { ...DEFAULTS, ...Object.fromEntries(valid) };
+}
+
+/** @param {View} view */
+export function isLiveView({ at, period }) {
+  return at === "" && period === "";
 }
 
 /**
@@ -22,7 +48,8 @@ export function getView() {
  * @param {Partial<View>} changes
  */
 export function createViewUrl(changes) {
-  return `#${new URLSearchParams(Object.entries({ ...getView(), ...changes }).filter(([, value]) => value !== ""))}`;
+  const entries = /** @type {[keyof View, string][]} */ (Object.entries({ ...getView(), ...changes }));
+  return `#${new URLSearchParams(entries.filter(([name, text]) => text !== DEFAULTS[name]))}`;
 }
 
 /** @param {Partial<View>} changes */

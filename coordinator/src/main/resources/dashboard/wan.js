@@ -1,20 +1,20 @@
 /** @file The measured WAN cost and the estimated cost of forwarding, over time. */
 
-/** @import {RankingTrend} from "./trend.js" */
-/** @import {Replica} from "./types.js" */
+/** @import {RateBounds, Replica} from "./types.js" */
 
 import { renderChart } from "./chart.js";
-import { getElement } from "./dom.js";
+import { getElement, setText } from "./dom.js";
 import { formatCompact } from "./format.js";
-import { selectWindow } from "./trend.js";
 
+/** The coordinators see only ranked keys, whose lengths say nothing about the traffic, so this is an assumption. */
+const FORWARDED_EVENT_BYTE_COUNT = 64;
 const RATE_WINDOW_MS = 10_000;
 const MIN_RATE_WINDOW_MS = 3000;
 const MIN_SPAN_MS = 60_000;
 const MAX_SPAN_MS = 15 * 60_000;
 const MAX_POINT_GAP_MS = 6000;
 
-/** @typedef {{timeMs: number, actual: number, forwarding: number | undefined}} Point bytes per second */
+/** @typedef {{timeMs: number, actual: number, forwarding: number | undefined, siteCount: number}} Point with rates in bytes per second */
 
 export class WanHistory {
   /** @type {Point[]} oldest first */
@@ -26,9 +26,9 @@ export class WanHistory {
 
   /**
    * @param {Replica[]} replicas
-   * @param {number | undefined} forwarding bytes per second
+   * @param {RateBounds | undefined} eventRate of all sites
    */
-  addSample(replicas, forwarding) {
+  addSample(replicas, eventRate) {
     const timeMs = Date.now();
     let byteCount = this.#totals.at(-1)?.byteCount ?? 0;
     for (const { id, wan } of replicas) {
@@ -38,40 +38,49 @@ export class WanHistory {
       byteCount += Math.max(0, replicaByteCount - (this.#replicaByteCounts.get(id) ?? replicaByteCount));
       this.#replicaByteCounts.set(id, replicaByteCount);
     }
-    this.#totals = selectWindow([...this.#totals, { timeMs, byteCount }], timeMs - RATE_WINDOW_MS);
+    const startIndex = this.#totals.findLastIndex((total) => total.timeMs <= timeMs - RATE_WINDOW_MS);
+    this.#totals = [...this.#totals.slice(Math.max(0, startIndex)), { timeMs, byteCount }];
     const [first] = this.#totals;
     if (timeMs - first.timeMs >= MIN_RATE_WINDOW_MS) {
       const actual = (1000 * (byteCount - first.byteCount)) / (timeMs - first.timeMs);
+      const forwarding = eventRate && eventRate.min * FORWARDED_EVENT_BYTE_COUNT;
+      const siteCount = replicas.find(({ role }) => role === "leader")?.site_links ?? 0;
       this.points = [
         ...this.points.filter((point) => point.timeMs > timeMs - MAX_SPAN_MS),
-        { timeMs, actual, forwarding },
+        { timeMs, actual, forwarding, siteCount },
       ];
     }
   }
 }
 
 /**
- * Assumes one line of text for each event, with the mean length of the ranked keys.
- * @param {RankingTrend} trend
- * @returns {number | undefined} bytes per second
+ * @param {Point[]} points
+ * @param {boolean} isCurrent whether the page shows the present
  */
-export function estimateForwardingRate(trend) {
-  const encoder = new TextEncoder();
-  let byteCount = 0;
-  let eventCount = 0;
-  for (const entry of trend.answer?.ranking ?? []) {
-    byteCount += Number(entry.count_min) * (encoder.encode(entry.key).length + 1);
-    eventCount += Number(entry.count_min);
-  }
-  const eventRate = trend.findEventRate()?.min;
-  return eventRate && eventCount && (eventRate * byteCount) / eventCount;
+export function renderWan(points, isCurrent) {
+  const { actual, forwarding, siteCount } = (isCurrent && points.at(-1)) || {};
+  const texts = {
+    "total-wan": formatCompact(actual && siteCount ? actual / siteCount : undefined, "B/s"),
+    "total-saving": actual && forwarding ? formatRatio(forwarding / actual) : "–",
+    "wan-actual": formatCompact(actual, "B/s"),
+    "wan-forwarding": formatCompact(forwarding, "B/s"),
+    "wan-forwarding-label": `forwarding, at ${FORWARDED_EVENT_BYTE_COUNT} B an event`,
+  };
+  Object.entries(texts).forEach(([id, text]) => setText(getElement(id), text));
+  renderWanChart(points);
+}
+
+/** @param {number} ratio the cost of forwarding divided by the actual cost */
+function formatRatio(ratio) {
+  const factor = Math.max(ratio, 1 / ratio).toLocaleString("en-US", { maximumSignificantDigits: 2 });
+  return `${factor}× ${ratio >= 1 ? "less" : "more"}`;
 }
 
 /**
  * Draws both series on a logarithmic scale, since they differ by orders of magnitude.
  * @param {Point[]} points
  */
-export function renderWanChart(points) {
+function renderWanChart(points) {
   const values = points.flatMap((point) => [point.actual, point.forwarding ?? 0]).filter((value) => value >= 1);
   const minExponent = values.length === 0 ? 1 : Math.floor(Math.log10(Math.min(...values)));
   const maxExponent = Math.max(minExponent + 2, Math.ceil(Math.log10(Math.max(1, ...values))));

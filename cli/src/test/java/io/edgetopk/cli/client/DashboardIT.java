@@ -2,6 +2,7 @@ package io.edgetopk.cli.client;
 
 import static io.edgetopk.cli.client.BrowserTab.ENTER;
 import static io.edgetopk.cli.client.TestCluster.awaitCondition;
+import static io.edgetopk.cli.process.ProgramRun.runEdgetopk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -43,7 +44,6 @@ class DashboardIT extends BrowserTestBase {
 
             cluster.killNode("s2");
             tab.waitForTexts("#banner-title", "Degraded: 1 site is stale");
-            tab.waitForTexts("#reachable td.key", "/a", "/b");
             assertThat(tab.getTexts(KEYS)).containsExactly("/b", "/a");
             assertThat(tab.getTexts("#replicas a")).hasSize(3);
             cluster.restartNode("s2");
@@ -56,6 +56,47 @@ class DashboardIT extends BrowserTestBase {
                     .isEmpty();
             cluster.killNode("c2");
             tab.waitForTexts("#status", "disconnected");
+        }
+    }
+
+    @Test
+    void findsANewHotKeyAndItsRegionWhileASiteIsDown() throws Exception {
+        try (var cluster = new TestCluster(directory, 3, 1, 0)) {
+            for (Map.Entry<String, String> region :
+                    Map.of("s1", "asia", "s2", "eu").entrySet()) {
+                cluster.killNode(region.getKey());
+                cluster.restartNode(region.getKey(), "--label=region=" + region.getValue());
+            }
+            cluster.addEvents("s3", Map.of("/old", 10));
+            tab.openPage(cluster.getUrl("c1"));
+            tab.waitForTexts("#status, " + KEYS, "live", "/old");
+            cluster.killNode("s3");
+            cluster.addEvents("s1", Map.of("/hot", 900, "/other", 100));
+            cluster.addEvents("s2", Map.of("/hot", 100));
+            tab.waitForSubstrings("#banner-text", "s3");
+            tab.waitForTexts("#total-events", "1,110");
+            tab.pressKeys("#key-search", "hot" + ENTER);
+            tab.waitForTexts(
+                    "#key-groups-rows td",
+                    "region=asia",
+                    "900",
+                    "90.00%",
+                    "90.00%",
+                    "region=eu",
+                    "100",
+                    "10.00%",
+                    "100.00%");
+            tab.waitForSubstrings("#key-count-summary", "The count of s3 is not current");
+            tab.waitForSubstrings("#key-history-summary", "Entered the ranking");
+
+            String url = "--url=" + cluster.getUrl("c1");
+            runEdgetopk(directory, "rankings", "delete", "default", url);
+            tab.waitForTexts("#banner-title, #key-text, " + KEYS, "There is no ranking named default");
+            runEdgetopk(directory, "rankings", "create", "default", "--sites", "region=asia", url);
+            tab.waitForSubstrings("#key-count-summary", "no event of exactly this key");
+            cluster.addEvents("s1", Map.of("/shot", 7));
+            tab.waitForTexts("#status, #total-count, " + KEYS + ", #site-grid div", "live", "7", "/shot", "s1");
+            tab.waitForSubstrings("#definition", "at the sites with region=asia", "Counted since");
         }
     }
 

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,8 +18,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Serves the dashboard's files and fixed JSON responses. A stream ends after one event. */
 final class ScriptedCoordinator implements AutoCloseable {
+    private record Response(int status, String body) {}
+
     private final HttpServer server;
-    private final Map<String, Object> responses = new ConcurrentHashMap<>();
+    private final Map<String, Response> responses = new ConcurrentHashMap<>();
     private final List<String> requests = new CopyOnWriteArrayList<>();
 
     ScriptedCoordinator() throws IOException {
@@ -32,9 +35,16 @@ final class ScriptedCoordinator implements AutoCloseable {
         return URI.create("http://localhost:" + server.getAddress().getPort() + "/");
     }
 
-    /** Sets the body for {@code path}, and the event of its stream. It may end in a first parameter, as {@code ?key}. */
-    void setResponse(String path, Object body) {
-        responses.put(path, body);
+    /**
+     * Sets the body for the requests that start with {@code target}, a path with or without the start of a decoded query.
+     * The longest target applies. A path also gives the event of its stream.
+     */
+    void setResponse(String target, Object body) {
+        responses.put(target, new Response(200, formatJson(body)));
+    }
+
+    void setError(String target, int status, String code) {
+        responses.put(target, createError(status, code));
     }
 
     /** Returns the path and query of each API request so far. */
@@ -48,20 +58,33 @@ final class ScriptedCoordinator implements AutoCloseable {
     }
 
     private void sendJson(HttpExchange exchange) throws IOException {
-        requests.add(exchange.getRequestURI().toString());
-        String path = exchange.getRequestURI().getPath();
-        Object body = responses.getOrDefault(
-                exchange.getRequestURI().toString().replaceFirst("=.*", ""),
-                responses.get(path.replaceFirst("/stream$", "")));
-        if (body == null) {
-            byte[] error = Json.MAPPER.writeValueAsBytes(Map.of("code", "not_found", "message", "no path=" + path));
-            sendResponse(exchange, 404, "application/json", error);
-        } else if (path.endsWith("/stream")) {
-            String event = "data: " + Json.MAPPER.writeValueAsString(body) + "\n\n";
+        URI url = exchange.getRequestURI();
+        String path = url.getPath().replaceFirst("/stream$", "");
+        Response response = responses.keySet().stream()
+                .filter(target ->
+                        target.contains("?") ? (path + "?" + url.getQuery()).startsWith(target) : path.equals(target))
+                .max(Comparator.comparingInt(String::length))
+                .map(responses::get)
+                .orElseGet(() -> createError(404, "not_found"));
+        requests.add(url.toString());
+        if (response.status() == 200 && url.getPath().endsWith("/stream")) {
+            String event = "data: " + response.body() + "\n\n";
             sendResponse(exchange, 200, "text/event-stream", event.getBytes(UTF_8));
         } else {
-            sendResponse(exchange, 200, "application/json", Json.MAPPER.writeValueAsBytes(body));
+            sendResponse(
+                    exchange,
+                    response.status(),
+                    "application/json",
+                    response.body().getBytes(UTF_8));
         }
+    }
+
+    private static Response createError(int status, String code) {
+        return new Response(status, formatJson(Map.of("code", code, "message", "scripted " + code)));
+    }
+
+    private static String formatJson(Object body) {
+        return new String(Json.toBytes(body), UTF_8);
     }
 
     private void sendFile(HttpExchange exchange) throws IOException {

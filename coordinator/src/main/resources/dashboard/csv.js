@@ -1,0 +1,46 @@
+/** @file The CSV export. */
+
+/** @import {Answer} from "./types.js" */
+
+import { getStaleSiteIds, getStartTime } from "./coverage.js";
+import { escapeKey } from "./format.js";
+
+const HEADER = "rank,key,count_min,count_max,version,ranking,period_start,period_end,scope,status,total,missing_sites";
+
+/**
+ * Saves the same text as `edgetopk top --output csv`.
+ * @param {string} name of the ranking
+ * @param {Answer} answer
+ */
+export function downloadCsv(name, answer) {
+  const common = [
+    answer.version,
+    name,
+    ...[answer.period_start ?? getStartTime(answer), answer.period_end ?? answer.as_of].map((time) =>
+      time.replace(".000Z", "Z"),
+    ),
+    answer.scope ?? "all",
+    answer.final ? "final" : answer.status,
+    answer.total ?? "",
+    formatField([...answer.excluded_sites, ...getStaleSiteIds(answer)].join(" ")),
+  ];
+  const rows = answer.ranking.map((entry) =>
+    [entry.rank, formatField(entry.key), entry.count_min, entry.count_max, ...common].join(","),
+  );
+  // Without a byte-order mark, Excel reads the file in the system's legacy encoding.
+  const file = new Blob(["\uFEFF", [HEADER, ...rows, ""].join("\n")], { type: "text/csv;charset=utf-8" });
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(file);
+  link.download = `${name === "default" ? "topk" : name}-${answer.version}.csv`;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+/**
+ * A value that a spreadsheet would evaluate gets a leading apostrophe.
+ * @param {string} value
+ */
+function formatField(value) {
+  const text = (/^\s*[=+\-@]/.test(value) ? "'" : "") + escapeKey(value);
+  return /[",;]|^ | $/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}

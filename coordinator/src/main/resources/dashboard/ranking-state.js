@@ -1,0 +1,177 @@
+/**
+ * @file All that the page has received about one ranking. A ranking is identified by its name and creation time, so
+ * one that is deleted and created again gets a new RankingState. The views keep no data of their own.
+ */
+
+/** @import {Connection} from "./connection.js" */
+/** @import {Query} from "./resource.js" */
+/** @import {Answer, HistoryPoint, KeyTotal, RankingSummary} from "./types.js" */
+/** @import {View} from "./view.js" */
+
+import { ChangeLog } from "./change-log.js";
+import { ApiError } from "./connection.js";
+import { Resource } from "./resource.js";
+import { isLiveView } from "./view.js";
+
+const MINUTE_MS = 60_000;
+
+export class RankingState {
+  /** @type {Resource<Answer>} the answer of the view's time or period */
+  stored;
+  /** @type {Resource<{answer: Answer, isOldest: boolean}>} the answer that movement is measured from */
+  baseline;
+  /** @type {Resource<Answer>} has the latest report of every site, while the current view does not */
+  prefix;
+  /** @type {Resource<KeyTotal & {receivedAtMs: number}>} */
+  keyCount;
+  /** @type {Resource<{points: HistoryPoint[]}>} */
+  keyHistory;
+  #connection;
+  #path;
+
+  /**
+   * @param {Connection} connection
+   * @param {string} name
+   * @param {string} path
+   * @param {Answer} current
+   * @param {() => void} handleChange
+   */
+  constructor(connection, name, path, current, handleChange) {
+    this.#connection = connection;
+    this.#path = path;
+    this.name = name;
+    this.createdAt = current.created_at;
+    this.current = current;
+    this.changeLog = new ChangeLog(name, this.createdAt);
+    this.stored = new Resource(handleChange);
+    this.baseline = new Resource(handleChange);
+    this.prefix = new Resource(handleChange);
+    this.keyCount = new Resource(handleChange);
+    this.keyHistory = new Resource(handleChange);
+  }
+
+  /**
+   * @param {Answer} answer
+   * @throws {Error} if its version is older than the current one
+   */
+  addAnswer(answer) {
+    const { version } = this.current;
+    if (answer.version < version) throw new Error(`version=${answer.version} is older than ${version}`);
+    this.current = answer;
+    this.changeLog.addAnswer(answer);
+  }
+
+  /**
+   * Returns the answer that view shows.
+   * @param {View} view
+   */
+  findAnswer(view) {
+    return isLiveView(view) ? this.current : this.stored.value;
+  }
+
+  /** @param {RankingSummary[]} summaries */
+  findSummary(summaries) {
+    return summaries.find((summary) => summary.name === this.name && summary.created_at === this.createdAt);
+  }
+
+  /**
+   * Requests what view needs, and discards the rest.
+   * @param {View} view
+   */
+  selectView(view) {
+    const { at, period, key } = view;
+    this.stored.selectQuery(
+      isLiveView(view)
+        ? null
+        : {
+            subject: [at, period],
+            loadValue: () => this.#fetchJson("history", period === "" ? { at } : { period }),
+            isProvisional: (answer) => answer.final === false,
+          },
+    );
+    const hasAllSites = this.current.scope !== "reachable" && this.current.status !== "blocked";
+    this.prefix.selectQuery(
+      hasAllSites || !isLiveView(view)
+        ? null
+        : { subject: [], loadValue: () => this.#fetchJson("prefix", { limit: "1" }), isProvisional: () => true },
+    );
+    // A count asks every site, so it is repeated only on request.
+    this.keyCount.selectQuery(
+      key === ""
+        ? null
+        : {
+            subject: [key],
+            loadValue: async () => ({ ...(await this.#fetchJson("count", { key })), receivedAtMs: Date.now() }),
+          },
+    );
+    const answer = this.findAnswer(view);
+    this.baseline.selectQuery(answer && this.#createBaselineQuery(view, answer));
+    this.keyHistory.selectQuery(key === "" ? null : this.#createKeyHistoryQuery(view, answer));
+  }
+
+  /** @param {string} key */
+  async hasEvents(key) {
+    return (await this.#fetchJson("count", { key })).count_min > 0n;
+  }
+
+  /** Makes the next selectView load the opened key's data again. */
+  discardKeyData() {
+    this.keyCount.selectQuery(null);
+    this.keyHistory.selectQuery(null);
+  }
+
+  close() {
+    this.discardKeyData();
+    [this.stored, this.baseline, this.prefix].forEach((resource) => resource.selectQuery(null));
+  }
+
+  /**
+   * If the history is shorter than the movement period, the baseline is its oldest answer.
+   * @param {View} view
+   * @param {Answer} answer
+   * @returns {Query<{answer: Answer, isOldest: boolean}> | null}
+   */
+  #createBaselineQuery({ at, period, movement }, answer) {
+    if (answer.ranking.length === 0) return null;
+    const endMs = Date.parse(at || answer.as_of);
+    const from = new Date((Math.floor(endMs / MINUTE_MS) - Number(movement)) * MINUTE_MS).toISOString();
+    const loadValue = async () => {
+      try {
+        return { answer: await this.#fetchJson("history", { at: from }), isOldest: false };
+      } catch (error) {
+        if (!(error instanceof ApiError && error.code === "no_history")) throw error;
+        // A key's history has a point for each stored answer, whether or not the key is ranked in it.
+        const range = { from, to: new Date(endMs).toISOString() };
+        const { points } = await this.#fetchJson("history", { key: answer.ranking[0].key, ...range });
+        if (points.length === 0) throw error;
+        return { answer: await this.#fetchJson("history", { at: points[0].time }), isOldest: true };
+      }
+    };
+    return { subject: [at, period, movement], revision: from, loadValue };
+  }
+
+  /**
+   * A live history is loaded again each minute, and when the key enters or leaves the ranking.
+   * @param {View} view
+   * @param {Answer | null} answer
+   * @returns {Query<{points: HistoryPoint[]}>}
+   */
+  #createKeyHistoryQuery({ at, period, key, range }, answer) {
+    const to = period === "" ? at : (answer?.period_end ?? "");
+    const endMs = Date.parse(to || this.current.as_of);
+    const from = new Date(endMs - 60 * MINUTE_MS * Number(range)).toISOString();
+    return {
+      subject: [key, range, to],
+      revision: [Math.floor(endMs / MINUTE_MS), answer?.ranking.some((entry) => entry.key === key)],
+      loadValue: () => this.#fetchJson("history", to === "" ? { key, from } : { key, from, to }),
+    };
+  }
+
+  /**
+   * @param {string} resource
+   * @param {Record<string, string>} parameters
+   */
+  #fetchJson(resource, parameters) {
+    return this.#connection.fetchJson(`${this.#path}/${resource}`, parameters);
+  }
+}
