@@ -945,9 +945,10 @@ components:
           type: array
           items:
             type: object
-            description: It has only the time if the key was not ranked then.
+            description: It has no rank or counts if the key was not ranked then. A prefix without the key has no point.
             required: [time]
             properties:
+              scope: {enum: [reachable, prefix], description: Absent if the answer was the whole ranking over all sites.}
               time: {type: string, format: date-time}
               rank: {type: integer, minimum: 1}
               count_min: {$ref: "#/components/schemas/Count"}

@@ -5,6 +5,7 @@ import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.KeyTotal;
+import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.IOException;
 import java.time.Instant;
@@ -63,11 +64,17 @@ final class CountCommand implements Callable<Integer> {
 
     private void printHistory(KeyHistory history) {
         listing.printListing(history, output -> {
-            var table = new TextTable("TIME", "RANK", "COUNT_MIN");
+            var table = new TextTable("TIME", "RANK", "COUNT_MIN", "SCOPE");
             KeyHistory.Point previous = null;
             for (KeyHistory.Point point : history.points()) {
-                if (previous == null || !Objects.equals(previous.rank(), point.rank())) {
-                    table.addRow(point.time().truncatedTo(ChronoUnit.SECONDS), point.rank(), point.countMin());
+                if (previous == null
+                        || !Objects.equals(previous.rank(), point.rank())
+                        || previous.scope() != point.scope()) {
+                    table.addRow(
+                            point.time().truncatedTo(ChronoUnit.SECONDS),
+                            point.rank(),
+                            point.countMin(),
+                            Objects.requireNonNullElse(point.scope(), TopK.Scope.ALL));
                 }
                 previous = point;
             }

@@ -1,6 +1,7 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.KeyHistory;
+import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.transport.http.HttpException;
@@ -103,11 +104,11 @@ final class HistoryApi {
         List<KeyHistory.Point> points = new ArrayList<>(stored.points());
         if (current != null
                 && (points.isEmpty() || points.get(points.size() - 1).time().isBefore(time))) {
-            points.add(current.getTopK().ranking().stream()
+            TopK.Entry ranked = current.getTopK().ranking().stream()
                     .filter(entry -> entry.key().equals(stored.key()))
-                    .map(entry -> new KeyHistory.Point(time, entry.rank(), entry.countMin(), entry.countMax()))
                     .findAny()
-                    .orElse(new KeyHistory.Point(time, null, null, null)));
+                    .orElse(null);
+            KeyHistory.Point.create(time, current.getTopK().scope(), ranked).ifPresent(points::add);
         }
         return new KeyHistory(stored.key(), points);
     }

@@ -35,7 +35,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
  *
  * <ol>
  *   <li>the times;
- *   <li>an index of the blocks of keys: the first key and the size of each;
+ *   <li>an index: each answer's scope, and the first key and the size of each block of keys;
  *   <li>for each block, its keys in order, deflated; and for each of them, its length in bytes, the answers that rank
  *       it, and its ranks and counts in them;
  *   <li>deflated, each answer's other fields as JSON, and for each site the answers that list it and its fields in them.
@@ -49,6 +49,9 @@ final class HourCodec {
 
     /** A query for one key inflates one block of each hour. Smaller blocks compress less well. */
     private static final int KEYS_PER_BLOCK = 128;
+
+    /** The order is part of the format. */
+    private static final List<TopK.Scope> SCOPES = List.of(TopK.Scope.ALL, TopK.Scope.REACHABLE, TopK.Scope.PREFIX);
 
     private HourCodec() {}
 
@@ -69,7 +72,7 @@ final class HourCodec {
         if (formatVersion == 1) {
             file.write(encodeBlock(keys));
         } else {
-            writeBlocks(file, keys);
+            writeBlocks(file, values, keys);
         }
         Sections.writeSection(file, true, output -> writeOtherFields(output, values));
         return bytes.toByteArray();
@@ -80,34 +83,34 @@ final class HourCodec {
         return readTimeSection(file);
     }
 
-    /** Returns the key's point in each answer. */
+    /** Returns the key's point in each answer that tells its rank. */
     static List<KeyHistory.Point> readPoints(InputStream file, String key) throws IOException {
         int formatVersion = Sections.readVersion(file);
         long[] times = readTimeSection(file);
-        var points = new ArrayList<KeyHistory.Point>();
-        for (long timeMs : times) {
-            points.add(new KeyHistory.Point(Instant.ofEpochMilli(timeMs), null, null, null));
+        var scopes = new TopK.Scope[times.length];
+        var entries = new TopK.Entry[times.length];
+        boolean hasBlock = true;
+        if (formatVersion > 1) {
+            CodedInputStream index = Sections.readSection(file, false);
+            int blockCount = index.readUInt32();
+            for (int row = 0; row < times.length; row++) {
+                scopes[row] = SCOPES.get(index.readUInt32());
+            }
+            hasBlock = skipToBlock(file, index, blockCount, key);
         }
-        if (formatVersion > 1 && !skipToBlock(file, key)) {
-            return points;
-        }
-        int keyIndex = readStrings(Sections.readSection(file, true)).indexOf(key);
+        int keyIndex = hasBlock ? readStrings(Sections.readSection(file, true)).indexOf(key) : -1;
         if (keyIndex >= 0) {
             CodedInputStream input = Sections.readSection(file, false);
             input.readUInt32();
             for (int skippedCount = 0; skippedCount < keyIndex; skippedCount++) {
                 input.skipRawBytes(input.readUInt32());
             }
-            for (Occurrence<TopK.Entry> found : readEntries(input, key)) {
-                TopK.Entry entry = found.value();
-                points.set(
-                        found.index(),
-                        new KeyHistory.Point(
-                                Instant.ofEpochMilli(times[found.index()]),
-                                entry.rank(),
-                                entry.countMin(),
-                                entry.countMax()));
-            }
+            readEntries(input, key).forEach(found -> entries[found.index()] = found.value());
+        }
+        var points = new ArrayList<KeyHistory.Point>();
+        for (int row = 0; row < times.length; row++) {
+            KeyHistory.Point.create(Instant.ofEpochMilli(times[row]), scopes[row], entries[row])
+                    .ifPresent(points::add);
         }
         return points;
     }
@@ -149,7 +152,8 @@ final class HourCodec {
         return Sections.readSeries(input, 2, input.readUInt32());
     }
 
-    private static void writeBlocks(DataOutputStream file, SortedMap<String, List<Occurrence<TopK.Entry>>> keys)
+    private static void writeBlocks(
+            DataOutputStream file, List<TopK> answers, SortedMap<String, List<Occurrence<TopK.Entry>>> keys)
             throws IOException {
         List<String> names = List.copyOf(keys.keySet());
         var blocks = new TreeMap<String, byte[]>();
@@ -160,6 +164,9 @@ final class HourCodec {
         }
         Sections.writeSection(file, false, output -> {
             output.writeUInt32NoTag(blocks.size());
+            for (TopK answer : answers) {
+                output.writeUInt32NoTag(SCOPES.indexOf(Objects.requireNonNullElse(answer.scope(), TopK.Scope.ALL)));
+            }
             for (var block : blocks.entrySet()) {
                 output.writeStringNoTag(block.getKey());
                 output.writeUInt32NoTag(block.getValue().length);
@@ -170,14 +177,12 @@ final class HourCodec {
         }
     }
 
-    /** Reads the index. Returns false if {@code key} precedes all blocks. */
-    private static boolean skipToBlock(InputStream file, String key) throws IOException {
-        CodedInputStream index = Sections.readSection(file, false);
+    /** Returns false if {@code key} precedes all blocks. */
+    private static boolean skipToBlock(InputStream file, CodedInputStream index, int blockCount, String key)
+            throws IOException {
         long offset = 0;
         int blockSize = 0;
-        for (int remaining = index.readUInt32();
-                remaining > 0 && index.readString().compareTo(key) <= 0;
-                remaining--) {
+        for (int block = 0; block < blockCount && index.readString().compareTo(key) <= 0; block++) {
             offset += blockSize;
             blockSize = index.readUInt32();
         }

@@ -70,6 +70,28 @@ class HourFilesTest {
     }
 
     @Test
+    void seriesStatesPartialScopesAndOmitsAPrefixWithoutTheKey() throws IOException {
+        assertThat(HourCodec.readPoints(
+                        new ByteArrayInputStream(HourCodec.encodeAnswers(createPartialAnswers(), 2)), "/1"))
+                .containsExactly(
+                        new KeyHistory.Point(Instant.ofEpochMilli(0), null, null, null),
+                        new KeyHistory.Point(Instant.ofEpochMilli(1), 1, 5L, 6L, TopK.Scope.REACHABLE));
+    }
+
+    @Test
+    void readsFormatVersion2() throws IOException {
+        String hex = """
+                02000000040d00f2100300020000000008b2f0fa2801000102022f303800000012f1e16bec789c6366d23760d23764d23702
+                000553012a000000163628ee050306000101020a0206010101020a0206020101020a02000000aecdc79794789ccd8fc10ac2
+                300c8627be49ce553a2fb23e87274546d6655a56d6d1766322be9e20f850c60daf1e761a84903ffce4cfb77eaeeed0930fc6
+                35a05201f5d843c4d80550604d4f200043ee2a9669b6971b99721da454636da59447b614d6e99acabcb8813a9d05786c6ad3
+                5c26114ca4308d3468db956cfced20ece06bd1ae258e406bf95a74112da84c80f68491ed18ffe53fde4be3e0b7f5150b4b73
+                685e4ba3693d5566988392241fb4e1b31c""";
+        assertThat(HourCodec.readAnswers(new ByteArrayInputStream(HexFormat.of().parseHex(hex.replace("\n", "")))))
+                .isEqualTo(createPartialAnswers());
+    }
+
+    @Test
     void findsEveryKeyOfAnHourWithManyBlocks() throws IOException {
         List<TopK.Entry> ranking = IntStream.rangeClosed(1, 400)
                 .mapToObj(rank -> new TopK.Entry(rank, "/" + rank, 1000 - rank, 1000 - rank))
@@ -164,6 +186,32 @@ class HourFilesTest {
                 .isEqualTo(expected);
     }
 
+    /** Returns an answer of each scope. Only the one at time n ranks the key /n. */
+    private static NavigableMap<Long, TopK> createPartialAnswers() {
+        var answers = new TreeMap<Long, TopK>();
+        for (TopK.Scope scope : List.of(TopK.Scope.ALL, TopK.Scope.REACHABLE, TopK.Scope.PREFIX)) {
+            long timeMs = answers.size();
+            var ranking = List.of(new TopK.Entry(1, "/" + timeMs, 5, 6));
+            answers.put(
+                    timeMs,
+                    new TopK(
+                            1,
+                            1,
+                            TopK.Status.LIVE,
+                            Instant.EPOCH,
+                            List.of(),
+                            null,
+                            ranking,
+                            List.of(),
+                            List.of("s2"),
+                            scope,
+                            9L,
+                            Instant.EPOCH,
+                            null));
+        }
+        return answers;
+    }
+
     /** Stores an answer a minute, whose keys and sites come and go, with counts up to the limit of a long. */
     private static NavigableMap<Long, TopK> storeAnswers(HourFiles target, long seed, int answerCount)
             throws IOException {
@@ -204,7 +252,7 @@ class HourFilesTest {
                     ranking,
                     sites,
                     List.of("s7"),
-                    TopK.Scope.REACHABLE,
+                    TopK.Scope.ALL,
                     random.nextLong(Long.MAX_VALUE),
                     Instant.EPOCH,
                     null);
