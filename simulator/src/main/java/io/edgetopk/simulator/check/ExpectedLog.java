@@ -15,6 +15,8 @@ import java.util.Optional;
  * no two batches the same watermark, and a watermark in an answer therefore identifies its events on any branch.
  */
 public final class ExpectedLog {
+    public final LabelHistory labels = new LabelHistory();
+
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MAX_RECENT_RANGES = 32;
 

@@ -27,9 +27,10 @@ public final class RankingInvariants {
     private final Map<String, ExpectedLog> expectedLogs;
     private final List<Key> keys;
     private final RankingDefinition definition;
-    private final AnswerSeries mainSeries = new AnswerSeries(this::computeRanking);
-    private final AnswerSeries reachableSeries = new AnswerSeries(this::computeRanking);
-    private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking);
+    private final AnswerSeries mainSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
+    private final AnswerSeries reachableSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
+    private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
+    private final AnswerSeries currentSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
     private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
     private boolean hasAnswer;
 
@@ -60,6 +61,26 @@ public final class RankingInvariants {
         return reachableSeries.getLatest();
     }
 
+    public Optional<Answer> getLatestCurrent() {
+        return currentSeries.getLatest();
+    }
+
+    /** Returns whether the site's latest process must count this ranking. */
+    public boolean isSelected(String siteId) {
+        return getExpectedLog(siteId).labels.isSelectedNow(definition);
+    }
+
+    /** Returns the main answer, or the reachable one if a site has left, whose last certificate can block the other for good. */
+    public Optional<Answer> getLatestOfSelectedSites() {
+        return getLatest()
+                .filter(answer -> answer.sites().stream().allMatch(site -> isSelected(site.id())))
+                .or(this::getLatestReachable);
+    }
+
+    private boolean hasLackedLabels(String siteId) {
+        return !getExpectedLog(siteId).labels.wasAlwaysSelected(definition);
+    }
+
     long getCheckedCount() {
         return mainSeries.getCheckedCount() + reachableSeries.getCheckedCount();
     }
@@ -77,9 +98,33 @@ public final class RankingInvariants {
             checkLostLogs(reachable);
         }
         Optional.ofNullable(ranking.prefixAnswer()).ifPresent(prefixSeries::checkNext);
+        Optional.ofNullable(ranking.currentAnswer()).ifPresent(currentSeries::checkNext);
+        checkCurrentView(ranking);
         certificates.forEach((siteId, check) -> protocol.getCertificate(name, siteId)
                 .ifPresent(
                         certificate -> check.check(certificate, key -> protocol.getUntrackedBound(name, siteId, key))));
+    }
+
+    /** The view is the first of the three answers that is not blocked, under a version of its own. */
+    private static void checkCurrentView(RankingStatus ranking) {
+        Answer current = ranking.currentAnswer();
+        List<Answer> sources = Arrays.asList(ranking.answer(), ranking.reachableAnswer(), ranking.prefixAnswer());
+        for (Answer.Scope scope : Answer.Scope.values()) {
+            Answer source = sources.get(List.of(Answer.Scope.values()).indexOf(scope));
+            if (source == null
+                    || source.status() == Answer.Status.BLOCKED
+                    || (scope == Answer.Scope.REACHABLE && source.sites().isEmpty())) {
+                continue;
+            }
+            if (current == null
+                    || current.scope() != scope
+                    || !current.ranking().equals(source.ranking())
+                    || !current.sites().equals(source.sites())) {
+                throw new PromiseViolation(
+                        "P4: the current view is " + current + ", expected scope=" + scope + " of " + source);
+            }
+            return;
+        }
     }
 
     /** {@code trueEpochMs} is the time of {@code entry} if all wall clocks are right, and otherwise empty. */
@@ -105,12 +150,20 @@ public final class RankingInvariants {
         }
     }
 
-    /** P2: the brute-force top-k of the events that {@code answer} covers. */
+    /** P2: the brute-force top-k of the events that {@code answer} covers. It also checks its sites and its total. */
     private List<Oracle.KeyCount> computeRanking(Answer answer) {
         var counts = new long[keys.size()];
         for (Answer.Site site : answer.sites()) {
+            if (!getExpectedLog(site.id()).labels.wasEverSelected(definition)) {
+                throw new PromiseViolation(
+                        "P2: version=" + answer.version() + " lists " + site + ", which never had its labels");
+            }
             getExpectedLog(site.id())
                     .addCounts(counts, definition.projection(), site.first(), site.watermark(), site.windowStartMs());
+        }
+        if (answer.total() != Arrays.stream(counts).sum()) {
+            throw new PromiseViolation("P2: version=" + answer.version() + " has total=" + answer.total()
+                    + ", expected " + Arrays.stream(counts).sum());
         }
         return IntStream.range(0, counts.length)
                 .filter(keyId -> counts[keyId] > 0)
@@ -137,6 +190,9 @@ public final class RankingInvariants {
     /** Within a generation the covered positions only grow, on one branch of the expected log, and the window never goes back. */
     private void checkSameBranches(Answer older, Answer answer) {
         for (Answer.Site before : older.sites()) {
+            if (hasLackedLabels(before.id())) {
+                continue;
+            }
             Answer.Site after = findSite(answer, before.id())
                     .orElseThrow(() -> new PromiseViolation("P4: version=" + answer.version() + " excludes " + before));
             // A group that is being saved at the adoption moves the start of a range that is still empty.
@@ -168,7 +224,8 @@ public final class RankingInvariants {
     private void checkStaleFlags(Answer answer, long stampedAtUs) {
         for (String siteId : expectedLogs.keySet()) {
             Optional<Answer.Site> site = findSite(answer, siteId);
-            if (!site.map(Answer.Site::stale).orElse(answer.excludedSites().contains(siteId))) {
+            if (!site.map(Answer.Site::stale)
+                    .orElse(answer.excludedSites().contains(siteId) || hasLackedLabels(siteId))) {
                 findOmission(Optional.of(answer), siteId, stampedAtUs - AnswerChecker.FRESHNESS_BOUND_US)
                         .ifPresent(omission -> {
                             throw new PromiseViolation("P4: in version=" + answer.version() + ", " + omission

@@ -6,8 +6,11 @@ import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.SiteSettings;
 import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.simulator.network.Host;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A site machine, which runs the production {@link SiteProtocol} over any {@link SiteLog}. */
@@ -17,6 +20,7 @@ public final class SiteNode extends Node {
     private final JournalStore journalStore = new MemoryJournalStore();
     private @Nullable SiteDriver driver;
     private long maxReadDelayUs;
+    private SortedMap<String, String> labels = new TreeMap<>();
 
     SiteNode(Cluster cluster, Host host, Clock clock) {
         super(cluster.getScheduler(), host, clock);
@@ -26,12 +30,17 @@ public final class SiteNode extends Node {
 
     /** Runs the protocol in the process that {@link #startProcess()} has started. */
     public void runProtocol(SiteLog log) {
-        var settings = new SiteSettings(getId(), linkBytesPerSecond);
+        var settings = new SiteSettings(getId(), linkBytesPerSecond, labels);
         var protocol = new SiteProtocol(
                 settings, log, getClock()::getEpochMs, getClock().getMonotonicMs());
         protocol.restoreCertificates(journalStore);
         driver = new SiteDriver(cluster, this, protocol, log);
         driver.start();
+    }
+
+    /** Sets the labels of the processes that start from now on. */
+    public void setLabels(Map<String, String> newLabels) {
+        labels = new TreeMap<>(newLabels);
     }
 
     /** Sets the upper bound of the random time that a read of a cut takes. */

@@ -35,10 +35,10 @@ final class Liveness {
         this.context = context;
     }
 
-    /** Returns whether the latest answer of each ranking lists every site, none of them stale. */
+    /** Returns whether the latest answer of each ranking lists every site that has its labels, none of them stale. */
     boolean isLive() {
-        return holdsForAll(ranking -> ranking.getLatest()
-                .filter(answer -> answer.sites().size() == context.sites.size()
+        return holdsForAll(ranking -> ranking.getLatestOfSelectedSites()
+                .filter(answer -> answer.sites().size() == countSelectedSites(ranking)
                         && answer.sites().stream().noneMatch(Answer.Site::stale))
                 .isPresent());
     }
@@ -46,11 +46,13 @@ final class Liveness {
     /** Waits for live answers that were made after this call. */
     void waitUntilLive(String cause, long timeoutUs) {
         Map<RankingInvariants, Optional<Answer>> before = new HashMap<>();
-        context.checker.getLiveRankings().forEach(ranking -> before.put(ranking, ranking.getLatest()));
+        context.checker.getLiveRankings().forEach(ranking -> before.put(ranking, ranking.getLatestOfSelectedSites()));
         waitUntil(
                 "a live answer " + cause,
                 timeoutUs,
-                () -> isLive() && holdsForAll(ranking -> !ranking.getLatest().equals(before.get(ranking))));
+                () -> isLive()
+                        && holdsForAll(ranking -> countSelectedSites(ranking) == 0
+                                || !ranking.getLatestOfSelectedSites().equals(before.get(ranking))));
     }
 
     /** P1: waits until no batch is pending and the answers cover every acknowledged one. */
@@ -59,23 +61,26 @@ final class Liveness {
                 "an answer with every acknowledged event",
                 RECOVERY_TIMEOUT_US,
                 () -> context.sites.stream().noneMatch(SimulatedSite::hasPendingBatches)
-                        && holdsForAll(
-                                ranking -> findOmission(ranking, ranking.getLatest(), context.sites, Long.MAX_VALUE)
-                                        .isEmpty()));
+                        && holdsForAll(ranking -> findOmission(
+                                        ranking, ranking.getLatestOfSelectedSites(), context.sites, Long.MAX_VALUE)
+                                .isEmpty()));
     }
 
     /**
      * P4: for some seconds, all but the last 2 s of the events of {@code sites} are in each main answer or, if these are
-     * not all sites, in each ranking over reachable sites.
+     * not all sites, in each ranking over reachable sites. Either way they are in each current view.
      */
     void checkFreshness(List<SimulatedSite> sites) {
         for (long elapsedUs = 0; elapsedUs < OBSERVATION_US && !hasLowLimit(); elapsedUs += POLL_INTERVAL_US) {
             context.scheduler.runFor(POLL_INTERVAL_US);
             for (RankingInvariants ranking : context.checker.getLiveRankings()) {
-                Optional<Answer> answer =
-                        sites.size() == context.sites.size() ? ranking.getLatest() : ranking.getLatestReachable();
-                Optional<String> omission = findOmission(
-                        ranking, answer, sites, context.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US);
+                Optional<Answer> answer = sites.size() == context.sites.size()
+                        ? ranking.getLatestOfSelectedSites()
+                        : ranking.getLatestReachable();
+                long boundUs = context.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US;
+                Optional<String> omission = findOmission(ranking, answer, sites, boundUs)
+                        .or(() -> findOmission(ranking, ranking.getLatestCurrent(), sites, boundUs)
+                                .map(text -> "in the current view, " + text));
                 if (omission.isPresent()) {
                     throw new PromiseViolation("P4 delay: " + omission.get() + ", acknowledged over 2 s ago: "
                             + ranking.getWindow() + " " + answer.map(SimulationContext::summarize));
@@ -118,8 +123,15 @@ final class Liveness {
             RankingInvariants ranking, Optional<Answer> answer, List<SimulatedSite> sites, long timeUs) {
         return sites.stream()
                 .map(site -> site.getNode().getId())
+                .filter(ranking::isSelected)
                 .flatMap(siteId -> ranking.findOmission(answer, siteId, timeUs).stream())
                 .findFirst();
+    }
+
+    private long countSelectedSites(RankingInvariants ranking) {
+        return context.sites.stream()
+                .filter(site -> ranking.isSelected(site.getNode().getId()))
+                .count();
     }
 
     /** A ranking at the limit is exempt. One that was never proved has no answer in which to name the limit. */

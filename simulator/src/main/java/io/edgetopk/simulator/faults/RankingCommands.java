@@ -12,11 +12,18 @@ import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.core.Scheduler;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** An operator's random changes of the rankings other than {@code default}. */
 final class RankingCommands {
     private static final int NAME_COUNT = 3;
+
+    /** The ranking with this name has only the sites with the labels {@link #REGION}. */
+    private static final String REGIONAL_NAME = "r2";
+
+    static final Map<String, String> REGION = Map.of("region", "asia");
 
     /** Short, so that they move many times in a run. */
     private static final List<Window> WINDOWS = List.of(
@@ -39,7 +46,15 @@ final class RankingCommands {
         RecordProjection projection = random.nextBoolean() ? RecordProjection.KEY : Event.WEIGHTED;
         var definition = new RankingDefinition(
                 projection, drawElement(random, WINDOWS), drawLogUniform(random, 1, 50), drawChance(random, 0.15));
-        return Commands.putRanking(drawName(random), definition);
+        String name = drawName(random);
+        return Commands.putRanking(
+                name,
+                new RankingDefinition(
+                        projection,
+                        definition.window(),
+                        definition.k(),
+                        definition.exactCounts(),
+                        new TreeMap<>(name.equals(REGIONAL_NAME) ? REGION : Map.of())));
     }
 
     private static String drawName(RandomGenerator random) {

@@ -15,11 +15,15 @@ import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** A site with the production store and protocol, and its producer. Subclasses open the store and commit to it. */
 abstract class SimulatedSite extends StorageServer {
     private static final double RESPONSE_LOSS_RATE = 0.05;
+    private static final double REGION_CHANGE_RATE = 0.2;
 
     final ExpectedLog expectedLog;
     final SimulatedProducer producer;
@@ -28,6 +32,8 @@ abstract class SimulatedSite extends StorageServer {
     private final long maxBatchIntervalUs;
     private final int maxBatchSize;
     private boolean producing = true;
+    private final RandomGenerator regionRandom;
+    private boolean isInRegion;
 
     SimulatedSite(SiteNode node, SimulationContext context) {
         super(node, context.random);
@@ -39,6 +45,8 @@ abstract class SimulatedSite extends StorageServer {
         producer = new SimulatedProducer(expectedLog, context.streams.getKeys());
         maxBatchIntervalUs = drawLogUniform(random, 200, 3_000) * MILLISECOND_US;
         maxBatchSize = drawChance(random, 0.05) ? 0 : drawLogUniform(random, 1, 300);
+        regionRandom = new SplittableRandom(maxBatchIntervalUs + index);
+        isInRegion = regionRandom.nextBoolean();
     }
 
     /** Returns the site and its mirrors. */
@@ -75,6 +83,10 @@ abstract class SimulatedSite extends StorageServer {
     /** Checks the recovered {@code store}, and then runs the protocol and the producer on it. */
     final void serve(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
         expectedLog.checkRecovery(store.getWatermark());
+        isInRegion ^= drawChance(regionRandom, REGION_CHANGE_RATE);
+        Map<String, String> labels = isInRegion ? RankingCommands.REGION : Map.of("region", "other");
+        expectedLog.labels.recordStart(labels);
+        node.setLabels(labels);
         node.runProtocol(new ObservedLog(store, cut -> expectedLog.recordCut(cut.getWatermark())));
         scheduleCommit(process, store, committer);
         process.repeat(SECOND_US, store::maintain);

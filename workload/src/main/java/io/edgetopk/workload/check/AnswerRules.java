@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What every published answer must satisfy. The load checker, the simulator and the benchmarks all apply these rules,
@@ -41,6 +42,25 @@ public final class AnswerRules {
         return Optional.empty();
     }
 
+    /** P2: the total, if the answer has one, is the sum of all keys' true counts. */
+    public static Optional<Violation> checkTotal(TopK answer, long expected) {
+        return answer.total() == null || answer.total() == expected
+                ? Optional.empty()
+                : createViolation(Promise.P2, answer, "has total=" + answer.total() + ", expected " + expected);
+    }
+
+    /** P4: a current view has a scope, and excludes sites only if that is {@code reachable}. */
+    public static Optional<Violation> checkScope(TopK current) {
+        return current.scope() == null
+                        || (current.scope() != TopK.Scope.REACHABLE
+                                && !current.excludedSites().isEmpty())
+                ? createViolation(
+                        Promise.P4,
+                        current,
+                        "has scope=" + current.scope() + " and excludes " + current.excludedSites())
+                : Optional.empty();
+    }
+
     /** P4: an answer with a stale site is not {@code live}, and only a blocked answer has a reason. */
     public static Optional<Violation> checkStatus(TopK answer) {
         for (TopK.Site site : answer.sites()) {
@@ -62,6 +82,11 @@ public final class AnswerRules {
      * site of {@code older}, and moves no generation, watermark or window back.
      */
     public static Optional<Violation> checkSuccessor(TopK older, TopK newer) {
+        return checkSuccessor(older, newer, siteId -> false);
+    }
+
+    /** As {@link #checkSuccessor(TopK, TopK)}, where the sites that have lost the ranking's labels may be dropped. */
+    public static Optional<Violation> checkSuccessor(TopK older, TopK newer, Predicate<String> mayBeDropped) {
         if (newer.version() <= older.version()) {
             return createViolation(Promise.P3, newer, "follows a different answer of version=" + older.version());
         }
@@ -69,7 +94,7 @@ public final class AnswerRules {
         newer.sites().forEach(site -> newerSites.put(site.id(), site));
         for (TopK.Site before : older.sites()) {
             TopK.Site after = newerSites.get(before.id());
-            if (after == null && !newer.excludedSites().contains(before.id())) {
+            if (after == null && !newer.excludedSites().contains(before.id()) && !mayBeDropped.test(before.id())) {
                 return createViolation(
                         Promise.P4,
                         newer,

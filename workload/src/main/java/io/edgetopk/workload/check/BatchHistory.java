@@ -5,7 +5,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The saved batches of all logs. */
@@ -23,17 +25,33 @@ final class BatchHistory {
         }
     }
 
-    private final Map<LogId, BatchLog> logs = new LinkedHashMap<>();
-    private long firstAcknowledgementMs = SavedBatch.NOT_ACKNOWLEDGED;
+    private final Map<LogId, BatchLog> logs;
+    private final AtomicLong firstAcknowledgementMs;
+    private final Predicate<String> siteFilter;
+
+    BatchHistory() {
+        this(new LinkedHashMap<>(), new AtomicLong(SavedBatch.NOT_ACKNOWLEDGED), siteId -> true);
+    }
+
+    private BatchHistory(Map<LogId, BatchLog> logs, AtomicLong firstAcknowledgementMs, Predicate<String> siteFilter) {
+        this.logs = logs;
+        this.firstAcknowledgementMs = firstAcknowledgementMs;
+        this.siteFilter = siteFilter;
+    }
+
+    /** Returns a live view of the logs whose site ids pass {@code filter}. */
+    BatchHistory selectSites(Predicate<String> filter) {
+        return new BatchHistory(logs, firstAcknowledgementMs, filter);
+    }
 
     /** Returns false, and adds nothing, if {@code batch} overlaps another. */
     boolean addBatch(SavedBatch batch) {
-        firstAcknowledgementMs = Math.min(firstAcknowledgementMs, batch.acknowledgedAtMs());
+        firstAcknowledgementMs.accumulateAndGet(batch.acknowledgedAtMs(), Math::min);
         return getLog(batch.log()).add(batch);
     }
 
     long getFirstAcknowledgementMs() {
-        return firstAcknowledgementMs;
+        return firstAcknowledgementMs.get();
     }
 
     BatchLog getLog(LogId id) {
@@ -41,7 +59,9 @@ final class BatchHistory {
     }
 
     Collection<BatchLog> getLogs() {
-        return logs.values();
+        return logs.values().stream()
+                .filter(log -> siteFilter.test(log.getId().siteId()))
+                .toList();
     }
 
     /**
@@ -51,7 +71,7 @@ final class BatchHistory {
     void forEachOmission(TopK answer, long timeMs, Consumer<Omission> action) {
         Map<String, TopK.Site> sites = new HashMap<>();
         answer.sites().forEach(site -> sites.put(site.id(), site));
-        for (BatchLog log : logs.values()) {
+        for (BatchLog log : getLogs()) {
             TopK.Site site = sites.get(log.getId().siteId());
             if (site != null && site.generation() > log.getId().generation()) {
                 continue;

@@ -17,6 +17,7 @@ final class CountShard {
     private final IntOpenHashSet candidates = new IntOpenHashSet();
     private long[] counts = new long[0];
     private long threshold = 1;
+    private long total;
 
     void ensureCapacity(int keyIdLimit) {
         counts = LongArrays.grow(counts, keyIdLimit);
@@ -36,6 +37,7 @@ final class CountShard {
 
     private void countChunk(int eventCount, int sign) {
         for (int index = 0; index < eventCount; index++) {
+            total += sign * weights[index];
             int keyId = chunk[index];
             if (keyId >= 0) {
                 long previous = counts[keyId];
@@ -49,6 +51,11 @@ final class CountShard {
 
     long getCount(int keyId) {
         return counts[keyId];
+    }
+
+    /** Includes the keys without an ID. */
+    long getTotal() {
+        return total;
     }
 
     IntSet getCandidates() {

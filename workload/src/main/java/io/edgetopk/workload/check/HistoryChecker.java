@@ -85,6 +85,11 @@ public final class HistoryChecker {
         return findRanking(rankingName).map(ranking -> ranking.addRead(read)).orElse(false);
     }
 
+    /** Records an answer of a ranking's current view or its stream. */
+    public synchronized void recordCurrentRead(String rankingName, Read read) {
+        findRanking(rankingName).ifPresent(ranking -> ranking.addCurrentRead(read));
+    }
+
     /** Records an answer of {@code /v1/topk/reachable}, whose ranking is compared with the recorded keys. */
     public synchronized void recordReachableAnswer(TopK answer) {
         uncheckedReachableAnswers.add(answer);

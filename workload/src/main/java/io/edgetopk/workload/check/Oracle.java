@@ -70,6 +70,11 @@ public final class Oracle {
         return candidates.stream().sorted(RANKING_ORDER).limit(k).toList();
     }
 
+    /** Returns the sum of all counts in the ranges of the last ranking. */
+    public long getTotal() {
+        return shards.stream().mapToLong(CountShard::getTotal).sum();
+    }
+
     private static long getKthCount(List<KeyCount> ranking, int k) {
         return ranking.size() < k ? 0 : ranking.get(k - 1).count();
     }

@@ -11,11 +11,16 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class RankingChecker {
     private final EventSource events;
     private final Oracle oracle;
+
+    /** For answers that exclude sites, so that a change of scope does not count those sites' logs again. */
+    private final Oracle reachableOracle;
+
     private final AtomicLong skippedCount = new AtomicLong();
 
     public RankingChecker(EventSource events, int threadCount) {
         this.events = events;
         this.oracle = new Oracle(events, threadCount);
+        this.reachableOracle = new Oracle(events, threadCount);
     }
 
     /** Returns whether all events up to the watermarks of {@code answer} are known. */
@@ -47,7 +52,11 @@ public final class RankingChecker {
                 ranges.put(LogId.of(site), range.get());
             }
         }
-        AnswerRules.checkRanking(answer, oracle.rankRanges(ranges, answer.k())).ifPresent(violations::add);
+        Oracle selected = answer.excludedSites().isEmpty() ? oracle : reachableOracle;
+        // A prefix can have no rank, and still has a total.
+        List<Oracle.KeyCount> expected = selected.rankRanges(ranges, Math.max(1, answer.k()));
+        AnswerRules.checkRanking(answer, answer.k() == 0 ? List.of() : expected).ifPresent(violations::add);
+        AnswerRules.checkTotal(answer, selected.getTotal()).ifPresent(violations::add);
         return violations.toList();
     }
 

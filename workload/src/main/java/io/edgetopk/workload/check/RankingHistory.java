@@ -4,8 +4,10 @@ import io.edgetopk.client.api.TopK;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of one ranking, and the checks that apply to them. {@link HistoryChecker} synchronizes the calls. */
@@ -18,8 +20,13 @@ final class RankingHistory {
     private final long definedAtMs;
     private final AcknowledgedEventsDurable durability;
     private final MonotonicVersion monotonicVersion;
+    private final MonotonicVersion currentVersion;
     private final StaleSiteReported staleSiteReported;
     private final AnswerDelay answerDelay;
+
+    /** Labels are not known here, so a ranking over labelled sites must count the sites that it last listed as not retired. */
+    private final Set<String> memberIds = new HashSet<>();
+
     private final Queue<Read> uncheckedReads =
             new PriorityQueue<>(Comparator.comparingLong(read -> read.answer().version()));
     private @Nullable TopK latestAnswer;
@@ -31,8 +38,9 @@ final class RankingHistory {
             RankingModel model,
             long definedAtMs,
             RankingChecker rankingChecker,
-            BatchHistory batches,
+            BatchHistory allBatches,
             Violations allViolations) {
+        BatchHistory batches = allBatches.selectSites(siteId -> !model.isRegional() || memberIds.contains(siteId));
         this.name = name;
         this.model = model;
         this.definedAtMs = definedAtMs;
@@ -42,6 +50,7 @@ final class RankingHistory {
                 : allViolations.withPrefix("ranking=" + name + " ");
         durability = new AcknowledgedEventsDurable(batches, violations);
         monotonicVersion = new MonotonicVersion(violations);
+        currentVersion = new MonotonicVersion(violations.withPrefix("current "));
         staleSiteReported = new StaleSiteReported(batches, violations);
         answerDelay = new AnswerDelay(batches);
     }
@@ -58,8 +67,24 @@ final class RankingHistory {
         uncheckedReads.add(read);
         if (latestAnswer == null || read.answer().version() > latestAnswer.version()) {
             latestAnswer = read.answer();
+            memberIds.clear();
+            latestAnswer.sites().stream()
+                    .filter(site -> site.state() != TopK.SiteState.RETIRED)
+                    .forEach(site -> memberIds.add(site.id()));
         }
         return true;
+    }
+
+    /** The versions of the view and of the main answer both follow the leader's clock, so one queue keeps the oracle's steps short. */
+    void addCurrentRead(Read read) {
+        staleSiteReported.checkRead(read);
+        checkWindowLengths(read);
+        if (currentVersion.checkRead(read)) {
+            AnswerRules.checkScope(read.answer())
+                    .or(() -> AnswerRules.checkStatus(read.answer()))
+                    .ifPresent(violations::add);
+            uncheckedReads.add(read);
+        }
     }
 
     /** A site that is not stale covers at least the window, and at most one step and 2 s more. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param needsRecords whether the ranking uses a field that plain keys lack
  * @param window null unless the ranking has a duration window, whose start moves by {@code step}
+ * @param isRegional whether it has only the sites with certain labels
  */
 public record RankingModel(
         KeyField keyField,
@@ -26,7 +27,8 @@ public record RankingModel(
         boolean isWeighted,
         boolean needsRecords,
         @Nullable Duration window,
-        Duration step) {
+        Duration step,
+        boolean isRegional) {
 
     public enum KeyField {
         OBJECT,
@@ -35,6 +37,9 @@ public record RankingModel(
     }
 
     public static final String DEFAULT_NAME = "default";
+
+    /** After the name of a ranking, this names its current view in a history. */
+    public static final String CURRENT_SUFFIX = "/current";
 
     /** The definition of the ranking that a new cluster has. */
     public static final RankingSpec DEFAULT_SPEC =
@@ -64,7 +69,8 @@ public record RankingModel(
                 isWeighted,
                 !key.equals("key") || isWeighted || !conditions.isEmpty(),
                 parseDuration(spec.window()),
-                requireNonNullElse(parseDuration(spec.step()), Duration.ZERO)));
+                requireNonNullElse(parseDuration(spec.step()), Duration.ZERO),
+                spec.sites() != null));
     }
 
     /** Returns the ID under which the event at {@code position} is counted, or a negative one for a single-use key. */

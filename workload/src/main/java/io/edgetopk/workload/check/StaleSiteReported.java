@@ -20,7 +20,9 @@ final class StaleSiteReported {
         TopK answer = read.answer();
         batches.forEachOmission(answer, read.startedAtMs() - HistoryChecker.FRESHNESS_BOUND_MS, omission -> {
             TopK.Site site = omission.site();
-            if (site == null || !site.stale()) {
+            boolean isExcluded = answer.scope() == TopK.Scope.REACHABLE
+                    && answer.excludedSites().contains(omission.batch().log().siteId());
+            if (site == null ? !isExcluded : !site.stale()) {
                 violations.add(
                         Promise.P4,
                         "version=" + answer.version() + " has no stale flag for " + omission + ", acknowledged "

@@ -122,9 +122,10 @@ public final class HistoryAnalyzer implements Consumer<HistoryEntry> {
 
     private void addAnswer(HistoryEntry.Answer entry) {
         long startedAtMs = entry.startedAtMs() - settings.clockSkew().toMillis();
-        if (checker.recordRead(
-                entry.ranking(),
-                new Read(entry.readerId(), startedAtMs, entry.timeMs(), requireNonNull(entry.answer())))) {
+        var read = new Read(entry.readerId(), startedAtMs, entry.timeMs(), requireNonNull(entry.answer()));
+        if (entry.ranking().endsWith(RankingModel.CURRENT_SUFFIX)) {
+            checker.recordCurrentRead(entry.ranking().replace(RankingModel.CURRENT_SUFFIX, ""), read);
+        } else if (checker.recordRead(entry.ranking(), read)) {
             accumulateStatistics(entry);
         }
     }

@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Two readers of each ranking at each coordinator. A subscription receives the versions and gives their delay. A polling
+ * Two readers of each ranking at each coordinator, and one that polls its current view. A subscription receives the versions and gives their delay. A polling
  * loop gives reads with a known start time, which are what can prove that an answer is older or staler than promised.
  * Rankings that are created or deleted during the run are noticed within a polling interval.
  */
@@ -98,6 +98,11 @@ public final class AnswerReaders {
         var poller = new AdminClient(List.of(url), pollOptions); // TopKReader would discard an older version.
         String path = ranking.equals(RankingModel.DEFAULT_NAME) ? "/v1/topk" : "/v1/rankings/" + ranking;
         repeatRead(pollerId, startedAtMs -> recordAnswer(ranking, pollerId, startedAtMs, poller.get(path, TopK.class)));
+        String view = ranking + RankingModel.CURRENT_SUFFIX;
+        repeatRead(
+                pollerId,
+                startedAtMs ->
+                        recordAnswer(view, pollerId, startedAtMs, poller.get("/v1/rankings/" + view, TopK.class)));
     }
 
     private interface ReadOperation {

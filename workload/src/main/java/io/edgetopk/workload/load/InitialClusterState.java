@@ -60,8 +60,9 @@ public record InitialClusterState(RunDescription run, String ranking, RankingSpe
                 .build();
         var definitions = RankingDefinitions.fetchDefinitions(new TopKReader(settings.coordinatorUrls(), options));
         Map.Entry<String, RankingSpec> ranking = definitions.entrySet().stream()
+                .filter(entry -> entry.getValue().sites() == null)
                 .min(Comparator.comparing(entry -> !entry.getKey().equals(RankingModel.DEFAULT_NAME)))
-                .orElseThrow(() -> new IOException("the cluster has no ranking"));
+                .orElseThrow(() -> new IOException("the cluster has no ranking over all sites"));
         var reader = new TopKReader(settings.coordinatorUrls(), options, ranking.getKey());
         TopK answer = waitForAnswer(reader, settings, statuses, minSiteCount);
         List<LogId> logs = answer.sites().stream()

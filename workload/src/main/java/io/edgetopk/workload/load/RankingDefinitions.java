@@ -34,7 +34,7 @@ final class RankingDefinitions {
     private static RankingSpec normalizeSpec(RankingSpec spec) {
         boolean isDefault = "all".equals(spec.window())
                 && RankingModel.parseSpec(spec)
-                        .filter(model -> !model.needsRecords())
+                        .filter(model -> !model.needsRecords() && !model.isRegional())
                         .isPresent();
         return isDefault
                 ? RankingModel.DEFAULT_SPEC
@@ -47,6 +47,7 @@ final class RankingDefinitions {
                         spec.step(),
                         spec.timeZone(),
                         null,
-                        null);
+                        null,
+                        spec.sites());
     }
 }

@@ -59,6 +59,33 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsWrongTotal() {
+        recordRead("r1", 900, 1000, createView(createFinalAnswer(2, RANKING), null, 11));
+        recordRead("r1", 1900, 2000, createView(createFinalAnswer(3, RANKING), null, 12));
+
+        assertThat(checker.finish()).singleElement().asString().contains("version=3 has total=12, expected 11");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "correct, REACHABLE, s2, a:2 b:2 z:1, 6, ",
+        "ranks the excluded site, REACHABLE, s2, a:4 b:3 z:2, 6, COUNT_BOUNDS",
+        "totals the excluded site, REACHABLE, s2, a:2 b:2 z:1, 11, P2",
+        "claims all sites, ALL, s2, a:2 b:2 z:1, 6, P4",
+        "does not name the missing site, REACHABLE, s9, a:2 b:2 z:1, 6, P4"
+    })
+    void checksTheCurrentViewOverItsScope(
+            String defect, TopK.Scope scope, String excludedId, String ranking, long total, Promise promise) {
+        recordRead("r1", 900, 1000, createFinalAnswer(2, RANKING));
+        TopK answer = createAnswer(1, TopK.Status.LIVE, ranking, List.of(createSite(S1, 6)), List.of(excludedId));
+        checker.recordCurrentRead(
+                RankingModel.DEFAULT_NAME, new Read("r1", 9000, 9010, createView(answer, scope, total)));
+
+        assertThat(checker.finish().stream().map(Violation::promise).distinct())
+                .containsExactlyElementsOf(Stream.ofNullable(promise).toList());
+    }
+
+    @Test
     void reportsRankingOfOtherWatermarks() {
         recordRead("r1", 400, 410, createAnswer(1, "a:2 b:1 z:1", createSite(S1, 3), createSite(S2, 0)));
         recordRead("r1", 900, 1000, createFinalAnswer(2, RANKING));
@@ -320,6 +347,23 @@ class HistoryCheckerTest {
 
     private static TopK.Site createSite(LogId log, long watermark) {
         return new TopK.Site(log.siteId(), log.generation(), watermark, false, true, TopK.SiteState.ACTIVE, 0);
+    }
+
+    private static TopK createView(TopK answer, TopK.Scope scope, long total) {
+        return new TopK(
+                answer.version(),
+                answer.k(),
+                answer.status(),
+                answer.asOf(),
+                answer.blockedBy(),
+                answer.blockedReason(),
+                answer.ranking(),
+                answer.sites(),
+                answer.excludedSites(),
+                scope,
+                total,
+                null,
+                null);
     }
 
     private static TopK createFinalAnswer(long version, String ranking) {
