@@ -29,6 +29,22 @@ The dashboard kept the last event rate for as long as the answer was blocked, si
 
 A step of the leader's wall clock by less than 30 s distorts rates for 30 s. A larger step forwards drops the samples.
 
+## One rule, in the coordinator
+
+The rules stood twice, in `top` (Java) and in the dashboard (JavaScript), and each client began without a rate.
+
+| option | result |
+|---|---|
+| Keep both, with shared test vectors | Still two implementations |
+| Rates in every answer | A replica that has just started has fewer samples, so one version would have two contents |
+| A trend for each stream | Each stream would encode and compress its own answer: about 60 kB a version at 400 sites (an estimate) |
+| **One trend for each ranking on each replica, served with `rates=true`** | Chosen. The encoding is shared, and the first event has rates |
+
+A sample refers to its answer's list of sites, so samples are kept 3 s apart. The first version cleared the samples when the sites
+changed, as the clients had. The current view changes its sites with its scope, so rates would have been missing exactly while a
+site was lost. A key's rate now uses any sample over the same sites, and the event rate any sample in which the fresh sites were fresh.
+`top --watch --reachable` and `--prefix` lost their rates, since only the current view has a trend.
+
 ## Movement
 
 Movement first came from the answers that the page had seen. A model that had read only the manual was asked to find a planted

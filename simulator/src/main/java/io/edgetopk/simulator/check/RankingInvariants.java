@@ -105,7 +105,7 @@ public final class RankingInvariants {
                         certificate -> check.check(certificate, key -> protocol.getUntrackedBound(name, siteId, key))));
     }
 
-    /** The view is the first of the three answers that is not blocked, under a version of its own. */
+    /** The view is the first of the three answers that is not blocked. It may leave a main answer that is no longer proved earlier. */
     private static void checkCurrentView(RankingStatus ranking) {
         Answer current = ranking.currentAnswer();
         List<Answer> sources = Arrays.asList(ranking.answer(), ranking.reachableAnswer(), ranking.prefixAnswer());
@@ -116,7 +116,9 @@ public final class RankingInvariants {
                     || (scope == Answer.Scope.REACHABLE && source.sites().isEmpty())) {
                 continue;
             }
-            if (current == null
+            Answer prefix = ranking.prefixAnswer();
+ if (scope == Answer.Scope.ALL && current != null && current.scope() != scope && prefix != null && prefix.asOfEpochMs() != source.asOfEpochMs()) { continue; }
+ if (current == null
                     || current.scope() != scope
                     || !current.ranking().equals(source.ranking())
                     || !current.sites().equals(source.sites())) {

@@ -1,0 +1,34 @@
+# Rankings over labelled sites
+
+## Problem
+
+"What is hot in Asia?" needed a field with the region in every record and a `where` condition. Every site then counted, stored and reported
+all twelve rankings, eleven of them empty, and a lost site in any region degraded each.
+
+## What a site receives
+
+| option | result |
+|---|---|
+| Only its own rankings | No site has the whole catalog. A rebuilt cluster would have to merge parts of different versions, and could not tell a deleted ranking from another region's |
+| **The whole catalog, from which both ends select with one function** | Chosen. Another region's ranking costs its definition in each hello and resume, and nothing in a tick |
+
+Labels moved from the first status of a session into the hello, since they now decide the session's streams. The site saves them with its
+registration, so that a replay of its log and its mirrors select the same rankings.
+
+A version 2 site gets the catalog without these rankings. If a rebuild learns the catalog from such a site first, a full copy of the same
+version replaces it; otherwise the upgraded sites would have deleted their regional counts.
+
+## A site that leaves
+
+Its last certificate stays, as a retired site's does, and it deletes its counts. If it returns, its old events cannot stay: an answer
+states one range of positions for each site, and they would need two. Keeping the counts on the site, paused, has the same gap.
+
+## Wrong guesses
+
+The simulator gives each site a region that changes at one restart in five, and one of its three ranking names is regional. In 400 seeds it
+found two faults of the first version:
+
+- Seed 191. `sites reset` removed a former member from the ranking's list, while the last proof, which was blocked, still counted its events.
+  The check of `total` showed it, and the top k did not. A site that was listed now stays listed.
+- Seeds 122, 317 and 324. In a rebuild, a ranking did not name the sites that had not connected yet, since their labels were unknown. Its
+  reachable ranking looked complete. Every ranking now excludes them by name until their labels arrive.
