@@ -180,6 +180,9 @@ final class ScenarioInterpreter {
                 + answer.ranking().stream().map(Answer.RankedKey::key).toList()
                 + (answer.scope() == null ? "" : " scope=" + answer.scope() + " total=" + answer.total()));
         answer.sites().forEach(site -> lines.add(describeSite(site)));
+        if (answer.scope() != null && !answer.excludedSites().isEmpty()) {
+            lines.add("without " + answer.excludedSites());
+        }
         return lines;
     }
 

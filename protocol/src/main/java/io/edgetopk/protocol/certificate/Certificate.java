@@ -344,6 +344,12 @@ public record Certificate(
         }) {
             newDigest = Estimator.mix(newDigest, value);
         }
+        if (formatVersion > 2) {
+            // The next report codes these as differences, and an idle site's certificates differ in nothing else.
+            for (long value : new long[] {coverage.first(), coverage.windowStartMs(), coverage.windowEndMs()}) {
+                newDigest = Estimator.mix(newDigest, value);
+            }
+        }
         return new Certificate(
                 formatVersion,
                 coverage,

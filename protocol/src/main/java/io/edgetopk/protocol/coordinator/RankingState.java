@@ -88,8 +88,9 @@ final class RankingState {
         return isGlobal() && !(definition.window() instanceof Window.Closing);
     }
 
+    /** A site that a rebuilt cluster awaits may have any labels, so every ranking names it as missing. */
     boolean selectsSite(SiteRecord site) {
-        return definition.selectsSite(site.getLabels());
+        return definition.selectsSite(site.getLabels()) || (site.awaited && site.status.labels() == null);
     }
 
     /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
@@ -145,10 +146,10 @@ final class RankingState {
                 .sum();
     }
 
-    /** Returns when a stale flag is next due to change. */
+    /** Returns when a stale flag or the current view's scope is next due to change. */
     long getNextExpiryMs() {
         return Math.min(
-                prefixPublication.getNextExpiryMs(),
+                Math.min(currentView.getNextSwitchMs(), prefixPublication.getNextExpiryMs()),
                 Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs()));
     }
 
@@ -165,17 +166,20 @@ final class RankingState {
                 .orElse(0);
     }
 
-    /** Discards the site's certificate, and lists the site only if it has the labels. */
+    /** Discards the site's certificate, or adds the site if it has the labels. A listed one stays, since a proof may count it. */
     void resetSite(SiteRecord site) {
-        sites.remove(site.id);
+        if (sites.containsKey(site.id) || selectsSite(site)) {
+            sites.put(site.id, new RankedSite(site, this));
+        }
         dormantKeys.removeHolder(site.id);
-        applyLabels(site);
     }
 
     /** A site that has lost the labels deletes its counts, so it cannot continue its stream if it regains them. */
-    void applyLabels(SiteRecord site) {
+    void applyLabels(SiteRecord site, boolean hadUnknownLabels) {
         if (selectsSite(site)) {
             sites.computeIfAbsent(site.id, siteId -> new RankedSite(site, this));
+        } else if (hadUnknownLabels) {
+            sites.remove(site.id);
         } else if (sites.containsKey(site.id)) {
             getSite(site.id).endStream();
         }
@@ -310,7 +314,7 @@ final class RankingState {
             prefixPublication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
             reachablePublication.refresh(sites.values(), reachableScope, context.monotonicMs(), context.minVersion());
         }
-        currentView.update(context.featureLevel(), context.minVersion());
+        currentView.update(context.featureLevel(), context.monotonicMs(), context.minVersion());
     }
 
     /** Publishes the flags that have changed, without verifying. The scopes are not used, since a snapshot has none. */
@@ -318,7 +322,7 @@ final class RankingState {
         for (Publication each : List.of(publication, prefixPublication, reachablePublication)) {
             each.refresh(sites.values(), null, context.monotonicMs(), context.minVersion());
         }
-        currentView.update(context.featureLevel(), context.minVersion());
+        currentView.update(context.featureLevel(), context.monotonicMs(), context.minVersion());
     }
 
     void verifyScopes(CoordinatorSettings settings) {

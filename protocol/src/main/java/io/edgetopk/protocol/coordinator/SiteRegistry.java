@@ -114,7 +114,7 @@ final class SiteRegistry {
         SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>(status.eventCounts());
         for (RankingState ranking : rankings.getAll()) {
 
-            ranking.applyLabels(site);
+            ranking.applyLabels(site, previous.labels() == null);
             ranking.needsVerification |=
                     (!ranking.isGlobal() && !Objects.equals(site.status.labels(), previous.labels()))
                             || status.clockOffsetMs() != previous.clockOffsetMs()

@@ -117,8 +117,14 @@ public final class RankingInvariants {
                 continue;
             }
             Answer prefix = ranking.prefixAnswer();
- if (scope == Answer.Scope.ALL && current != null && current.scope() != scope && prefix != null && prefix.asOfEpochMs() != source.asOfEpochMs()) { continue; }
- if (current == null
+            if (scope == Answer.Scope.ALL
+                    && current != null
+                    && current.scope() != scope
+                    && prefix != null
+                    && prefix.asOfEpochMs() != source.asOfEpochMs()) {
+                continue;
+            }
+            if (current == null
                     || current.scope() != scope
                     || !current.ranking().equals(source.ranking())
                     || !current.sites().equals(source.sites())) {

@@ -48,6 +48,7 @@ final class RankingDefinitions {
                         spec.timeZone(),
                         null,
                         null,
-                        spec.sites());
+                        spec.sites(),
+                        null);
     }
 }
