@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -40,7 +41,9 @@ final class AnswerPoller implements AutoCloseable {
         this.traffic = traffic;
         this.fleet = fleet;
         checker = new AnswerChecker(traffic, RankingDefinition.DEFAULT_NAME);
-        delays = new DelayRecorder(traffic.getSites().size(), 0);
+        var sites = new BitSet();
+        sites.set(0, traffic.getSites().size());
+        delays = new DelayRecorder(sites, 0, 0);
         for (ReplicaProcess replica : replicas) {
             var reader = new TopKReader(List.of(replica.getUrl()), replica.createClientOptions(Duration.ZERO));
             var unused = threads.scheduleWithFixedDelay(

@@ -4,18 +4,20 @@ import io.edgetopk.benchmarks.wan.traffic.KeySelection;
 import io.edgetopk.benchmarks.wan.traffic.ModelledCut;
 import io.edgetopk.benchmarks.wan.traffic.RankingCounter;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.simulator.check.AnswerSeries;
 import io.edgetopk.workload.check.Oracle;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks one series of answers against the sums of the cuts that they name, with their bounds and stale flags. */
+/** Checks one series of answers against the sums of the cuts that they name, with their bounds, totals and stale flags. */
 public final class AnswerChecker {
     private final Traffic traffic;
     private final String rankingName;
@@ -52,6 +54,14 @@ public final class AnswerChecker {
         for (int site = 0; site < cuts.length; site++) {
             replaceCut(site, nextCuts[site]);
         }
+        long total = Arrays.stream(cuts)
+                .filter(Objects::nonNull)
+                .mapToLong(cut -> cut.getCoverage().total())
+                .sum();
+        if (answer.total() != Coverage.UNKNOWN_TOTAL && answer.total() != total) {
+            throw new IllegalStateException(
+                    "ranking=" + rankingName + " has total=" + answer.total() + ", expected " + total);
+        }
         return series.checkNext(answer);
     }
 
@@ -65,9 +75,9 @@ public final class AnswerChecker {
         }
     }
 
-    /** Returns whether the latest answer counts events of each of the first {@code siteCount} sites. */
-    boolean coversSites(int siteCount) {
-        return Arrays.stream(cuts, 0, siteCount).allMatch(Objects::nonNull);
+    /** Returns whether the latest answer counts events of each of {@code sites}. */
+    boolean coversSites(BitSet sites) {
+        return sites.stream().allMatch(site -> cuts[site] != null);
     }
 
     long getCheckedCount() {

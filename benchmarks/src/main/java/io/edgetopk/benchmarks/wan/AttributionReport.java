@@ -65,7 +65,7 @@ final class AttributionReport {
         var table = new Table(
                 title + "IP bytes per site and second",
                 "sum|rankings' payload|frame headers|packet headers|retransmission and upkeep");
-        double payload = result.getSiteRate(Totals.UP_BYTES) + result.getSiteRate(Totals.DOWN_BYTES);
+        double payload = result.getPayloadRate();
         table.addRow(
                 "%.1f|%.1f|%.1f|%.1f|%.1f",
                 result.getSiteRate(Totals.IP_BYTES),

@@ -4,22 +4,52 @@ import io.edgetopk.benchmarks.wan.baseline.CostTotals;
 import io.edgetopk.benchmarks.wan.baseline.Lockstep;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Runs the baselines on the traffic and rankings of one scenario. They meet none of its faults. */
+/** Runs the baselines on the traffic and rankings of one scenario. */
 final class BaselineRun {
     /** As in the simulator, ticks are not aligned with panes. */
     private static final long START_EPOCH_MS = 1_800_000_000_300L;
 
+    /** The product itself, with its coding, transport and faults, but no slack for the ranked keys. */
+    private static final String EXACT_COUNTS = "exact counts";
+
+    /** The means per site and second after the warm-up, in both directions. */
+    record Cost(double messages, double payloadBytes, double ipBytes) {}
+
     private BaselineRun() {}
 
     /**
-     * Returns the costs after the warm-up by the name of the baseline, for a run of whole ticks.
+     * Returns the costs by the name of the baseline. Those in lockstep take the tick of {@code product} and pay its
+     * upkeep. The floor pays none.
      *
      * @throws IllegalStateException on a wrong ranking
      */
-    static Map<String, CostTotals> run(Scenario scenario, long seed, int tickMs) {
+    static Map<String, Cost> run(RunResult product) {
+        Scenario scenario = product.scenario();
+        Map<String, Cost> costs = new LinkedHashMap<>();
+        double siteSeconds = (double) scenario.traffic.siteCount * scenario.durationSeconds;
+        runInLockstep(scenario, product.seed(), product.getTickMs())
+                .forEach((name, totals) -> costs.put(
+                        name,
+                        new Cost(
+                                (double) totals.messages() / siteSeconds,
+                                (double) totals.payloadBytes() / siteSeconds,
+                                (double) totals.ipBytes() / siteSeconds
+                                        + (name.equals(Lockstep.FLOOR) ? 0 : product.getUpkeepRate()))));
+        RunResult exact = new ProtocolRun(scenario.withExactCounts(), product.seed(), line -> {}).run();
+        costs.put(
+                EXACT_COUNTS,
+                new Cost(
+                        exact.getSiteRate(Totals.MESSAGES),
+                        exact.getPayloadRate(),
+                        exact.getSiteRate(Totals.IP_BYTES)));
+        return costs;
+    }
+
+    private static Map<String, CostTotals> runInLockstep(Scenario scenario, long seed, int tickMs) {
         long endEpochMs = START_EPOCH_MS + 1000L * scenario.getEndSecond();
         var traffic = new Traffic(scenario.traffic, seed, START_EPOCH_MS, scenario.getInitialRankings());
         traffic.reserveKeys(endEpochMs);

@@ -26,9 +26,8 @@ final class CostChart {
         for (RunResult result : results) {
             bars.append(drawText(12, y + 11, "font-weight='bold'", result.scenario().name));
             Map<String, Double> costs = new LinkedHashMap<>();
-            result.baselines().keySet().stream()
-                    .filter(name -> !name.equals(Lockstep.FLOOR))
-                    .forEach(name -> costs.put(name, result.getBaselineRate(name)));
+            result.baselines().forEach((name, cost) -> costs.put(name, cost.ipBytes()));
+            costs.remove(Lockstep.FLOOR);
             costs.put(PRODUCT, result.getSiteRate(Totals.IP_BYTES));
             for (Map.Entry<String, Double> entry : costs.entrySet()) {
                 bars.append(drawBar(y, entry.getKey(), entry.getValue()));

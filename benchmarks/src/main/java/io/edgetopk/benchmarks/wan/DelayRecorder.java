@@ -2,12 +2,13 @@ package io.edgetopk.benchmarks.wan;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The delays from the acknowledgement of events to the first answer that counts them. Times are seconds of the run. */
 public final class DelayRecorder {
     static final double PROMISED_SECONDS = 2;
 
-    /** For each measured site, the time up to which its events have appeared. */
+    /** For each site, the time up to which its events have appeared; infinite if it is not measured. */
     private final double[] visibleUntilSeconds;
 
     private final int histogramStartSecond;
@@ -16,15 +17,14 @@ public final class DelayRecorder {
     /** The longest delay of the events that were acknowledged in each second. */
     private final DoubleArrayList maxDelays = new DoubleArrayList();
 
-    /** Measures the first {@code siteCount} sites. The histogram has the events from {@code histogramStartSecond} on. */
-    public DelayRecorder(int siteCount, int histogramStartSecond) {
-        visibleUntilSeconds = new double[siteCount];
+    /**
+     * Measures the events of {@code sites} from {@code startSeconds} on. The histogram has those from {@code
+     * histogramStartSecond} on.
+     */
+    public DelayRecorder(BitSet sites, double startSeconds, int histogramStartSecond) {
+        visibleUntilSeconds = new double[sites.length()];
+        Arrays.setAll(visibleUntilSeconds, site -> sites.get(site) ? startSeconds : Double.POSITIVE_INFINITY);
         this.histogramStartSecond = histogramStartSecond;
-    }
-
-    /** Ignores the events of all sites before {@code seconds}. */
-    void skipEvents(double seconds) {
-        Arrays.setAll(visibleUntilSeconds, site -> Math.max(seconds, visibleUntilSeconds[site]));
     }
 
     /** Records that the events of {@code site} up to {@code untilSeconds} are visible at {@code nowSeconds}. */

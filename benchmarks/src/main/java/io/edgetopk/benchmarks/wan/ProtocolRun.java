@@ -6,7 +6,6 @@ import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import io.edgetopk.benchmarks.wan.traffic.ModelledLog;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.protocol.Output;
-import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -89,7 +88,8 @@ final class ProtocolRun implements ClusterObserver {
         startUs = scheduler.getNowUs() + REGISTRATION_US;
         long startEpochMs = leader.getClock().getEpochMs() + REGISTRATION_US / MILLISECOND_US;
         traffic = new Traffic(scenario.traffic, seed, startEpochMs, initialRankings);
-        initialRankings.keySet().forEach(name -> monitors.put(name, new RankingMonitor(traffic, scenario, name, 0)));
+        initialRankings.forEach(
+                (name, definition) -> monitors.put(name, new RankingMonitor(traffic, scenario, name, definition, 0)));
     }
 
     /**
@@ -98,7 +98,7 @@ final class ProtocolRun implements ClusterObserver {
      * @throws IllegalStateException on a wrong answer or a failed invariant
      */
     RunResult run() {
-        WireAccounting.setListener(attribution);
+        AttributionRouter.routeTo(attribution);
         try {
             startNodes();
             scheduleActions();
@@ -127,14 +127,13 @@ final class ProtocolRun implements ClusterObserver {
                     Map.of());
         } catch (RuntimeException e) {
             throw new IllegalStateException("at second=" + getNowSeconds() + ": " + e.getMessage(), e);
-        } finally {
-            WireAccounting.setListener(null);
         }
     }
 
     void createRanking(String name, String fields) {
-        monitors.put(name, new RankingMonitor(traffic, scenario, name, getNowSeconds()));
-        submit(Commands.putRanking(name, scenario.parseDefinition(fields)));
+        RankingDefinition definition = scenario.parseDefinition(fields);
+        monitors.put(name, new RankingMonitor(traffic, scenario, name, definition, getNowSeconds()));
+        submit(Commands.putRanking(name, definition));
     }
 
     void deleteRanking(String name) {
@@ -258,6 +257,7 @@ final class ProtocolRun implements ClusterObserver {
         totals.set(Totals.MESSAGES, sumBothDirections(WireCounters::getMessageCount));
         totals.set(Totals.IP_BYTES, sumBothDirections(WireCounters::getWireBytes));
         totals.set(Totals.UDP_BYTES, sumBothDirections(WireCounters::getDatagramBytes));
+        totals.set(Totals.DATAGRAMS, sumBothDirections(WireCounters::getDatagramCount));
         totals.set(Totals.PACKETS, sumBothDirections(WireCounters::getPacketCount));
         totals.set(Totals.UP_BYTES, sumConnectedSites(host -> host.getSent().getPayloadBytes()));
         totals.set(

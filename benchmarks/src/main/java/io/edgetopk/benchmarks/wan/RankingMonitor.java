@@ -3,20 +3,23 @@ package io.edgetopk.benchmarks.wan;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
-/** Checks every answer of one ranking, in all three scopes, and measures their delays at the connected sites. */
+/** Checks every answer of one ranking, in all scopes and the current view, and measures their delays at the connected sites. */
 final class RankingMonitor {
     private final Traffic traffic;
     private final String name;
-    private final int connectedSiteCount;
+    private final BitSet sites;
     private final int warmUpSeconds;
     private final double createdAtSeconds;
     private final AnswerChecker mainChecker;
     private final AnswerChecker reachableChecker;
     private final AnswerChecker prefixChecker;
+    private final AnswerChecker currentChecker;
     private final DelayRecorder mainDelays;
     private final DelayRecorder currentDelays;
     private final DelayRecorder prefixDelays;
@@ -31,7 +34,7 @@ final class RankingMonitor {
      * The figures of one ranking. Those without a time in their description are for the measured part of the run.
      *
      * @param firstProofSeconds from its creation to the first answer with events of every connected site, or NaN
-     * @param currentDelays to the main answer or the ranking over reachable sites, whichever is first
+     * @param currentDelays to the current view, unless that shows only a prefix
      * @param blockedShare of the seconds at whose end the main answer was blocked
      * @param unreachableSiteCount the most connected sites that one answer called unreachable
      * @param truncatedSearchShare of the sites' searches that went below the modelled keys, in the whole run
@@ -48,19 +51,20 @@ final class RankingMonitor {
             long checkedAnswerCount,
             double truncatedSearchShare) {}
 
-    RankingMonitor(Traffic traffic, Scenario scenario, String name, double createdAtSeconds) {
+    RankingMonitor(
+            Traffic traffic, Scenario scenario, String name, RankingDefinition definition, double createdAtSeconds) {
         this.traffic = traffic;
         this.name = name;
         this.createdAtSeconds = createdAtSeconds;
-        connectedSiteCount = scenario.getConnectedSiteCount();
+        sites = scenario.findConnectedSites(definition);
         warmUpSeconds = scenario.warmUpSeconds;
         mainChecker = new AnswerChecker(traffic, name);
         reachableChecker = new AnswerChecker(traffic, name);
         prefixChecker = new AnswerChecker(traffic, name);
-        mainDelays = new DelayRecorder(connectedSiteCount, warmUpSeconds);
-        currentDelays = new DelayRecorder(connectedSiteCount, warmUpSeconds);
-        prefixDelays = new DelayRecorder(connectedSiteCount, warmUpSeconds);
-        List.of(mainDelays, currentDelays, prefixDelays).forEach(delays -> delays.skipEvents(createdAtSeconds));
+        currentChecker = new AnswerChecker(traffic, name);
+        mainDelays = new DelayRecorder(sites, createdAtSeconds, warmUpSeconds);
+        currentDelays = new DelayRecorder(sites, createdAtSeconds, warmUpSeconds);
+        prefixDelays = new DelayRecorder(sites, createdAtSeconds, warmUpSeconds);
     }
 
     /** {@code status} was made from the log entry stamped at {@code stampSeconds}, and is visible at {@code nowSeconds}. */
@@ -68,14 +72,17 @@ final class RankingMonitor {
         Answer answer = status.answer();
         if (answer != null && mainChecker.check(answer, stampSeconds)) {
             mainChecker.recordDelays(mainDelays, nowSeconds);
-            mainChecker.recordDelays(currentDelays, nowSeconds);
-            if (Double.isNaN(firstProofSeconds) && mainChecker.coversSites(connectedSiteCount)) {
+            if (Double.isNaN(firstProofSeconds) && mainChecker.coversSites(sites)) {
                 firstProofSeconds = Math.max(0, nowSeconds - createdAtSeconds);
             }
             recordStatus(answer, nowSeconds);
         }
-        if (status.reachableAnswer() != null && reachableChecker.check(status.reachableAnswer(), stampSeconds)) {
-            reachableChecker.recordDelays(currentDelays, nowSeconds);
+        if (status.reachableAnswer() != null) {
+            reachableChecker.check(status.reachableAnswer(), stampSeconds);
+        }
+        Answer current = status.currentAnswer();
+        if (current != null && currentChecker.check(current, stampSeconds) && current.scope() != Answer.Scope.PREFIX) {
+            currentChecker.recordDelays(currentDelays, nowSeconds);
         }
         if (status.prefixAnswer() != null && prefixChecker.check(status.prefixAnswer(), stampSeconds)) {
             prefixChecker.recordDelays(prefixDelays, nowSeconds);
@@ -102,7 +109,10 @@ final class RankingMonitor {
                 (double) blockedSampleCount / Math.max(1, sampleCount),
                 blockedReasons,
                 unreachableSiteCount,
-                mainChecker.getCheckedCount() + reachableChecker.getCheckedCount() + prefixChecker.getCheckedCount(),
+                mainChecker.getCheckedCount()
+                        + currentChecker.getCheckedCount()
+                        + reachableChecker.getCheckedCount()
+                        + prefixChecker.getCheckedCount(),
                 (double) counters.stream()
                                 .mapToLong(counter -> counter.getTruncatedSearchCount())
                                 .sum()
@@ -120,7 +130,7 @@ final class RankingMonitor {
                 blockedReasons.add(answer.blockedReason());
             }
             long count = answer.sites().stream()
-                    .filter(site -> !site.reachable() && Traffic.getSiteIndex(site.id()) < connectedSiteCount)
+                    .filter(site -> !site.reachable() && sites.get(Traffic.getSiteIndex(site.id())))
                     .count();
             unreachableSiteCount = Math.max(unreachableSiteCount, (int) count);
         }

@@ -1,6 +1,5 @@
 package io.edgetopk.benchmarks.wan;
 
-import io.edgetopk.benchmarks.wan.baseline.CostTotals;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
@@ -21,7 +20,7 @@ final class Report {
         var summary = new Table(
                 "Summary, after the warm-up",
                 "scenario|seed|sites|seconds|" + COST_COLUMNS
-                        + "|tick ms|packets/s|TCP B/s|kB in all|delay s|current s");
+                        + "|tick ms|packets/s|socket B/s|TCP B/s|kB in all|delay s|current s");
         var baselines = new Table(
                 "Baselines, after the warm-up",
                 "scenario|seed|baseline|msg/s|payload B/s|IP B/s|kB in all|payload / edgetopk|IP bytes / edgetopk");
@@ -36,19 +35,18 @@ final class Report {
         return text + baselines.format() + summary.format();
     }
 
-    private static void addBaselineRow(Table table, RunResult result, String name, CostTotals cost) {
-        double payloadRate = result.toBaselineRate(cost.payloadBytes());
+    private static void addBaselineRow(Table table, RunResult result, String name, BaselineRun.Cost cost) {
         table.addRow(
                 "%s|%d|%s|%.2f|%.1f|%.1f|%.1f|%.2f|%.2f",
                 result.scenario().name,
                 result.seed(),
                 name,
-                result.toBaselineRate(cost.messages()),
-                payloadRate,
-                result.getBaselineRate(name),
-                result.getBaselineRate(name) * result.scenario().durationSeconds / 1000,
-                payloadRate / (result.getSiteRate(Totals.UP_BYTES) + result.getSiteRate(Totals.DOWN_BYTES)),
-                result.getBaselineRate(name) / result.getSiteRate(Totals.IP_BYTES));
+                cost.messages(),
+                cost.payloadBytes(),
+                cost.ipBytes(),
+                cost.ipBytes() * result.scenario().durationSeconds / 1000,
+                cost.payloadBytes() / result.getPayloadRate(),
+                cost.ipBytes() / result.getSiteRate(Totals.IP_BYTES));
     }
 
     private static void addSummaryRow(Table table, RunResult result) {
@@ -56,7 +54,7 @@ final class Report {
         int from = scenario.warmUpSeconds;
         int to = scenario.getEndSecond();
         table.addRow(
-                "%s|%d|%d|%d-%d|%s|%d|%.2f|%.1f|%.1f|%.2f|%.2f",
+                "%s|%d|%d|%d-%d|%s|%d|%.2f|%.1f|%.1f|%.1f|%.2f|%.2f",
                 scenario.name,
                 result.seed(),
                 scenario.traffic.siteCount,
@@ -65,6 +63,7 @@ final class Report {
                 formatCosts(result, from, to),
                 result.getTickMs(),
                 result.getSiteRate(Totals.PACKETS),
+                result.getSocketRate(),
                 result.getSiteRate(Totals.IP_BYTES) - result.getSiteRate(Totals.UDP_BYTES),
                 result.getSiteRate(Totals.IP_BYTES) * (to - from) / 1000,
                 findMax(result, ranking -> ranking.delays().getMaxSeconds(from, to)),

@@ -1,10 +1,8 @@
 package io.edgetopk.benchmarks.wan;
 
-import io.edgetopk.benchmarks.wan.baseline.CostTotals;
-import io.edgetopk.benchmarks.wan.baseline.Lockstep;
+import io.edgetopk.simulator.network.WireCost;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * What the production protocol did in one scenario with one seed.
@@ -18,8 +16,8 @@ record RunResult(
         long seed,
         List<Totals> totalsBySecond,
         List<RankingMonitor.Result> rankings,
-        Map<String, CostTotals> baselines) {
-    RunResult withBaselines(Map<String, CostTotals> newBaselines) {
+        Map<String, BaselineRun.Cost> baselines) {
+    RunResult withBaselines(Map<String, BaselineRun.Cost> newBaselines) {
         return new RunResult(scenario, seed, totalsBySecond, rankings, newBaselines);
     }
 
@@ -27,17 +25,6 @@ record RunResult(
     int getTickMs() {
         return (int) Math.round(
                 1000.0 * scenario.durationSeconds / getMeasuredTotals().get(Totals.TICKS));
-    }
-
-    /** Returns a baseline's IP bytes per site and second. It pays the product's upkeep, but the floor pays none. */
-    double getBaselineRate(String name) {
-        return toBaselineRate(Objects.requireNonNull(baselines.get(name)).ipBytes())
-                + (name.equals(Lockstep.FLOOR) ? 0 : getUpkeepRate());
-    }
-
-    /** Converts a total of a baseline, which loses no site, to one per site and second. */
-    double toBaselineRate(long total) {
-        return (double) total / scenario.traffic.siteCount / scenario.durationSeconds;
     }
 
     /** Returns what happened from {@code fromSecond} to {@code toSecond}. */
@@ -50,12 +37,21 @@ record RunResult(
         return getTotals(scenario.warmUpSeconds, scenario.getEndSecond());
     }
 
+    double getPayloadRate() {
+        return getSiteRate(Totals.UP_BYTES) + getSiteRate(Totals.DOWN_BYTES);
+    }
+
+    /** Returns the bytes per site and second that a process would count on its sockets. */
+    double getSocketRate() {
+        double datagramRate = getSiteRate(Totals.DATAGRAMS);
+        return getSiteRate(Totals.IP_BYTES)
+                - WireCost.DATAGRAM_HEADER_BYTES * datagramRate
+                - WireCost.PACKET_HEADER_BYTES * (getSiteRate(Totals.PACKETS) - datagramRate);
+    }
+
     /** Returns the bytes per site and second of retransmissions, acknowledgements, heartbeats and idle links. */
     double getUpkeepRate() {
-        return getSiteRate(Totals.IP_BYTES)
-                - getSiteRate(Totals.UP_BYTES)
-                - getSiteRate(Totals.DOWN_BYTES)
-                - getSiteRate(Totals.PACKET_HEADER_BYTES);
+        return getSiteRate(Totals.IP_BYTES) - getPayloadRate() - getSiteRate(Totals.PACKET_HEADER_BYTES);
     }
 
     /** Returns the mean of a counter of {@link Totals} per site and second, after the warm-up. */

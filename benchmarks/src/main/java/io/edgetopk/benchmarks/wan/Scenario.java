@@ -5,23 +5,29 @@ import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.network.DatagramFaults;
+import io.edgetopk.workload.stream.Workload;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The traffic, rankings, links and faults of one benchmark run. Times are seconds from the start of the run. */
-final class Scenario {
+final class Scenario implements Cloneable {
     /** What an operator or a fault does at {@code seconds}. */
     record Action(double seconds, Consumer<ProtocolRun> effect) {}
 
     /**
      * A ranking. One that is created at 0 has counted the traffic before the run too.
      *
-     * @param fields those of its JSON definition, separated by spaces, such as {@code window=5m where=status>=500}
+     * @param fields those of its JSON definition, separated by spaces, such as {@code window=5m where=status>=500}. The
+     *     value of {@code sites} is the number of a region.
      */
     record Ranking(String name, String fields, double createdAtSeconds) {}
+
+    private static final String REGION_LABEL = "region";
 
     final String name;
     final TrafficSpec traffic = new TrafficSpec();
@@ -69,12 +75,38 @@ final class Scenario {
         this.name = name;
     }
 
+    /** Returns this scenario with exact counts in every ranking. The two share their lists and their traffic. */
+    Scenario withExactCounts() {
+        try {
+            var copy = (Scenario) super.clone();
+            copy.exactCounts = true;
+            return copy;
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
     int getEndSecond() {
         return warmUpSeconds + durationSeconds;
     }
 
     int getConnectedSiteCount() {
         return traffic.siteCount - lostSiteCount;
+    }
+
+    static Map<String, String> getLabels(int site) {
+        return Map.of(REGION_LABEL, Integer.toString(site % Workload.REGION_COUNT));
+    }
+
+    /** Returns the sites of a ranking that are never cut off. */
+    BitSet findConnectedSites(RankingDefinition definition) {
+        var sites = new BitSet();
+        IntStream.range(0, getConnectedSiteCount())
+                .filter(site -> getLabels(site)
+                        .entrySet()
+                        .containsAll(definition.siteLabels().entrySet()))
+                .forEach(sites::set);
+        return sites;
     }
 
     /** Returns the definitions of the rankings that are created at 0, by name. */
@@ -98,6 +130,7 @@ final class Scenario {
                     parts[0],
                     switch (parts[0]) {
                         case "key", "where" -> List.of(parts[1].split(",", -1));
+                        case "sites" -> Map.of(REGION_LABEL, parts[1]);
                         case "k" -> Integer.valueOf(parts[1]);
                         case "exact_counts" -> Boolean.valueOf(parts[1]);
                         default -> parts[1];

@@ -59,6 +59,15 @@ final class Scenarios {
             .andThen(rank(SIX_RANKINGS.subList(0, 2)))
             .andThen(s -> s.traffic.segmentsPerSecond = 30);
 
+    private static final Consumer<Scenario> FAILING_PATHS = send(WorkloadKind.CDN, 0)
+            .andThen(RECORDS)
+            .andThen(scale(6, 60_000))
+            .andThen(rank(SIX_RANKINGS.subList(5, 6)))
+            .andThen(s -> {
+                s.traffic.singleUseShare = 0.1;
+                s.traffic.modelledObjectCount = 15_360;
+            });
+
     private static final Consumer<Scenario> SLOW_LINKS = s -> s.roundTripsMs = List.of(300);
 
     private static final List<Definition> DEFINITIONS = List.of(
@@ -76,28 +85,20 @@ final class Scenarios {
             define("isolation", "flood-4", flood(4)),
             define("isolation", "flood-8", flood(8)),
             define("isolation", "create-delete-50", CDN, scale(20, 60_000), measure(30, 60), createAndDelete(50)),
-            define("isolation", "flat-clients", CDN, scale(20, 60_000), measure(60, 120), s -> {
+            define("isolation", "flat-clients", CDN, scale(2, 60_000), measure(40, 20), s -> {
                 s.rankings.add(SIX_RANKINGS.get(4));
-                s.traffic.flatClientCount = 20_000;
-                s.maxTrackedEntries = 600_000;
+                s.traffic.flatClientCount = 250_000;
+                s.linkBytesPerSecond = 1_000_000;
             }),
             define("isolation", "old-segments", OLD_SEGMENTS, scale(18, 60_000), measure(2_100, 300)),
             define("sharing", "one-window", CDN, age(3_600), measure(60, 180), rankWindows("1m")),
             define("sharing", "four-windows", CDN, age(3_600), measure(60, 180), rankWindows("1m", "2m", "10m", "1h")),
             define("sharing", "rankings-32", CDN, age(3_600), measure(60, 120), rank(create32Rankings())),
-            define(
-                    "content",
-                    "live-channels",
-                    send(WorkloadKind.CHANNELS, 0),
-                    scale(50, 20_000),
-                    measure(30, 180),
-                    s -> {
-                        s.traffic.segmentsPerSecond = 30;
-                    }),
-            define("content", "failing-paths", send(WorkloadKind.CDN, 300), RECORDS, scale(6, 60_000), s -> {
-                rank(SIX_RANKINGS.subList(5, 6)).accept(s);
-                s.traffic.singleUseShare = 0.1;
+            define("content", "live-channels", send(WorkloadKind.CHANNELS, 0), scale(50, 20_000), measure(0, 60), s -> {
+                s.traffic.segmentsPerSecond = 30;
             }),
+            define("content", "failing-paths", FAILING_PATHS, measure(120, 300)),
+            define("content", "failing-paths-full", FAILING_PATHS, age(300), measure(120, 300)),
             define("content", "video", VIDEO, measure(120, 1_800)),
             define("core", "zipf", send(WorkloadKind.ZIPF, 3_600)),
             define("core", "regional", REGIONAL),

@@ -11,6 +11,7 @@ final class Totals {
     static final String IP_BYTES = "IP bytes";
     static final String UDP_BYTES = "UDP bytes";
     static final String PACKETS = "packets";
+    static final String DATAGRAMS = "datagrams";
     static final String UP_BYTES = "payload up";
     static final String DOWN_BYTES = "payload down";
 

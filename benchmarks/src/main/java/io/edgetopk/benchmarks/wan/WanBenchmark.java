@@ -116,7 +116,7 @@ public final class WanBenchmark implements Callable<Integer> {
         try {
             RunResult result = new ProtocolRun(scenario, seed, trace ? log : line -> {}).run();
             if (runBaselines) {
-                result = result.withBaselines(BaselineRun.run(scenario, seed, result.getTickMs()));
+                result = result.withBaselines(BaselineRun.run(result));
             }
             log.accept("done in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
             return Optional.of(result);

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * factors and drift apply to the 15,360 most popular keys; the others have the same popularity everywhere.
  */
 public final class Workload {
-    static final int REGION_COUNT = 12;
+    /** Sites take the regions in turn. */
+    public static final int REGION_COUNT = 12;
+
     private static final double REGION_SIGMA = 1.0;
     private static final double SITE_SIGMA = 0.3;
     private static final double SITE_SIZE_SIGMA = 0.7;

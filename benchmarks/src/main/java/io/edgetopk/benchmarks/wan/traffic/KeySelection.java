@@ -32,7 +32,7 @@ public final class KeySelection {
 
     public void addKey(long id, long count) {
         if (count >= getMinCount()) {
-            var candidate = new Candidate(id, count, table.formatKey(id));
+            var candidate = new Candidate(id, count, table.getKey(id));
             if (!isFull || RANKING_ORDER.compare(candidate, candidates.get(limit - 1)) < 0) {
                 candidates.add(candidate);
             }
@@ -56,9 +56,14 @@ public final class KeySelection {
         return candidates.size();
     }
 
+    /** Returns the id of the key at {@code rank}, from 0. Call after {@link #trim()}. */
+    long getId(int rank) {
+        return candidates.get(rank).id;
+    }
+
     /** Returns the key at {@code rank}, from 0. Call after {@link #trim()}. */
     public KeyCount getKeyCount(int rank) {
         Candidate candidate = candidates.get(rank);
-        return new KeyCount(table.internKey(candidate.id, candidate.key), candidate.count);
+        return new KeyCount(candidate.key, candidate.count);
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The names of the keys of all sites. A recurring key's id is an index into a {@link CountSnapshot}. A single-use key
- * has a negative id, and takes no memory until its name is requested. Thread-safe.
+ * has a negative id, from which its name is computed. Thread-safe.
  */
 public final class KeyTable {
     private static final int SOURCE_SHIFT = Integer.SIZE;
@@ -37,7 +37,7 @@ public final class KeyTable {
                 chunks.get(nextIndex / CountSnapshot.CHUNK_SIZE)[nextIndex % CountSnapshot.CHUNK_SIZE] = key;
                 sizes.size(getIndexLimit());
                 sizes.set(nextIndex, size);
-                ids.put(key, (long) nextIndex);
+                indexes.put(key, nextIndex);
                 return nextIndex++;
             }
         }
@@ -45,7 +45,7 @@ public final class KeyTable {
 
     private final KeyFormat format;
     private final List<Key[]> chunks = new ArrayList<>();
-    private final Map<Key, Long> ids = new ConcurrentHashMap<>();
+    private final Map<Key, Integer> indexes = new ConcurrentHashMap<>();
     private final LongArrayList sizes = new LongArrayList();
     private long sourceCount;
 
@@ -73,26 +73,13 @@ public final class KeyTable {
         return sizes.getLong(keyIndex);
     }
 
-    /** Returns the name of {@code id}, which {@link #findId} knows from now on. */
-    public Key getKey(long id) {
-        return internKey(id, formatKey(id));
-    }
-
-    /** As {@link #getKey}, given the result of {@link #formatKey}. */
-    Key internKey(long id, Key key) {
-        if (id < 0) {
-            ids.putIfAbsent(key, id);
-        }
-        return key;
-    }
-
+    /** Returns the index of a recurring key, or null for any other. */
     @Nullable
-    Long findId(Key key) {
-        return ids.get(key);
+    Integer findIndex(Key key) {
+        return indexes.get(key);
     }
 
-    /** Returns the name of {@code id} without retaining it. */
-    Key formatKey(long id) {
+    public Key getKey(long id) {
         if (id >= 0) {
             synchronized (this) {
                 return chunks.get((int) id / CountSnapshot.CHUNK_SIZE)[(int) id % CountSnapshot.CHUNK_SIZE];

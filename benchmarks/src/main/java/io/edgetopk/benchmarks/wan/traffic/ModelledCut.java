@@ -62,7 +62,11 @@ public final class ModelledCut implements Cut {
 
     @Override
     public long getCount(Key key) {
-        Long id = table.findId(key);
+        Integer keyIndex = table.findIndex(key);
+        if (keyIndex != null) {
+            return getCount(keyIndex);
+        }
+        Long id = ranking.counter.revealedIds.get(key);
         return id == null ? 0 : getCount(id);
     }
 
@@ -83,13 +87,13 @@ public final class ModelledCut implements Cut {
         selection.trim();
         List<KeyCount> keys = new ArrayList<>();
         for (long byteCount = 0; keys.size() < Math.min(limit, selection.getSize()) && byteCount < maxKeyBytes; ) {
-            keys.add(selection.getKeyCount(keys.size()));
+            keys.add(revealKey(selection.getId(keys.size()), selection.getKeyCount(keys.size())));
             byteCount += keys.get(keys.size() - 1).key().getLength();
         }
         long maxOmittedCount = keys.size() < selection.getSize()
                 ? selection.getKeyCount(keys.size()).count()
                 : threshold;
-        ranking.recordSearch(maxOmittedCount, coverage.total());
+        ranking.recordSearch(threshold, maxOmittedCount, coverage.total());
         return new LargestKeys(keys, maxOmittedCount, true);
     }
 
@@ -99,18 +103,14 @@ public final class ModelledCut implements Cut {
             return Optional.empty();
         }
         List<KeyCount> grown = new ArrayList<>();
-        visitGrownKeys(previousEnd, threshold, (id, count) -> grown.add(new KeyCount(table.getKey(id), count)));
+        visitGrownKeys(
+                previousEnd, threshold, (id, count) -> grown.add(revealKey(id, new KeyCount(table.getKey(id), count))));
         return grown.size() <= limit ? Optional.of(grown) : Optional.empty();
-    }
-
-    /** Visits the keys whose count is greater than {@code threshold}. */
-    public void visitKeys(long threshold, Visitor visitor) {
-        visitGrownKeys(start, threshold, visitor);
     }
 
     /** Visits the single-use keys whose count is greater than {@code threshold}. */
     public void visitSingleUseKeys(long threshold, Visitor visitor) {
-        visitSingleUseKeys(start, threshold, visitor);
+        visitNewSingleUseKeys(start, threshold, visitor);
     }
 
     /** Adds {@code sign} times the count of each recurring key to {@code sums}. */
@@ -129,6 +129,13 @@ public final class ModelledCut implements Cut {
         return end.getCount(keyIndex) - earlier.end.getCount(keyIndex);
     }
 
+    private KeyCount revealKey(long id, KeyCount key) {
+        if (id < 0) {
+            ranking.counter.revealedIds.putIfAbsent(key.key(), id);
+        }
+        return key;
+    }
+
     @SuppressWarnings("ReferenceEquality") // Shared chunks are equal.
     private void visitGrownKeys(CountSnapshot since, long threshold, Visitor visitor) {
         for (int chunkIndex = 0; chunkIndex < end.chunks().length; chunkIndex++) {
@@ -145,10 +152,10 @@ public final class ModelledCut implements Cut {
                 }
             }
         }
-        visitSingleUseKeys(since, threshold, visitor);
+        visitNewSingleUseKeys(since, threshold, visitor);
     }
 
-    private void visitSingleUseKeys(CountSnapshot since, long threshold, Visitor visitor) {
+    private void visitNewSingleUseKeys(CountSnapshot since, long threshold, Visitor visitor) {
         if (end.maxSingleUseWeight() > threshold) {
             int[] weights = end.singleUseWeights();
             for (int index = Math.max(since.singleUseCount(), start.singleUseCount());

@@ -1,10 +1,14 @@
 package io.edgetopk.benchmarks.wan.traffic;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.workload.stream.RecordFields;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +25,9 @@ final class ProjectionCounter {
     final Projection projection;
     final long firstSingleUseId;
 
-    private final double minTailShare;
+    /** The ids of the single-use keys that a query has returned. Nobody can know the name of another. */
+    final Map<Key, Long> revealedIds = new ConcurrentHashMap<>();
+
     private final SplittableRandom random;
     private final PoissonSampler poisson;
     private long[][] chunks = new long[0][];
@@ -36,10 +42,8 @@ final class ProjectionCounter {
     private long eventCount;
     private @Nullable CountSnapshot snapshot;
 
-    /** @param minTailShare the share of a ranking's total from which an event of the tail gets a key */
-    ProjectionCounter(Projection projection, KeyTable table, double minTailShare, SplittableRandom random) {
+    ProjectionCounter(Projection projection, KeyTable table, SplittableRandom random) {
         this.projection = projection;
-        this.minTailShare = minTailShare;
         this.random = random;
         poisson = new PoissonSampler(random);
         firstSingleUseId = table.reserveSingleUseIds(projection.keyField() == Projection.KeyField.CLIENT);
@@ -49,8 +53,8 @@ final class ProjectionCounter {
         return weight;
     }
 
-    /** @param uncountedWeight how much of {@link #getWeight()} the ranking with the smallest total leaves out */
-    void addEvents(List<SampledEvents> eventsByStatus, long uncountedWeight) {
+    /** @param minVisibleWeight gives, for the number of the tail's events, the weight from which one gets a key */
+    void addEvents(List<SampledEvents> eventsByStatus, LongToDoubleFunction minVisibleWeight) {
         snapshot = null;
         List<SampledEvents> accepted = eventsByStatus.stream()
                 .filter(events -> projection.acceptsStatus(events.status))
@@ -64,7 +68,7 @@ final class ProjectionCounter {
         }
         accepted.forEach(this::addRows);
         long tailCount = accepted.stream().mapToLong(events -> events.tailCount).sum();
-        double minWeight = minTailShare * (double) (weight + tailCount - uncountedWeight);
+        double minWeight = minVisibleWeight.applyAsDouble(tailCount);
         for (SampledEvents events : accepted) {
             if (!projection.isWeighted()) {
                 addEqualTail(events.tailCount, 1, minWeight);

@@ -28,6 +28,7 @@ public final class RankingCounter {
     private final Deque<Pane> panes = new ArrayDeque<>();
     private final Deque<ModelledCut> cuts = new ArrayDeque<>();
     private long windowStartMs = Coverage.NO_WINDOW;
+    private volatile long lastThreshold = Long.MAX_VALUE;
     private long searchCount;
     private long truncatedSearchCount;
 
@@ -62,7 +63,8 @@ public final class RankingCounter {
         return truncatedSearchCount;
     }
 
-    void recordSearch(long bound, long total) {
+    void recordSearch(long threshold, long bound, long total) {
+        lastThreshold = threshold;
         searchCount++;
         truncatedSearchCount += (double) (bound + 1) < traffic.getMinTailShare() * (double) total ? 1 : 0;
     }
@@ -76,9 +78,17 @@ public final class RankingCounter {
         return Math.max(firstPaneEndMs, window.getPaneEndMs(epochMs));
     }
 
-    /** Returns the weight that the projection had accumulated before the oldest pane. Call after {@link #openPane}. */
-    long getUncountedWeight() {
-        return panes.getFirst().countsBefore().weight();
+    /**
+     * Returns the weight from which an event of the tail could pass the site's border: the last one that it searched
+     * for, or one that is low for the total. Call after {@link #openPane}.
+     *
+     * @param pendingWeight about what the tail is going to add
+     */
+    double getMinVisibleWeight(long pendingWeight) {
+        long total = counter.getWeight()
+                + pendingWeight
+                - panes.getFirst().countsBefore().weight();
+        return Math.min((double) lastThreshold + 1, traffic.getMinTailShare() * (double) total);
     }
 
     ModelledCut sealCut(long watermark, long newWindowStartMs, long nowEpochMs) {

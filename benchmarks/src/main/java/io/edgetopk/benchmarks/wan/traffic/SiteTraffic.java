@@ -71,12 +71,13 @@ public final class SiteTraffic {
             if (countsClients && byClient.isEmpty()) {
                 byClient = traffic.sampler.sampleClients();
             }
-            long uncountedWeight = rankings.values().stream()
-                    .filter(ranking -> ranking.counter.equals(counter))
-                    .mapToLong(RankingCounter::getUncountedWeight)
-                    .max()
-                    .orElseThrow();
-            counter.addEvents(countsClients ? byClient : byObject, uncountedWeight);
+            counter.addEvents(
+                    countsClients ? byClient : byObject,
+                    pendingWeight -> rankings.values().stream()
+                            .filter(ranking -> ranking.counter.equals(counter))
+                            .mapToDouble(ranking -> ranking.getMinVisibleWeight(pendingWeight))
+                            .min()
+                            .orElseThrow());
         }
     }
 }

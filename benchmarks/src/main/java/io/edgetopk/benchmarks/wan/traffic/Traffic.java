@@ -92,6 +92,6 @@ public final class Traffic {
     }
 
     ProjectionCounter createCounter(Projection projection) {
-        return new ProjectionCounter(projection, keys.table, getMinTailShare(), random.split());
+        return new ProjectionCounter(projection, keys.table, random.split());
     }
 }
