@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.stream.Stream;
 
 /**
@@ -63,10 +64,16 @@ public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous) 
     }
 
     private List<KeyCount> findLargest(long threshold, int limit) {
-        return streamAbove(threshold)
-                .sorted(KeyCount.RANKING_ORDER)
-                .limit(limit)
-                .toList();
+        PriorityQueue<KeyCount> largest = new PriorityQueue<>(KeyCount.RANKING_ORDER.reversed());
+        streamAbove(threshold).forEach(key -> {
+            if (largest.size() < limit) {
+                largest.add(key);
+            } else if (limit > 0 && KeyCount.RANKING_ORDER.compare(key, largest.element()) < 0) {
+                largest.remove();
+                largest.add(key);
+            }
+        });
+        return largest.stream().sorted(KeyCount.RANKING_ORDER).toList();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -82,7 +83,9 @@ public final class CertificateCodec {
      * constant time, and differs between builds with different estimators.
      */
     public static int computeDigest(Certificate certificate) {
-        if (certificate.formatVersion() > 1) {
+        if (certificate.formatVersion() > 2) {
+            return (int) Estimator.mix(mixDeltaBases(certificate), Estimator.FINGERPRINT);
+        } else if (certificate.formatVersion() > 1) {
             return (int) Estimator.mix(certificate.digest(), Estimator.FINGERPRINT);
         }
         BitWriter writer = new BitWriter();
@@ -91,6 +94,29 @@ public final class CertificateCodec {
         CRC32C checksum = new CRC32C();
         checksum.update(writer.toByteArray());
         return (int) checksum.getValue();
+    }
+
+    /**
+     * Extends the stream's digest by the other values that the next report is coded against. Two processes of an idle site
+     * can write certificates with one sequence number that differ in nothing else.
+     */
+    private static long mixDeltaBases(Certificate certificate) {
+        Coverage coverage = certificate.coverage();
+        long digest = certificate.digest();
+        for (long value : new long[] {
+            coverage.first(),
+            coverage.windowStartMs(),
+            coverage.windowEndMs(),
+            coverage.weighted() ? 1 : 0,
+            coverage.stopped() ? 1 : 0,
+            Objects.hashCode(certificate.backlog().tieKey())
+        }) {
+            digest = Estimator.mix(digest, value);
+        }
+        for (Coverage.MergedLog log : coverage.mergedLogs()) {
+            digest = Estimator.mix(Estimator.mix(Estimator.mix(digest, log.logId()), log.first()), log.watermark());
+        }
+        return digest;
     }
 
     private static Entry readEntry(BitReader reader, int version, boolean weighted, Supplier<Key> keyReader) {

@@ -17,9 +17,11 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,6 +167,16 @@ public final class DormantKeys {
             keys.siteOffsets.readSnapshot(reader, keys.getSiteCount());
         }
         return keys;
+    }
+
+    /** Returns an upper bound on the sum of each key's offsets at {@code siteIds}, if one of those has an offset. */
+    public Map<Key, Long> sumOffsets(Set<String> siteIds) {
+        BitSet counted = new BitSet();
+        BitSet excluded = new BitSet();
+        siteIndexes.forEach((siteId, index) -> (siteIds.contains(siteId) ? counted : excluded).set(index));
+        return records.values().stream()
+                .filter(record -> record.holders().intersects(counted))
+                .collect(Collectors.toMap(DormantKey::key, record -> getTotalWithout(record, excluded)));
     }
 
     /** Returns -1 for a site that has never had an offset. */

@@ -60,16 +60,16 @@ public final class WireAccounting {
         public void addPlans(int rankingId, boolean isUrgent, int siteCount) {}
     };
 
-    private static final ThreadLocal<Listener> LISTENER = ThreadLocal.withInitial(() -> NO_LISTENER);
+    private static volatile Listener current = NO_LISTENER;
 
     private WireAccounting() {}
 
     public static Listener getListener() {
-        return LISTENER.get();
+        return current;
     }
 
-    /** Sets the listener of the calling thread, or removes it if {@code listener} is null. */
+    /** Sets the listener of all threads, or removes it if {@code listener} is null. */
     public static void setListener(@Nullable Listener listener) {
-        LISTENER.set(listener == null ? NO_LISTENER : listener);
+        current = listener == null ? NO_LISTENER : listener;
     }
 }

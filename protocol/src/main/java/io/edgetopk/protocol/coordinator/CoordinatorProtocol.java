@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -261,6 +262,15 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return findRanking(rankingName)
                 .map(ranking -> ranking.sites.get(siteId))
                 .map(site -> site.certificate);
+    }
+
+    /** Returns the verifications over all sites and over the reachable ones, unless they are deferred. */
+    public List<Verification> listVerifications(String rankingName) {
+        return findRanking(rankingName).filter(ranking -> !ranking.needsVerification).stream()
+                .flatMap(ranking -> Stream.of(ranking.getAllScope(), ranking.getReachableScope())
+                        .map(scope -> new Verification(
+                                RankingState.getCertificates(scope.sites()), ranking.dormantKeys, scope.result())))
+                .toList();
     }
 
     public OptionalLong getClusterId() {

@@ -229,7 +229,7 @@ final class RankingState {
      * A lost site contributes exactly zero once the window has passed its last event. The window's start is taken from
      * the other sites, each of which moves it only when its own clock and the leader's agree.
      */
-    void expireLostSites() {
+    void expireLostSites(int featureLevel) {
         long windowStartMs = sites.values().stream()
                 .mapToLong(site -> site.certificate.coverage().windowStartMs())
                 .max()
@@ -240,6 +240,9 @@ final class RankingState {
                     && coverage.windowStartMs() < coverage.windowEndMs()
                     && coverage.windowEndMs() <= windowStartMs) {
                 site.certificate = site.certificate.expire();
+                if (featureLevel > 2) {
+                    site.sealedAtMs = RankedSite.UNKNOWN_TIME; // The site has not sealed a cut with this start.
+                }
                 site.endStream();
                 dormantKeys.removeHolder(site.getId());
             }
@@ -264,6 +267,16 @@ final class RankingState {
         return sites.containsKey(site.id)
                 ? getSite(site.id).certificate.coverage().mergedLogs()
                 : List.of();
+    }
+
+    /** Returns the sites whose windows start later than that of {@code receiver}, which has just listed their {@code logs}. */
+    List<SiteRecord> findSitesAhead(SiteRecord receiver, List<Coverage.MergedLog> logs) {
+        long startMs = getSite(receiver.id).certificate.coverage().windowStartMs();
+        return sites.values().stream()
+                .filter(ranked -> ranked.certificate.coverage().windowStartMs() > startMs)
+                .map(ranked -> ranked.site)
+                .filter(site -> logs.stream().anyMatch(log -> log.logId() == site.logId))
+                .toList();
     }
 
     /** Discards the certificates of the sites whose {@code logs} a receiver no longer counts, and returns those sites. */

@@ -126,7 +126,7 @@ final class ReplicatedState {
     private void publishRanking(RankingCatalog.Entry entry, RankingState.Context context) {
         RankingState ranking = rankings.get(entry.id());
         if (ranking.needsVerification && !entry.definition().window().isAllTime()) {
-            ranking.expireLostSites();
+            ranking.expireLostSites(featureLevel);
         }
         ranking.publish(context);
         if (featureLevel < 3) {

@@ -19,6 +19,7 @@ final class ReportApplier {
         final SiteRecord site;
         long watermark;
         List<Coverage.MergedLog> lostLogs = List.of();
+        List<SiteRecord> sitesAhead = List.of();
 
         @Nullable
         String error;
@@ -61,7 +62,9 @@ final class ReportApplier {
             if (report.error == null) {
                 state.sites.handleCertified(
                         report.site, report.certify.streamId().incarnationId(), report.watermark);
-                if (state.featureLevel > 2 && !report.lostLogs.isEmpty()) {
+                // A merged site takes its receiver's window, which may go back only in a new generation.
+                report.sitesAhead.forEach(merged -> merged.generation++);
+                if (!report.lostLogs.isEmpty()) {
                     state.sites.handleMergesLost(state.rankings.get(report.certify.rankingId()), report.lostLogs);
                 }
             } else {
@@ -79,9 +82,10 @@ final class ReportApplier {
             List<Coverage.MergedLog> previousLogs = ranking.getMergedLogs(report.site);
             report.watermark = ranking.applyReport(report.certify, state.featureLevel, state.monotonicMs)
                     .watermark();
-            if (!previousLogs.isEmpty()) {
-                report.lostLogs = new ArrayList<>(previousLogs);
-                report.lostLogs.removeAll(ranking.getMergedLogs(report.site));
+            List<Coverage.MergedLog> logs = ranking.getMergedLogs(report.site);
+            if (state.featureLevel > 2 && !logs.equals(previousLogs)) {
+                report.lostLogs = subtract(previousLogs, logs);
+                report.sitesAhead = ranking.findSitesAhead(report.site, subtract(logs, previousLogs));
             }
         } catch (MalformedDataException exception) {
             report.error = String.valueOf(exception.getMessage());
@@ -90,5 +94,9 @@ final class ReportApplier {
                         .endStream(); // The two ends may disagree on the certificate before it too.
             }
         }
+    }
+
+    private static <T> List<T> subtract(List<T> elements, List<T> removed) {
+        return elements.stream().filter(element -> !removed.contains(element)).toList();
     }
 }
