@@ -64,8 +64,9 @@ class CurrentViewApiTest {
                 change = Json.MAPPER.readValue(changes.next().substring("data: ".length()), RankingChange.class);
             } while (change.entered().stream().noneMatch(entry -> entry.key().equals("/tie-a")));
             assertThat(change.scope()).isEqualTo(TopK.Scope.REACHABLE);
+            cluster.awaitAnswer(follower, "/v1/rankings/default", answer -> answer.status() == TopK.Status.BLOCKED);
             assertThat(cluster.sendGet(follower, "/v1/rankings/default").body())
-                    .contains("\"blocked\"", "\"total\":302000", "created_at")
+                    .contains("\"total\":302000", "created_at")
                     .doesNotContain("scope");
             assertThat(cluster.sendGet(follower, "/metrics/rankings?ranking=default,deleted")
                             .body())

@@ -26,6 +26,9 @@ final class Liveness {
     /** Covers a user timeout on a silently dropped link, a session timeout, and the reconnection after each. */
     static final long RECOVERY_TIMEOUT_US = 30 * SECOND_US;
 
+    /** A view changes its scope at 2 s, with a log entry that can follow one in flight. Reads wait for that entry. */
+    private static final long SCOPE_CHANGE_US = 60 * MILLISECOND_US;
+
     private static final long OBSERVATION_US = 6 * SECOND_US;
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
 
@@ -79,7 +82,7 @@ final class Liveness {
                         : ranking.getLatestReachable();
                 long boundUs = context.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US;
                 Optional<String> omission = findOmission(ranking, answer, sites, boundUs)
-                        .or(() -> findOmission(ranking, ranking.getLatestCurrent(), sites, boundUs)
+                        .or(() -> findOmission(ranking, ranking.getLatestCurrent(), sites, boundUs - SCOPE_CHANGE_US)
                                 .map(text -> "in the current view, " + text));
                 if (omission.isPresent()) {
                     throw new PromiseViolation("P4 delay: " + omission.get() + ", acknowledged over 2 s ago: "
