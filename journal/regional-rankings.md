@@ -18,6 +18,14 @@ registration, so that a replay of its log and its mirrors select the same rankin
 A version 2 site gets the catalog without these rankings. If a rebuild learns the catalog from such a site first, a full copy of the same
 version replaces it; otherwise the upgraded sites would have deleted their regional counts.
 
+Measured once on four idle real sites, two in each of two regions, as the bytes of `/v1/status` over 30 s:
+
+| rankings | bytes/s at a site of the first region | of the second |
+|---|---|---|
+| `default` | 14.4 | 14.4 |
+| and the first region's | 16.4 | 14.4 |
+| and those of twelve regions | 16.4 and 17.1 | 16.4 |
+
 ## A site that leaves
 
 Its last certificate stays, as a retired site's does, and it deletes its counts. If it returns, its old events cannot stay: an answer
