@@ -17,8 +17,8 @@ The URL is the only store of what the user chose. `RankingState` is the only sto
 when `created_at` changes. Each response is a `Resource`: it has a subject, is dropped when the subject changes, and is requested
 until it arrives. The views render from those two. Rates and the choice of scope come from `/current`.
 
-Of the 34 scripted browser cases, 28 fail on the earlier page. About half of those fail on the reported behaviour itself, and the
-rest on an element that it lacks.
+Of the first 34 scripted browser cases, 28 failed on the earlier page. About half of those failed on the reported behaviour itself, and the
+rest on an element that it lacked.
 
 ## Choices
 
@@ -31,6 +31,10 @@ rest on an element that it lacks.
 | Entries and exits after a reload | Rebuild from stored answers; session storage | Stored answers cost one request a minute of range, and miss a key that came and went within one. Session storage loses only the time of changes during the reload, which are marked |
 | Forwarding | Mean length of the ranked keys; report ingested bytes; a stated constant | The first gave 320, 39 and 7 times for one load in three rankings. The second adds bytes to every report for a decoration. The constant is 64 bytes, the generator's mean key length, times the events of a ranking over all sites |
 | Firefox in tests | Selenium with geckodriver; WebDriver BiDi | Debian has no geckodriver. Both browsers speak BiDi over one WebSocket, so Selenium went |
+
+On a real cluster with two of eight sites down, the scope of a 5-minute ranking changed between all and reachable seven times in
+17 s. Fetching the sites' figures only in the reachable scope blanked "Events saved" at such a change, so they are fetched whenever
+a site is stale. Entries and exits that coincide with such a change are marked, since they need not come from traffic.
 
 A wrong guess: the time field can tell "still typing" from `document.activeElement` in its change event. In both browsers the
 event that completes a segment saw another active element, so each segment still added a history entry. It now uses `blur`.

@@ -7,7 +7,7 @@
 
 import { getStaleSiteIds } from "./coverage.js";
 import { getElement, setText } from "./dom.js";
-import { formatCount, formatQuantity, formatSiteList, formatTime } from "./format.js";
+import { formatAnswerTime, formatCount, formatQuantity, formatSiteList, formatTime } from "./format.js";
 import { isLiveView } from "./view.js";
 
 const BLOCKED_CAUSES = {
@@ -94,7 +94,7 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
   if (answer.final === undefined) {
     return {
       status,
-      title: `History: the ranking of ${formatTime(answer.as_of)}`,
+      title: `History: the ranking of ${formatAnswerTime(answer)}`,
       sentences: [`${title}.`, ...sentences],
     };
   }
@@ -103,7 +103,12 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
     return {
       status: "final",
       title: `Final answer of ${period}`,
-      sentences: ["Its counts are exact, and will not change."],
+      sentences: [
+        "Its counts are exact, and will not change.",
+        createdAt && createdAt > (answer.period_start ?? "")
+          ? `They start at the ranking's creation, ${formatTime(createdAt)}.`
+          : "",
+      ],
     };
   }
   const awaitedIds = answer.awaited_sites ?? [];
@@ -177,8 +182,8 @@ function describeScope(answer, blockedReason) {
   if (staleIds.length === 0) {
     return {
       status: "live",
-      title: `All sites: exact over ${formatQuantity(siteCount, "site")}`,
-      sentences: ["No site is missing or stale."],
+      title: `Exact over the ranking's ${formatQuantity(siteCount, "site")}`,
+      sentences: [siteCount === 0 ? "No site counts for it yet." : "No site is missing or stale."],
     };
   }
   return {

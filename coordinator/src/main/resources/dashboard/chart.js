@@ -2,7 +2,7 @@
 
 import { formatTime } from "./format.js";
 
-const PLOT = { left: 58, right: 456, top: 8, bottom: 130 };
+const PLOT = { left: 66, right: 456, top: 8, bottom: 130 };
 
 /**
  * Heights run from 0 at the bottom to 1 at the top.

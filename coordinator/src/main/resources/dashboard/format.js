@@ -1,6 +1,6 @@
 /** @file Text forms of numbers, keys and definitions. */
 
-/** @import {Bounds, Definition, RateBounds} from "./types.js" */
+/** @import {Answer, Bounds, Definition, RateBounds} from "./types.js" */
 
 const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
@@ -78,6 +78,11 @@ export function formatTime(time) {
   const isToday = date.toDateString() === new Date().toDateString();
   const day = isToday ? "" : `${date.toLocaleDateString("en-GB", { day: "numeric", month: "short" })} `;
   return day + date.toLocaleTimeString("en-GB");
+}
+
+/** @param {Answer} answer */
+export function formatAnswerTime(answer) {
+  return formatTime((answer.final ? answer.period_end : answer.storedAtMs) ?? answer.as_of);
 }
 
 /** @param {string[]} ids */

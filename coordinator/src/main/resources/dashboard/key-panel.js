@@ -9,6 +9,7 @@ import { renderChart } from "./chart.js";
 import { getElement, setText, updateRows } from "./dom.js";
 import {
   escapeKey,
+  formatAnswerTime,
   formatBounds,
   formatCompact,
   formatDefinition,
@@ -85,7 +86,7 @@ function renderSection(id, { value, failure }, renderDetails) {
 function describeRank(answer, key, unit) {
   const entry = answer.ranking.find((other) => other.key === key);
   const excluded = answer.excluded_sites.length === 0 ? "" : `, without ${formatSiteList(answer.excluded_sites)}`;
-  const time = `at ${formatTime(answer.period_end ?? answer.as_of)}${excluded}`;
+  const time = `at ${formatAnswerTime(answer)}${excluded}`;
   if (entry === undefined) return `${answer.scope === "prefix" ? "Not among the proved ranks" : "Not ranked"} ${time}.`;
   const share = answer.total ? `, ${formatShare(entry.count_min, answer.total)} of the total` : "";
   return `Rank ${entry.rank} ${time}: ${formatBounds(entry)}${unit}${share}.`;

@@ -14,13 +14,14 @@ import { Resource } from "./resource.js";
 import { isLiveView } from "./view.js";
 
 const MINUTE_MS = 60_000;
+const MAX_FRESH_AGE_MS = 2000;
 
 export class RankingState {
   /** @type {Resource<Answer>} the answer of the view's time or period */
   stored;
   /** @type {Resource<{answer: Answer, isOldest: boolean}>} the answer that movement is measured from */
   baseline;
-  /** @type {Resource<Answer>} has the latest report of every site, while the current view does not */
+  /** @type {Resource<Answer>} has the latest report of every site, while the current view may not */
   prefix;
   /** @type {Resource<KeyTotal & {receivedAtMs: number}>} */
   keyCount;
@@ -85,11 +86,12 @@ export class RankingState {
         ? null
         : {
             subject: [at, period],
-            loadValue: () => this.#fetchJson("history", period === "" ? { at } : { period }),
+            loadValue: () => (period === "" ? this.#fetchStoredAnswer(at) : this.#fetchJson("history", { period })),
             isProvisional: (answer) => answer.final === false,
           },
     );
-    const hasAllSites = this.current.scope !== "reachable" && this.current.status !== "blocked";
+    // While a site is stale, the scope can change with any version.
+    const hasAllSites = this.current.scope !== "reachable" && this.current.status === "live";
     this.prefix.selectQuery(
       hasAllSites || !isLiveView(view)
         ? null
@@ -137,14 +139,14 @@ export class RankingState {
     const from = new Date((Math.floor(endMs / MINUTE_MS) - Number(movement)) * MINUTE_MS).toISOString();
     const loadValue = async () => {
       try {
-        return { answer: await this.#fetchJson("history", { at: from }), isOldest: false };
+        return { answer: await this.#fetchStoredAnswer(from), isOldest: false };
       } catch (error) {
         if (!(error instanceof ApiError && error.code === "no_history")) throw error;
         // A key's history has a point for each stored answer, whether or not the key is ranked in it.
         const range = { from, to: new Date(endMs).toISOString() };
         const { points } = await this.#fetchJson("history", { key: answer.ranking[0].key, ...range });
         if (points.length === 0) throw error;
-        return { answer: await this.#fetchJson("history", { at: points[0].time }), isOldest: true };
+        return { answer: await this.#fetchStoredAnswer(points[0].time), isOldest: true };
       }
     };
     return { subject: [at, period, movement], revision: from, loadValue };
@@ -165,6 +167,18 @@ export class RankingState {
       revision: [Math.floor(endMs / MINUTE_MS), answer?.ranking.some((entry) => entry.key === key)],
       loadValue: () => this.#fetchJson("history", to === "" ? { key, from } : { key, from, to }),
     };
+  }
+
+  /**
+   * The answer that is stored for a minute was proved just before that minute began.
+   * @param {string} at
+   * @returns {Promise<Answer>}
+   */
+  async #fetchStoredAnswer(at) {
+    const answer = await this.#fetchJson("history", { at });
+    const minuteMs = Math.floor(Date.parse(at) / MINUTE_MS) * MINUTE_MS;
+    const ageMs = minuteMs - Date.parse(answer.as_of);
+    return ageMs > 0 && ageMs <= MAX_FRESH_AGE_MS ? { ...answer, storedAtMs: minuteMs } : answer;
   }
 
   /**

@@ -8,7 +8,7 @@
 import { hasCalendarWindow } from "./coverage.js";
 import { downloadCsv } from "./csv.js";
 import { getElement, setText } from "./dom.js";
-import { formatCompact, formatCount, formatRate, formatShare, formatTime } from "./format.js";
+import { formatAnswerTime, formatCompact, formatCount, formatRate, formatShare } from "./format.js";
 import { KeyRows } from "./key-rows.js";
 import { findMatches } from "./search.js";
 
@@ -75,7 +75,7 @@ export class RankingTable {
     const hiddenRowCount = matches.length - this.#rowLimit;
     const texts = {
       "ranking-title": formatTitle(answer) + (isSearch ? `, ${formatCount(matches.length)} matching` : ""),
-      "ranking-note": isHeld ? "Rows are held under the pointer" : describeBaseline(ranking.baseline),
+      "ranking-note": isHeld ? "Rows are held under the pointer" : describeBaseline(ranking.baseline, answer),
       "ranking-unit": definition?.weight ?? "Count",
       "ranking-empty": matches.length === 0 ? describeEmptyTable(answer, isSearch) : "",
       "ranking-more": hiddenRowCount > 0 ? `Show more (${formatCount(hiddenRowCount)} left)` : "",
@@ -104,12 +104,18 @@ function describeEmptyTable({ scope, ranking }, isSearch) {
     : "No events in this ranking. It counts from its creation on.";
 }
 
-/** @param {RankingState["baseline"]} baseline */
-function describeBaseline({ value, failure }) {
+/**
+ * @param {RankingState["baseline"]} baseline
+ * @param {Answer} answer the shown one
+ */
+function describeBaseline({ value, failure }, answer) {
   if (value === null) return failure === "" ? "" : "Movement is not available";
-  const { answer, isOldest } = value;
-  const scopeNote = { all: "", reachable: ", of the sites reachable then", prefix: ", of the ranks proved then" };
-  return `Movement since ${formatTime(answer.as_of)}${isOldest ? ", where the history starts" : scopeNote[answer.scope ?? "all"]}`;
+  const hasOtherSites = String(value.answer.excluded_sites) !== String(answer.excluded_sites);
+  return [
+    `Movement since ${formatAnswerTime(value.answer)}`,
+    hasOtherSites ? ", over other sites" : "",
+    value.isOldest ? ", where the history starts" : "",
+  ].join("");
 }
 
 /**

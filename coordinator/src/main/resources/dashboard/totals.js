@@ -20,7 +20,9 @@ export function renderTotals(answer, definition, sites, isCurrent) {
   const texts = {
     "total-count-label": `Total ${definition?.weight ?? "count"}`,
     "total-count": answer?.total === undefined ? "–" : formatCount(answer.total),
-    "total-share-label": `Share of the top ${formatCount(answer?.ranking.length ?? 0)}`,
+    "total-share-label": answer?.ranking.length
+      ? `Share of the top ${formatCount(answer.ranking.length)}`
+      : "Share of the top",
     "total-share": formatShare(rankedSum, answer?.total),
     "total-events": answer && !Number.isNaN(eventCount) ? formatCount(eventCount) : "–",
     "total-rate": formatRate(isCurrent ? answer?.event_rate : undefined),

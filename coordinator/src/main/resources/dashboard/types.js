@@ -59,6 +59,7 @@
  * @property {Entry[]} ranking
  * @property {Site[]} sites
  * @property {string[]} excluded_sites
+ * @property {number} [storedAtMs] added by the page: the whole minute at which a stored answer was current
  * @property {boolean} [final] this and the following are only in the answer of a calendar period
  * @property {string[]} [awaited_sites]
  * @property {string} [period_start]

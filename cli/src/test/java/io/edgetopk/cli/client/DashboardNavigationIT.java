@@ -88,6 +88,8 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
         coordinator.setResponse(HISTORY + "?at=2020-03-01T19:55:00", createAnswer(-300, "/a", "/b"));
         openPage(createAnswer(7, "/c", "/a"));
         tab.waitForTexts("#ranking-note, #ranking td.move", "Movement since 1 Mar 19:55:00", "new", "▼ 1");
+        setCurrent(excludeSite(createAnswer(8, "/c", "/a"), "s1"));
+        tab.waitForTexts("#ranking-note", "Movement since 1 Mar 19:55:00, over other sites");
     }
 
     @Test
@@ -109,6 +111,15 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
         coordinator.setResponse(HISTORY + "?at", createAnswer(-300, "/a").put("scope", "prefix"));
         openPage(createAnswer(7, "/c", "/a"));
         tab.waitForTexts("#ranking td.move", "?", "▼ 1");
+    }
+
+    @Test
+    void namesAStoredAnswerByItsMinuteUnlessItIsOlder() {
+        coordinator.setResponse(HISTORY + "?at", createAnswer(-1201, "/a"));
+        openPage(createAnswer(7, "/a"), "#at=2020-03-01T19:40:00Z");
+        tab.waitForTexts("#banner-title", "History: the ranking of 1 Mar 19:40:00");
+        tab.clickElement("#time-later");
+        tab.waitForTexts("#banner-title, #time", "History: the ranking of 1 Mar 19:39:59", "2020-03-01T19:41");
     }
 
     @Test
@@ -137,8 +148,8 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
     void showsWhetherTheAnswerOfACalendarPeriodIsFinal() {
         setRankings(createSummary("default", Map.of("window", "hour")));
         ObjectNode period = createAnswer(2, "/closed")
-                .put("period_start", "2020-03-01T19:00:00.000Z")
-                .put("period_end", "2020-03-01T20:00:00.000Z");
+                .put("period_start", "2020-03-01T18:30:00.000Z")
+                .put("period_end", "2020-03-01T19:30:00.000Z");
         coordinator.setResponse(
                 HISTORY + "?period=last", period.put("final", false).putPOJO("awaited_sites", List.of("s1")));
         openPage(createAnswer(7, "/open"));
@@ -148,8 +159,9 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
 
         coordinator.setResponse(HISTORY + "?period=last", period.put("final", true));
         tab.waitForTexts(
-                "#status, #banner-title", "final", "Final answer of the period from 1 Mar 19:00:00 to 1 Mar 20:00:00");
-        coordinator.setResponse(HISTORY + "?period=2020-03-01T18:59:59.999Z", createAnswer(1, "/earlier"));
+                "#status, #banner-title", "final", "Final answer of the period from 1 Mar 18:30:00 to 1 Mar 19:30:00");
+        tab.waitForSubstrings("#banner-text", "They start at the ranking's creation, 1 Mar 19:00:00.");
+        coordinator.setResponse(HISTORY + "?period=2020-03-01T18:29:59.999Z", createAnswer(1, "/earlier"));
         tab.clickElement("#time-earlier");
         tab.waitForTexts(KEYS, "/earlier");
     }

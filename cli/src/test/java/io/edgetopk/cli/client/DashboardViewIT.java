@@ -41,7 +41,7 @@ class DashboardViewIT extends ScriptedDashboardTestBase {
         tab.waitForTexts("#ranking td:is(.share, .rate)", "10.00%", "69 ±5/s", "9.99%", "–");
         assertThat(tab.getTexts("#total-count, #total-share, #total-rate"))
                 .containsExactly("70,000", "19.99%", "1k ±100");
-        assertThat(tab.getTexts("#status, #banner-title")).containsExactly("live", "All sites: exact over 1 site");
+        assertThat(tab.getTexts("#status, #banner-title")).containsExactly("live", "Exact over the ranking's 1 site");
     }
 
     @Test
