@@ -146,6 +146,10 @@ final class ProtocolRun implements ClusterObserver {
         leader.kill(powerLoss);
     }
 
+    void pauseLeader() {
+        leader.getProcess().pause();
+    }
+
     void killFollower() {
         cluster.getCoordinators().stream()
                 .filter(node -> node != leader)
@@ -207,6 +211,7 @@ final class ProtocolRun implements ClusterObserver {
             node.getHost().setDatagramFaults(scenario.datagramFaults);
             node.setMaxReadDelayUs(
                     scenario.computation == ComputationModel.Mode.NONE ? 0 : scenario.maxReadMs * MILLISECOND_US);
+            node.setLabels(Scenario.getLabels(site));
             logs.add(new ModelledLog(traffic, site, node.getClock()::getEpochMs));
             node.startProcess();
             node.runProtocol(logs.get(site));

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks every answer of one ranking, in all scopes and the current view, and measures their delays at the connected sites. */
 final class RankingMonitor {
@@ -25,7 +26,7 @@ final class RankingMonitor {
     private final DelayRecorder prefixDelays;
     private final Set<Answer.BlockedReason> blockedReasons = EnumSet.noneOf(Answer.BlockedReason.class);
     private double firstProofSeconds = Double.NaN;
-    private boolean isBlocked;
+    private Answer.@Nullable BlockedReason blockedReason;
     private int sampleCount;
     private int blockedSampleCount;
     private int unreachableSiteCount;
@@ -92,7 +93,10 @@ final class RankingMonitor {
     /** Call at the end of each measured second. */
     void sampleStatus() {
         sampleCount++;
-        blockedSampleCount += isBlocked ? 1 : 0;
+        if (blockedReason != null) {
+            blockedSampleCount++;
+            blockedReasons.add(blockedReason);
+        }
     }
 
     Result finish(double nowSeconds) {
@@ -124,10 +128,10 @@ final class RankingMonitor {
     }
 
     private void recordStatus(Answer answer, double nowSeconds) {
-        isBlocked = answer.blockedReason() != null;
+        blockedReason = answer.blockedReason();
         if (nowSeconds >= warmUpSeconds) {
-            if (answer.blockedReason() != null) {
-                blockedReasons.add(answer.blockedReason());
+            if (blockedReason != null) {
+                blockedReasons.add(blockedReason);
             }
             long count = answer.sites().stream()
                     .filter(site -> !site.reachable() && sites.get(Traffic.getSiteIndex(site.id())))

@@ -3,6 +3,7 @@ package io.edgetopk.benchmarks.wan;
 import io.edgetopk.benchmarks.wan.Scenario.Action;
 import io.edgetopk.benchmarks.wan.Scenario.Ranking;
 import io.edgetopk.simulator.network.DatagramFaults;
+import io.edgetopk.workload.stream.Workload;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,9 @@ final class Scenarios {
     private static final Consumer<Scenario> DRIFTING = send(WorkloadKind.DRIFTING, 3_600);
     private static final Consumer<Scenario> VIDEO = send(WorkloadKind.VIDEO, 0);
 
+    /** After 7 minutes, most segments are dormant at any number of sites. */
+    private static final Consumer<Scenario> MANY_CHANNELS = VIDEO.andThen(s -> s.traffic.segmentsPerSecond = 30);
+
     /** The crowd appears when the measurement starts and the counts are 10 minutes old. */
     private static final Consumer<Scenario> FLASH_CROWD =
             send(WorkloadKind.FLASH_CROWD, 480).andThen(s -> s.traffic.flashStartSeconds = 120);
@@ -79,8 +83,9 @@ final class Scenarios {
             define("cdn", "one", CDN_KEYS, measure(120, 60)),
             define("cdn", "from-empty", CDN_KEYS, measure(0, 30)),
             define("failures", "one-replica-down", CDN_KEYS, measure(120, 60), act(60, ProtocolRun::killFollower)),
-            define("failures", "leader-killed", SIX_SETTLED, killLeader(false)),
-            define("failures", "leader-power-loss", SIX_SETTLED, killLeader(true)),
+            define("failures", "leader-killed", SIX_SETTLED, failOver(run -> run.killLeader(false))),
+            define("failures", "leader-paused", SIX_SETTLED, failOver(ProtocolRun::pauseLeader)),
+            define("failures", "leader-power-loss", SIX_SETTLED, failOver(run -> run.killLeader(true))),
             define("failures", "sites-power-loss", SIX_SETTLED, measure(40, 60), act(45, ProtocolRun::restartSites)),
             define("isolation", "flood-4", flood(4)),
             define("isolation", "flood-8", flood(8)),
@@ -93,6 +98,8 @@ final class Scenarios {
             define("isolation", "old-segments", OLD_SEGMENTS, scale(18, 60_000), measure(2_100, 300)),
             define("sharing", "one-window", CDN, age(3_600), measure(60, 180), rankWindows("1m")),
             define("sharing", "four-windows", CDN, age(3_600), measure(60, 180), rankWindows("1m", "2m", "10m", "1h")),
+            define("sharing", "regions-1", CDN, SETTLED, rankWindows("5m")),
+            define("sharing", "regions-12", CDN, SETTLED, rank(createRegionalRankings())),
             define("sharing", "rankings-32", CDN, age(3_600), measure(60, 120), rank(create32Rankings())),
             define("content", "live-channels", send(WorkloadKind.CHANNELS, 0), scale(50, 20_000), measure(0, 60), s -> {
                 s.traffic.segmentsPerSecond = 30;
@@ -117,10 +124,10 @@ final class Scenarios {
             define("lost", "flash-crowd-lost-1", FLASH_CROWD, loseSites(1, 100)),
             define("lost", "flash-crowd-lost-8", FLASH_CROWD, loseSites(8, 100)),
             define("lost", "flash-crowd-lost-40", FLASH_CROWD, loseSites(40, 100)),
-            define("lost", "video-lost-0", VIDEO, loseSites(0, 600)),
-            define("lost", "video-lost-1", VIDEO, loseSites(1, 600)),
-            define("lost", "video-lost-8", VIDEO, loseSites(8, 600)),
-            define("lost", "video-lost-40", VIDEO, loseSites(40, 600)),
+            define("lost", "video-lost-0", MANY_CHANNELS, loseSites(0, 420)),
+            define("lost", "video-lost-1", MANY_CHANNELS, loseSites(1, 420)),
+            define("lost", "video-lost-8", MANY_CHANNELS, loseSites(8, 420)),
+            define("lost", "video-lost-40", MANY_CHANNELS, loseSites(40, 420)),
             define("lost", "drifting-lost-8", DRIFTING, loseSites(8, 100)),
             define("lost", "drifting-lost-40", DRIFTING, loseSites(40, 100)),
             define("lost", "six-lost-1", SIX_SETTLED, loseSites(1, 40)),
@@ -241,10 +248,8 @@ final class Scenarios {
         return s -> s.actions.add(new Action(seconds, effect));
     }
 
-    private static Consumer<Scenario> killLeader(boolean powerLoss) {
-        return measure(40, 30)
-                .andThen(act(45, run -> run.killLeader(powerLoss)))
-                .andThen(s -> s.hasActiveFollowers = true);
+    private static Consumer<Scenario> failOver(Consumer<ProtocolRun> fault) {
+        return measure(40, 30).andThen(act(45, fault)).andThen(s -> s.hasActiveFollowers = true);
     }
 
     private static Consumer<Scenario> rank(List<Ranking> rankings) {
@@ -264,6 +269,12 @@ final class Scenarios {
         return s -> SIX_RANKINGS.stream()
                 .skip(1)
                 .forEach(ranking -> s.rankings.add(new Ranking(ranking.name(), ranking.fields(), seconds)));
+    }
+
+    private static List<Ranking> createRegionalRankings() {
+        return IntStream.range(0, Workload.REGION_COUNT)
+                .mapToObj(region -> new Ranking("region" + region, "window=5m sites=" + region, 0))
+                .toList();
     }
 
     /** Eight windows over each of four projections. */

@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,9 +20,20 @@ import picocli.CommandLine;
 final class WanBenchmarkTest {
     private final StringWriter output = new StringWriter();
 
+    @Test
+    void protocolAndBaselinesAnswerExactly(@TempDir Path directory) throws IOException {
+        runWithBaselines("six", directory);
+    }
+
+    @Tag("system")
     @ParameterizedTest
     @ValueSource(strings = {"create-five", "flash-crowd", "leader-killed", "flood-4"})
-    void protocolAndBaselinesAnswerExactly(String scenario, @TempDir Path directory) throws IOException {
+    void answersAreExactThroughCreationsCrowdsFailoversAndFloods(String scenario, @TempDir Path directory)
+            throws IOException {
+        runWithBaselines(scenario, directory);
+    }
+
+    private void runWithBaselines(String scenario, Path directory) throws IOException {
         Path chart = directory.resolve("cost.svg");
         int exitCode = execute(
                 scenario,
