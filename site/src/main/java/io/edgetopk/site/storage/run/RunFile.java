@@ -55,7 +55,7 @@ final class RunFile implements Closeable {
         firstHashes = new int[blockOffsets.length];
         Arrays.setAll(firstHashes, i -> index.readInt());
         newestPane = index.hasRemaining() ? index.readVarint() : 0;
-        layout = index.hasRemaining() ? RunLayout.values()[index.readVarintAsInt()] : RunLayout.ROWS;
+        layout = index.hasRemaining() ? RunLayout.fromCode(index.readVarintAsInt()) : RunLayout.ROWS;
         reference = layout != RunLayout.REFERENCE
                 ? null
                 : new Reference(

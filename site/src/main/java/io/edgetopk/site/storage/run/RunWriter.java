@@ -113,7 +113,7 @@ public final class RunWriter implements Closeable {
         firstHashes.forEach(index::writeInt);
         if (directory.getFormatVersion() != Blocks.FIRST_FORMAT_VERSION) {
             index.writeVarint(newestPane);
-            index.writeVarint(layout.ordinal());
+            index.writeVarint(layout.code);
         }
         writeTrailerAndSync(file, indexOffset);
     }
@@ -130,7 +130,7 @@ public final class RunWriter implements Closeable {
             index.writeVarint(maxFirstValues[column]);
             index.writeVarintArray(new long[0]);
             index.writeVarint(newestPane);
-            index.writeVarint(RunLayout.REFERENCE.ordinal());
+            index.writeVarint(RunLayout.REFERENCE.code);
             index.writeByteArray(name.getBytes(US_ASCII));
             index.writeVarint(column);
             index.writeVarint(columns.length);
