@@ -2,7 +2,8 @@
  * Certificates, dormant offsets, failover, site restart, reset and merge, for one key at two sites.
  *
  * Invariant: for every set of sites, the bounds that the verifier derives from the replicated state contain the key's
- * true total at the certified cuts. Keys do not interact in any of these steps, and the verifier's order follows from
+ * true total at the certified cuts. While the coordinator keeps the sites' single offsets, their total is also exact, so
+ * a site that has left cannot block a ranking. Keys do not interact in any of these steps, and the verifier's order follows from
  * such bounds alone, so one key stands for all. Order rules and tie borders are left to the verifier's property tests.
  *
  * Each FAULT_ macro plants one mistake. The script `check` requires a counterexample for each.
@@ -21,7 +22,7 @@
 
 /* What a site states about the key. Equality of two stands for equality of their digests. */
 typedef Certificate { byte kind; byte value; bit includesRetired }
-/* The diff from the previous certificate. cutCount is a ghost field: the site's own events at the cut. */
+/* The diff from the previous certificate: next.includesRetired is 1 if that changes. cutCount is a ghost field: the site's own events at the cut. */
 typedef Report { Certificate next; bit startsStream; bit wakes; byte oldOffset; byte cutCount }
 
 typedef Site {
@@ -37,16 +38,17 @@ typedef Site {
 Site sites[SITE_COUNT];
 bit isRetired;
 
-/* The replicated state. Of a committed offset the verifier may read only isHolder and total, never the value. */
+/* The replicated state. Of a committed offset the verifier may read isHolder and total, and the value only while hasSiteOffsets. */
 Certificate committed[SITE_COUNT];
 bit isHolder[SITE_COUNT];
 byte total;
+bit hasSiteOffsets;
 byte cutCounts[SITE_COUNT]; /* Ghost. */
 
 Certificate EMPTY;
 Report NO_REPORT;
 /* Temporaries, which are 0 between steps. */
-byte lower, upper, truth, member, siteSet, hasHolder, tailIndex, newKind, newValue;
+byte lower, upper, truth, member, siteSet, hasHolder, tailIndex, newKind, newValue, wasMerged;
 
 #define COUNT(s) (sites[s].count + (sites[s].hasMerged -> sites[RETIRED].count : 0))
 #define CAN_REPORT(s) (sites[s].hasSession && sites[s].pendingCount < MAX_PENDING)
@@ -56,9 +58,12 @@ byte lower, upper, truth, member, siteSet, hasHolder, tailIndex, newKind, newVal
     || c.kind == ENTRY && c.value <= count && count <= c.value + GUARD)
 #ifdef FAULT_RELOAD_WITHOUT_DIGEST
 #define IS_SAME(a, b) true
+#elif defined(FAULT_DIGEST_OMITS_COVERAGE)
+#define IS_SAME(a, b) (a.kind == b.kind && a.value == b.value)
 #else
 #define IS_SAME(a, b) (a.kind == b.kind && a.value == b.value && a.includesRetired == b.includesRetired)
 #endif
+#define KNOWN_OFFSET(s) (hasSiteOffsets * isHolder[s] * committed[s].value)
 
 inline copyCertificate(to, from) {
     to.kind = from.kind; to.value = from.value; to.includesRetired = from.includesRetired
@@ -70,12 +75,13 @@ inline copyReport(to, from) {
 }
 
 inline checkBounds() {
+    assert(!hasSiteOffsets || total == KNOWN_OFFSET(0) + KNOWN_OFFSET(1));
     for (siteSet : 1 .. 3) {
         lower = 0; upper = 0; truth = 0; hasHolder = 0;
         for (member : 0 .. SITE_COUNT - 1) {
             if
             :: !(siteSet >> member & 1) -> skip
-            :: siteSet == 3 && member == RETIRED && committed[RECEIVER].includesRetired ->
+            :: siteSet >> member & 1 && member == RETIRED && committed[RECEIVER].includesRetired ->
 #ifdef FAULT_COUNT_MERGED_SITE_TWICE
                 lower = lower + (committed[member].kind == ENTRY -> committed[member].value : 0)
 #else
@@ -92,7 +98,7 @@ inline checkBounds() {
                 fi
             fi
         }
-        upper = upper + hasHolder * total;
+        upper = upper + hasHolder * (total - !(siteSet & 1) * KNOWN_OFFSET(0) - !(siteSet & 2) * KNOWN_OFFSET(1));
 #ifdef FAULT_TOTAL_AS_LOWER_BOUND
         lower = lower + hasHolder * total;
 #endif
@@ -112,12 +118,11 @@ inline appendReport(s) {
 #endif
     sites[s].current.value = newValue;
     sites[s].current.kind = newKind;
-#ifdef FAULT_MERGE_NOT_STATED
-    sites[s].current.includesRetired = 0;
-#else
+    copyCertificate(TAIL(s).next, sites[s].current);
+#ifndef FAULT_MERGE_NOT_STATED
+    TAIL(s).next.includesRetired = sites[s].current.includesRetired != sites[s].hasMerged;
     sites[s].current.includesRetired = sites[s].hasMerged;
 #endif
-    copyCertificate(TAIL(s).next, sites[s].current);
     TAIL(s).startsStream = sites[s].startsStream;
     TAIL(s).cutCount = sites[s].count;
     sites[s].startsStream = 0;
@@ -125,21 +130,46 @@ inline appendReport(s) {
     tailIndex = 0; newKind = 0; newValue = 0
 }
 
-/* The total stays too large until its last holder leaves. */
-inline removeHolder(s) {
+inline clearHolder(s) {
     isHolder[s] = 0;
-    total = (isHolder[0] || isHolder[1] -> total : 0)
+    total = (isHolder[0] || isHolder[1] -> total : 0);
+    hasSiteOffsets = hasSiteOffsets && (isHolder[0] || isHolder[1])
+}
+
+/* Without the single offsets, the total stays too large until its last holder leaves. */
+inline removeHolder(s) {
+#ifndef FAULT_REMOVED_SITE_KEEPS_OFFSET
+    total = total - KNOWN_OFFSET(s);
+#endif
+    clearHolder(s)
+}
+
+/* A merged site loses its offset, so its certificate must not count again if the receiver loses the merge. */
+inline applyMergeChange() {
+    if
+    :: committed[RECEIVER].includesRetired -> removeHolder(RETIRED)
+#ifndef FAULT_MERGED_CERTIFICATE_COUNTS_AGAIN
+    :: wasMerged && !committed[RECEIVER].includesRetired ->
+        copyCertificate(committed[RETIRED], EMPTY);
+        cutCounts[RETIRED] = 0
+#endif
+    :: else -> skip
+    fi;
+    wasMerged = 0
 }
 
 inline applyReport(s) {
+    wasMerged = committed[RECEIVER].includesRetired;
+    HEAD(s).next.includesRetired = HEAD(s).next.includesRetired != (!HEAD(s).startsStream && committed[s].includesRetired);
     if
 #ifndef FAULT_NEW_STREAM_KEEPS_HOLDER
     :: HEAD(s).startsStream -> removeHolder(s)
 #endif
     :: HEAD(s).wakes ->
         total = (total > HEAD(s).oldOffset -> total - HEAD(s).oldOffset : 0);
-        removeHolder(s)
+        clearHolder(s)
     :: HEAD(s).next.kind == OFFSET && committed[s].kind == ENTRY ->
+        hasSiteOffsets = hasSiteOffsets || !(isHolder[0] || isHolder[1]);
         total = total + HEAD(s).next.value;
         /* Saturation only bounds the model. A smaller total can only break the invariant sooner. */
         total = (total > SITE_COUNT * MAX_COUNT + 1 -> SITE_COUNT * MAX_COUNT + 1 : total);
@@ -148,6 +178,7 @@ inline applyReport(s) {
     fi;
     copyCertificate(committed[s], HEAD(s).next);
     cutCounts[s] = HEAD(s).cutCount;
+    applyMergeChange();
     checkBounds()
 }
 
@@ -201,6 +232,9 @@ end:
     /* Sequence numbers make the state machine apply a session's reports once each, in order. */
     :: d_step { sites[S].pendingCount > 0 -> applyReport(S); removeHead(S) }
 
+    /* The coordinator drops the single offsets to save memory. */
+    :: d_step { hasSiteOffsets -> hasSiteOffsets = 0; checkBounds() }
+
     /* Failover or a lost link; a crash. Any prefix of the pending reports is still committed. */
     :: d_step { sites[S].hasSession -> sites[S].hasSession = 0 }
     :: d_step { stopSite(S) }
@@ -223,7 +257,7 @@ end:
         !sites[S].hasSession && !sites[S].hasHistory ->
         if :: sites[S].current.kind = ENTRY :: sites[S].current.kind = OFFSET fi;
         if :: sites[S].current.value = 0 :: sites[S].current.value = 1 :: sites[S].current.value = MAX_COUNT fi;
-        sites[S].current.includesRetired = committed[S].includesRetired;
+        if :: sites[S].current.includesRetired = 0 :: sites[S].current.includesRetired = 1 fi;
         if
         :: IS_SAME(sites[S].current, committed[S]) -> d_step { openSession(S) }
         :: else -> d_step { stopSite(S) }
