@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +24,7 @@ public final class AnswerChecker {
 
     private final Map<String, ExpectedLog> expectedLogs;
     private final List<Key> keys;
+    private final ClockHistory clocks;
     private final List<Map<String, RankingStatus>> rankingsByIndex = new ArrayList<>();
 
     /** By ranking id, deleted rankings too. */
@@ -33,16 +33,17 @@ public final class AnswerChecker {
     /** The highest version under each name. */
     private final Map<String, Long> maxVersions = new HashMap<>();
 
-    private boolean areClocksRight = true;
     private long term;
     private long expiryMs;
 
     /** {@code expectedLogs} is by site id, and {@code keys} by key id. */
-    public AnswerChecker(Map<String, ExpectedLog> expectedLogs, List<Key> keys) {
+    public AnswerChecker(Map<String, ExpectedLog> expectedLogs, List<Key> keys, ClockHistory clocks) {
+        this.clocks = clocks;
         this.expectedLogs = expectedLogs;
         this.keys = keys;
         RankingCatalog.Entry builtIn = RankingCatalog.INITIAL.entries().get(0);
-        checkers.put(builtIn.id(), new RankingInvariants(expectedLogs, keys, builtIn.definition()));
+        checkers.put(
+                builtIn.id(), new RankingInvariants(expectedLogs, keys, clocks, builtIn.id(), builtIn.definition()));
     }
 
     /** Checks {@code protocol} after it has applied {@code entry}, which is at {@code index}. */
@@ -56,18 +57,16 @@ public final class AnswerChecker {
             }
             return;
         }
-        OptionalLong trueEpochMs =
-                areClocksRight ? OptionalLong.of(entry.stamp().epochMs()) : OptionalLong.empty();
         if (index > 0 && entry.stamp().term() == term && entry.stamp().monotonicMs() < expiryMs) {
             // Until they expire, the previous answers are served without a new entry.
-            getRankings().values().forEach(ranking -> getChecker(ranking).checkFreshSites(ranking, entry, trueEpochMs));
+            getRankings().values().forEach(ranking -> getChecker(ranking).checkFreshSites(ranking, entry));
         }
         term = entry.stamp().term();
         expiryMs = protocol.getAnswerExpiryMs();
         rankingsByIndex.add(rankings);
         rankings.forEach((name, ranking) -> {
             getChecker(ranking).checkState(protocol, name, ranking);
-            getChecker(ranking).checkFreshSites(ranking, entry, trueEpochMs);
+            getChecker(ranking).checkFreshSites(ranking, entry);
             checkVersion(name, ranking.answer());
         });
     }
@@ -75,11 +74,6 @@ public final class AnswerChecker {
     /** Starts again at index 0, after the loss of every coordinator disk. Versions must still increase. */
     public void handleLogErased() {
         rankingsByIndex.clear();
-    }
-
-    /** From now on a window may start elsewhere than the true time says, and its sites may stay stale. */
-    public void handleClockStep() {
-        areClocksRight = false;
     }
 
     /** Returns the rankings of the last entry, by name. */
@@ -92,13 +86,21 @@ public final class AnswerChecker {
         return Objects.requireNonNull(checkers.get(RankingCatalog.BUILT_IN_ID));
     }
 
-    /** Returns the checkers of the current rankings whose sites must become fresh once the faults have ended. */
+    /** Returns the checkers of the current rankings. */
     public List<RankingInvariants> getLiveRankings() {
         return Stream.concat(
                         Stream.of(getDefault()), getRankings().values().stream().map(this::getChecker))
-                .filter(checker -> areClocksRight || checker.getWindow().isAllTime())
                 .distinct()
                 .toList();
+    }
+
+    public boolean hasDormantKeys(String siteId) {
+        return getRankings().values().stream()
+                .anyMatch(ranking -> getChecker(ranking).hasDormantKeys(siteId));
+    }
+
+    public boolean hasHadDormantKeys() {
+        return checkers.values().stream().anyMatch(RankingInvariants::hasHadDormantKeys);
     }
 
     public long getCheckedCount() {
@@ -109,7 +111,7 @@ public final class AnswerChecker {
 
     private RankingInvariants getChecker(RankingStatus ranking) {
         return checkers.computeIfAbsent(
-                ranking.id(), id -> new RankingInvariants(expectedLogs, keys, ranking.definition()));
+                ranking.id(), id -> new RankingInvariants(expectedLogs, keys, clocks, id, ranking.definition()));
     }
 
     /** Versions under a name do not go back when it is deleted and created again. */

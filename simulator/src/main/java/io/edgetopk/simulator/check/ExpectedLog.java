@@ -4,9 +4,12 @@ import io.edgetopk.protocol.ranking.RecordProjection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Every batch that was ever offered to one site, at the position that it must get.
@@ -19,6 +22,9 @@ public final class ExpectedLog {
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MAX_RECENT_RANGES = 32;
+
+    /** The random faults and the recovery from them take less than this. */
+    private static final long MAX_PLAUSIBLE_ERROR_MS = 60_000;
 
     private record Range(boolean isWeighted, long first, long watermark, long windowStartMs) {}
 
@@ -57,12 +63,15 @@ public final class ExpectedLog {
     private final List<Branch> branches = new ArrayList<>();
     private final Map<Long, Batch> batchesByWatermark = new HashMap<>();
 
+    private final Set<Long> logIds = new HashSet<>();
+
     /** A certificate and several answers cover the same events. */
     private final Map<Range, long[]> recentCounts = new HashMap<>();
 
     /** The highest watermark of the current branch that the site has acknowledged or sealed. */
     private long savedWatermark;
 
+    private final Map<Batch, Long> timeErrorsMs = new LinkedHashMap<>();
     private long branchStartedAtUs = Long.MIN_VALUE;
 
     public ExpectedLog(String siteId) {
@@ -114,6 +123,11 @@ public final class ExpectedLog {
     /** Starts a branch at {@code watermark}, where the log of a replaced disk ends. */
     public void startBranch(long watermark, long nowUs) {
         branchStartedAtUs = nowUs;
+        discardBatchesAfter(watermark);
+    }
+
+    /** Continues from {@code watermark} on the same disk. A backup may still have the later batches. */
+    public void discardBatchesAfter(long watermark) {
         Batch fork = findBatch(watermark);
         Branch origin = branches.get(fork.branchId);
         branches.add(new Branch(
@@ -122,8 +136,17 @@ public final class ExpectedLog {
         savedWatermark = watermark;
     }
 
-    public boolean hasSeveralBranches() {
-        return branches.size() > 1;
+    /** Records the id by which a certificate names this log after a merge. An emptied disk gets another one. */
+    public void addLogId(long logId) {
+        logIds.add(logId);
+    }
+
+    boolean hasLogId(long logId) {
+        return logIds.contains(logId);
+    }
+
+    public boolean hasReplacedDisk() {
+        return branchStartedAtUs != Long.MIN_VALUE;
     }
 
     /** Returns the batch that ends at {@code watermark}. */
@@ -153,6 +176,41 @@ public final class ExpectedLog {
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether an event after {@code watermark} that the site has saved has a time of {@code timeMs} or later. */
+    boolean hasSavedEventAfter(long watermark, long timeMs) {
+        return getCurrent().events().stream()
+                .limit(savedWatermark)
+                .skip(watermark)
+                .anyMatch(event -> event.timeMs() >= timeMs);
+    }
+
+    /** Returns an event that a wrong clock has moved across {@code windowStartMs} from further than {@code toleranceMs}. */
+    Optional<Event> findMistimedEvent(long first, long watermark, long windowStartMs, long toleranceMs) {
+        return timeErrorsMs.keySet().stream()
+                .filter(batch -> batch.getFirst() >= first && includes(findBatch(watermark), batch))
+                .flatMap(batch -> batch.events.stream())
+                .filter(event -> event.timeMs() >= windowStartMs
+                        ? event.trueTimeMs() < windowStartMs - toleranceMs
+                        : event.trueTimeMs() >= windowStartMs + toleranceMs)
+                .findFirst();
+    }
+
+    /** Records that the site has given {@code batch} a time that is wrong by {@code errorMs}. */
+    public void recordTimeError(Batch batch, long errorMs) {
+        timeErrorsMs.put(batch, errorMs);
+    }
+
+    /**
+     * Excuses the wrong times that no later process can tell from right ones, once the process that gave them has ended:
+     * those that lie within the run, and those before it unless the log {@code hasEarlierRightTime}.
+     */
+    public void excusePlausibleTimes(boolean hasEarlierRightTime) {
+        timeErrorsMs
+                .values()
+                .removeIf(errorMs -> errorMs < MAX_PLAUSIBLE_ERROR_MS
+                        && (errorMs > -MAX_PLAUSIBLE_ERROR_MS || !hasEarlierRightTime));
     }
 
     /** Adds the weights of the events at the positions {@code first..watermark} that are in the window, by key id. */

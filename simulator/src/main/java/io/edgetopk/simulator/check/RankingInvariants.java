@@ -1,12 +1,15 @@
 package io.edgetopk.simulator.check;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.simulator.cluster.SimulatedRaftLog;
+import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.workload.check.Oracle;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,37 +19,49 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Checks the answers and certificates of one ranking, from its creation until its deletion. */
 public final class RankingInvariants {
-    /** The drift of the monotonic clocks over one session, and the rounding of the leader's wall clock. */
-    private static final long MAX_CLOCK_ERROR_MS = 150;
-
     private final Map<String, ExpectedLog> expectedLogs;
     private final List<Key> keys;
+    private final int id;
     private final RankingDefinition definition;
+    private final WindowInvariants windowInvariants;
     private final AnswerSeries mainSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
     private final AnswerSeries reachableSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
     private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
     private final AnswerSeries currentSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
     private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
     private boolean hasAnswer;
+    private boolean hasHadDormantKeys;
 
-    RankingInvariants(Map<String, ExpectedLog> expectedLogs, List<Key> keys, RankingDefinition definition) {
+    RankingInvariants(
+            Map<String, ExpectedLog> expectedLogs,
+            List<Key> keys,
+            ClockHistory clocks,
+            int id,
+            RankingDefinition definition) {
+        this.id = id;
         this.expectedLogs = expectedLogs;
         this.keys = keys;
         this.definition = definition;
+        windowInvariants = new WindowInvariants(definition.window(), expectedLogs, clocks);
         Map<Key, Integer> keyIds = new HashMap<>();
         keys.forEach(key -> keyIds.put(key, keyIds.size()));
-        expectedLogs.forEach((siteId, expectedLog) -> certificates.put(
-                siteId, new TrueCertificates(siteId, expectedLog, definition.projection(), keys, keyIds)));
+        expectedLogs
+                .keySet()
+                .forEach(siteId -> certificates.put(
+                        siteId, new TrueCertificates(siteId, expectedLogs, definition.projection(), keys, keyIds)));
     }
 
     /** Returns false until the first answer, and again after a rebuild until the next. */
     public boolean hasAnswer() {
         return hasAnswer;
+    }
+
+    public int getId() {
+        return id;
     }
 
     public Window getWindow() {
@@ -77,8 +92,40 @@ public final class RankingInvariants {
                 .or(this::getLatestReachable);
     }
 
-    private boolean hasLackedLabels(String siteId) {
+    public boolean hasLackedLabels(String siteId) {
         return !getExpectedLog(siteId).labels.wasAlwaysSelected(definition);
+    }
+
+    /**
+     * Returns whether the main answer has every saved event of a stopped site through another site. In a window, it is
+     * enough that the events which it lacks have expired.
+     */
+    public boolean isMerged(String siteId) {
+        Optional<Answer.Site> site = getLatest().flatMap(answer -> findSite(answer, siteId));
+        long windowStartMs = getLatest().stream()
+                .flatMap(answer -> answer.sites().stream())
+                .mapToLong(Answer.Site::windowStartMs)
+                .max()
+                .orElse(Coverage.NO_WINDOW);
+        return site.isPresent()
+                && (site.get().mergedInto() != null || !getWindow().isAllTime())
+                && !getExpectedLog(siteId).hasSavedEventAfter(site.get().watermark(), windowStartMs);
+    }
+
+    /** Returns whether wrong clocks have moved the window of a site ahead of where it should be. */
+    public boolean startsAhead(String siteId) {
+        return getLatest()
+                .flatMap(answer -> findSite(answer, siteId))
+                .filter(windowInvariants::startsAhead)
+                .isPresent();
+    }
+
+    boolean hasDormantKeys(String siteId) {
+        return Objects.requireNonNull(certificates.get(siteId)).hasDormantKeys();
+    }
+
+    boolean hasHadDormantKeys() {
+        return hasHadDormantKeys;
     }
 
     long getCheckedCount() {
@@ -100,9 +147,7 @@ public final class RankingInvariants {
         Optional.ofNullable(ranking.prefixAnswer()).ifPresent(prefixSeries::checkNext);
         Optional.ofNullable(ranking.currentAnswer()).ifPresent(currentSeries::checkNext);
         checkCurrentView(ranking);
-        certificates.forEach((siteId, check) -> protocol.getCertificate(name, siteId)
-                .ifPresent(
-                        certificate -> check.check(certificate, key -> protocol.getUntrackedBound(name, siteId, key))));
+        checkCertificates(protocol, name);
     }
 
     /** The view is the first of the three answers that is not blocked. It may leave a main answer that is no longer proved earlier. */
@@ -135,27 +180,36 @@ public final class RankingInvariants {
         }
     }
 
-    /** {@code trueEpochMs} is the time of {@code entry} if all wall clocks are right, and otherwise empty. */
-    void checkFreshSites(RankingStatus ranking, SimulatedRaftLog.Entry entry, OptionalLong trueEpochMs) {
+    /** The certificate of a merged site is no premise of a proof. It is checked again if its receiver loses the merge. */
+    private void checkCertificates(CoordinatorProtocol protocol, String name) {
+        List<Coverage.MergedLog> mergedLogs = certificates.keySet().stream()
+                .flatMap(siteId -> protocol.getCertificate(name, siteId).stream())
+                .flatMap(certificate -> certificate.coverage().mergedLogs().stream())
+                .toList();
+        certificates.forEach((siteId, check) -> {
+            boolean isMerged =
+                    mergedLogs.stream().anyMatch(log -> getExpectedLog(siteId).hasLogId(log.logId()));
+            check.check(
+                    protocol.getCertificate(name, siteId)
+                            .filter(unused -> !isMerged)
+                            .orElse(Certificate.EMPTY),
+                    key -> protocol.getUntrackedBound(name, siteId, key));
+            hasHadDormantKeys |= check.hasDormantKeys();
+        });
+    }
+
+    void checkFreshSites(RankingStatus ranking, SimulatedRaftLog.Entry entry) {
         for (Answer answer : Arrays.asList(ranking.answer(), ranking.reachableAnswer(), ranking.prefixAnswer())) {
             if (answer != null) {
                 checkStaleFlags(answer, entry.stampedAtUs());
-                trueEpochMs.ifPresent(epochMs -> checkWindowStarts(answer, epochMs));
+                windowInvariants.checkAnswer(answer, Clock.toTrueEpochMs(entry.stampedAtUs()));
             }
         }
     }
 
-    /** The window of a site that is not stale starts where it should now, or where it should have 2 s ago. */
-    private void checkWindowStarts(Answer answer, long epochMs) {
-        long earliestMs =
-                getWindow().getStartMs(epochMs - AnswerChecker.FRESHNESS_BOUND_US / 1000 - MAX_CLOCK_ERROR_MS);
-        long latestMs = getWindow().getStartMs(epochMs + MAX_CLOCK_ERROR_MS);
-        for (Answer.Site site : answer.sites()) {
-            if (!site.stale() && (site.windowStartMs() < earliestMs || site.windowStartMs() > latestMs)) {
-                throw new PromiseViolation("P4: version=" + answer.version() + " has " + site + ", expected a start in "
-                        + earliestMs + ".." + latestMs);
-            }
-        }
+    /** Returns whether wrong clocks excuse a stale flag on {@code site}, which {@code answer} lists. */
+    public boolean excusesStaleFlag(Answer answer, Answer.Site site) {
+        return windowInvariants.excusesStaleFlag(answer, site);
     }
 
     /** P2: the brute-force top-k of the events that {@code answer} covers. It also checks its sites and its total. */
@@ -223,7 +277,7 @@ public final class RankingInvariants {
     private void checkLostLogs(Answer answer) {
         for (Answer.Site site : answer.sites()) {
             if (site.state() == Answer.SiteState.LOG_LOST
-                    && !getExpectedLog(site.id()).hasSeveralBranches()) {
+                    && !getExpectedLog(site.id()).hasReplacedDisk()) {
                 throw new PromiseViolation("P1: " + site + " has never had its disk replaced");
             }
         }

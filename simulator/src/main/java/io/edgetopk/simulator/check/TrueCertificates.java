@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /**
@@ -17,23 +18,29 @@ import java.util.function.ToLongFunction;
  */
 final class TrueCertificates {
     private final String siteId;
-    private final ExpectedLog expectedLog;
+    private final Map<String, ExpectedLog> expectedLogs;
     private final RecordProjection projection;
     private final List<Key> keys;
     private final Map<Key, Integer> keyIds;
     private Certificate checked = Certificate.EMPTY;
+    private boolean hasDormantKeys;
 
     TrueCertificates(
             String siteId,
-            ExpectedLog expectedLog,
+            Map<String, ExpectedLog> expectedLogs,
             RecordProjection projection,
             List<Key> keys,
             Map<Key, Integer> keyIds) {
         this.siteId = siteId;
-        this.expectedLog = expectedLog;
+        this.expectedLogs = expectedLogs;
         this.projection = projection;
         this.keys = keys;
         this.keyIds = keyIds;
+    }
+
+    /** Returns whether the latest certificate is true only by the offset of a dormant key. */
+    boolean hasDormantKeys() {
+        return hasDormantKeys;
     }
 
     @SuppressWarnings("ReferenceEquality") // It only saves the work of checking an immutable value twice.
@@ -42,20 +49,38 @@ final class TrueCertificates {
             return;
         }
         checked = certificate;
-        var counts = new long[keys.size()];
-        Coverage coverage = certificate.coverage();
-        expectedLog.addCounts(counts, projection, coverage.first(), coverage.watermark(), coverage.windowStartMs());
+        hasDormantKeys = false;
+        long[] counts = computeCounts(certificate.coverage());
         var tracked = new boolean[keys.size()];
         for (Entry entry : certificate.entries()) {
             tracked[getKeyId(entry)] = true;
             checkEntry(certificate, entry, counts);
         }
         for (int keyId = 0; keyId < counts.length; keyId++) {
-            if (!tracked[keyId] && counts[keyId] > 0 && counts[keyId] > untrackedBound.applyAsLong(keys.get(keyId))) {
+            if (tracked[keyId] || counts[keyId] == 0) {
+                continue;
+            }
+            hasDormantKeys |= counts[keyId] > certificate.getUntrackedBound(keys.get(keyId));
+            if (counts[keyId] > untrackedBound.applyAsLong(keys.get(keyId))) {
                 throw createViolation("untracked key=" + keys.get(keyId) + " has count=" + counts[keyId]
                         + ", above its bound=" + untrackedBound.applyAsLong(keys.get(keyId)));
             }
         }
+    }
+
+    private long[] computeCounts(Coverage coverage) {
+        var counts = new long[keys.size()];
+        long startMs = coverage.windowStartMs();
+        Objects.requireNonNull(expectedLogs.get(siteId))
+                .addCounts(counts, projection, coverage.first(), coverage.watermark(), startMs);
+        for (Coverage.MergedLog merged : coverage.mergedLogs()) {
+            expectedLogs.values().stream()
+                    .filter(log -> log.hasLogId(merged.logId()))
+                    .findFirst()
+                    .orElseThrow(() -> createViolation(merged + " is the log of no site"))
+                    .addCounts(counts, projection, merged.first(), merged.watermark(), startMs);
+        }
+        return counts;
     }
 
     private void checkEntry(Certificate certificate, Entry entry, long[] counts) {

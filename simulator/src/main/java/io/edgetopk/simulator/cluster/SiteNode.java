@@ -52,6 +52,16 @@ public final class SiteNode extends Node {
         return maxReadDelayUs == 0 ? 0 : cluster.getRandom().nextLong(maxReadDelayUs);
     }
 
+    /** Returns the time that the latest process gives to a batch now. */
+    public long readBatchTimeMs() {
+        return Objects.requireNonNull(driver).protocol.getEventTimeMs(getClock().getMonotonicMs());
+    }
+
+    /** Returns whether a leader has answered the latest process, on a link that is still open. */
+    public boolean hasLeader() {
+        return Objects.requireNonNull(driver).protocol.getLeaderLinkId().isPresent();
+    }
+
     /** Returns why the latest process refuses events, if it does. */
     public Optional<String> getIngestRefusal() {
         return Objects.requireNonNull(driver).protocol.getIngestRefusal();

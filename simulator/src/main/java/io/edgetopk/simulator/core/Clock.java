@@ -13,7 +13,7 @@ public final class Clock {
     private final Scheduler scheduler;
     private final long originUs;
     private final double rate;
-    private long epochOffsetMs = START_EPOCH_MS;
+    private long epochErrorMs;
 
     /** Draws the origin, and a rate error of at most {@code maxDriftPpm} parts per million in either direction. */
     public Clock(Scheduler scheduler, RandomGenerator random, double maxDriftPpm) {
@@ -28,12 +28,22 @@ public final class Clock {
     }
 
     public long getEpochMs() {
-        return epochOffsetMs + scheduler.getNowUs() / Scheduler.MILLISECOND_US;
+        return toTrueEpochMs(scheduler.getNowUs()) + epochErrorMs;
+    }
+
+    /** Returns what a right wall clock shows at the true time {@code timeUs}. */
+    public static long toTrueEpochMs(long timeUs) {
+        return START_EPOCH_MS + timeUs / Scheduler.MILLISECOND_US;
+    }
+
+    /** Returns the wall clock minus the true time. */
+    public long getEpochErrorMs() {
+        return epochErrorMs;
     }
 
     /** Moves the wall clock by {@code stepMs}, which can be negative. */
     public void stepEpoch(long stepMs) {
-        epochOffsetMs += stepMs;
+        epochErrorMs += stepMs;
     }
 
     /** Returns a true time at which the monotonic clock has just reached {@code monotonicMs}, saturating. */

@@ -6,6 +6,7 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.simulator.check.Event;
+import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.site.storage.EventBatch;
 import java.util.LinkedHashSet;
@@ -39,6 +40,9 @@ final class EventStreams {
     /** Short keys of these characters are often prefixes of each other, and sort differently as bytes and as UTF-16. */
     private static final List<String> CHARACTERS = List.of("a", "b", "B", " ", "/", "\u00e9", "\uff5e", "\ud83d\ude00");
 
+    private static final List<Shape> CONTENDED_SHAPES = List.of(Shape.FLAT, Shape.ROUND_ROBIN, Shape.SEGMENTS);
+
+    private static final int MIN_CONTENDER_COUNT = 150;
     private static final int MAX_KEY_COUNT = 1_500;
     private static final int MAX_LATENESS_MS = 60_000;
     private static final int GROUP_SIZE = 5;
@@ -53,13 +57,14 @@ final class EventStreams {
     private final long maxWeight;
     private int eventCount;
 
-    EventStreams(RandomGenerator random) {
+    /** With {@code hasManyContenders}, hundreds of keys have similar counts and rare events, as dormant keys do. */
+    EventStreams(RandomGenerator random, boolean hasManyContenders) {
         this.random = random;
-        shape = drawElement(random, List.of(Shape.values()));
+        shape = drawElement(random, hasManyContenders ? CONTENDED_SHAPES : List.of(Shape.values()));
         shiftIntervalUs = random.nextLong(1, 10) * Scheduler.SECOND_US;
         lateShare = drawElement(random, List.of(0.0, 0.05, 0.5));
         maxWeight = 1L << random.nextInt(41);
-        int keyCount = drawLogUniform(random, 2, MAX_KEY_COUNT);
+        int keyCount = drawLogUniform(random, hasManyContenders ? MIN_CONTENDER_COUNT : 2, MAX_KEY_COUNT);
         Set<Key> distinct = new LinkedHashSet<>();
         while (distinct.size() < keyCount) {
             distinct.add(drawKey());
@@ -71,15 +76,17 @@ final class EventStreams {
         return keys;
     }
 
-    /** Returns the next event at {@code siteIndex}, whose wall clock shows {@code epochMs}. Some events arrive late. */
-    Event drawEvent(int siteIndex, long nowUs, long epochMs) {
-        long timeMs = epochMs - (drawChance(random, lateShare) ? drawLogUniform(random, 1, MAX_LATENESS_MS) : 0);
+    /** Returns the next event at {@code siteIndex}, which gives its batch {@code batchTimeMs}. Some arrive late, and state their true time. */
+    Event drawEvent(int siteIndex, long nowUs, long batchTimeMs) {
+        boolean isLate = drawChance(random, lateShare);
+        long trueTimeMs = Clock.toTrueEpochMs(nowUs) - (isLate ? drawLogUniform(random, 1, MAX_LATENESS_MS) : 0);
+        long timeMs = isLate ? Math.min(trueTimeMs, batchTimeMs) : batchTimeMs;
         long weight = switch (random.nextInt(10)) {
             case 0 -> EventBatch.FILTERED;
             case 1 -> EventBatch.SKIPPED;
             default -> random.nextLong(maxWeight + 1);
         };
-        return new Event(drawKeyId(siteIndex, nowUs), timeMs, weight);
+        return new Event(drawKeyId(siteIndex, nowUs), timeMs, trueTimeMs, weight);
     }
 
     private int drawKeyId(int siteIndex, long nowUs) {

@@ -33,6 +33,8 @@ import java.util.random.RandomGenerator;
 final class FaultInjector {
     private static final int MAX_FAULT_DURATION_MS = 15_000;
     private static final int MAX_CLOCK_STEP_MS = 100_000_000;
+    private static final List<FaultKind> COMBINED_KINDS =
+            List.of(FaultKind.WALL_CLOCK_STEP, FaultKind.RESET_COMMAND, FaultKind.MERGE);
 
     private final SimulationContext context;
     private final RandomGenerator random;
@@ -50,7 +52,8 @@ final class FaultInjector {
         random = context.random;
         double enabledShare = random.nextDouble(0.1, 0.7);
         kinds = Arrays.stream(FaultKind.values())
-                .filter(kind -> drawChance(random, enabledShare))
+                .filter(kind ->
+                        drawChance(random, enabledShare) || (context.isCombined && COMBINED_KINDS.contains(kind)))
                 .toList();
         maxIntervalUs = drawLogUniform(random, 300, 8_000) * MILLISECOND_US;
     }
@@ -82,7 +85,7 @@ final class FaultInjector {
     }
 
     private void injectFault(FaultKind kind) {
-        SimulatedSite site = drawElement(random, context.sites);
+        SimulatedSite site = drawElement(random, context.getRunningSites());
         CoordinatorNode leader = context.cluster.getLog().getLeader();
         CoordinatorNode replica = leader != null && random.nextBoolean()
                 ? leader
@@ -152,14 +155,17 @@ final class FaultInjector {
             case SUBMISSION_DELAY ->
                 enableUntilRepair(late -> replica.setMaxSubmissionDelayUs(late ? 6_000 * MILLISECOND_US : 0));
             case LEADER_CHANGE -> runOnce(context.cluster.getLog()::deposeLeader);
-            case WALL_CLOCK_STEP -> runOnce(() -> stepClock(random.nextBoolean() ? replica : site.getNode()));
+            case WALL_CLOCK_STEP -> stepClock(random.nextBoolean() ? replica : site.getNode());
             case SETTINGS_CHANGE -> changeSettings(replica);
             case POWER_LOSS_EVERYWHERE -> cutAllPower();
             case RANKING_COMMAND -> submitCommand(replica, RankingCommands.drawCommand(random));
             case RETIRE_COMMAND ->
                 submitCommand(replica, Commands.retire(site.getNode().getId()));
-            case RESET_COMMAND ->
-                submitCommand(replica, Commands.reset(site.getNode().getId()));
+            case RESET_COMMAND -> {
+                context.removals.handleReset(site);
+                yield submitCommand(replica, Commands.reset(site.getId()));
+            }
+            case MERGE -> runOnce(() -> context.removals.tryMerge(site));
         };
     }
 
@@ -269,9 +275,10 @@ final class FaultInjector {
         }
     }
 
-    private void stepClock(Node node) {
-        context.checker.handleClockStep();
-        node.getClock().stepEpoch((random.nextBoolean() ? 1L : -1L) * drawLogUniform(random, 1, MAX_CLOCK_STEP_MS));
+    /** Half of the steps outlast the random faults. */
+    private Runnable stepClock(Node node) {
+        context.stepClock(node, (random.nextBoolean() ? 1L : -1L) * drawLogUniform(random, 1, MAX_CLOCK_STEP_MS));
+        return random.nextBoolean() ? () -> context.correctClock(node) : () -> {};
     }
 
     private Runnable changeSettings(CoordinatorNode replica) {

@@ -49,5 +49,7 @@ enum FaultKind {
     /** Creates one of a few rankings, changes its k, or deletes it. */
     RANKING_COMMAND,
     RETIRE_COMMAND,
-    RESET_COMMAND
+    RESET_COMMAND,
+    /** Stops a site for the rest of the run, retires it and merges it into another. */
+    MERGE
 }

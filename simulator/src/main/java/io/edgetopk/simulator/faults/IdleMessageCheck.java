@@ -47,10 +47,10 @@ final class IdleMessageCheck {
         needsSession = host.getSockets().stream().noneMatch(link -> link.hasBeenIntactTo(leader, SESSION_START_US));
     }
 
-    /** Runs {@code context} for the time of the observation, and checks every site. */
-    static void checkSites(SimulationContext context) {
+    /** Runs {@code context} for the time of the observation, and returns the check of every site, which is valid until it runs further. */
+    static Runnable observeSites(SimulationContext context) {
         int replicaCount = context.cluster.getCoordinators().size();
-        List<IdleMessageCheck> checks = context.sites.stream()
+        List<IdleMessageCheck> checks = context.getRunningSites().stream()
                 .map(site -> new IdleMessageCheck(
                         site, replicaCount, context.getLeader().getHost()))
                 .toList();
@@ -59,7 +59,7 @@ final class IdleMessageCheck {
         context.scheduler.runFor(OBSERVATION_US);
         context.setFrameListener((sender, frame) -> {});
         long maxTickCount = OBSERVATION_US / Math.min(initialTickUs, getTickUs(context)) + 1;
-        checks.forEach(check -> check.checkCounts(maxTickCount));
+        return () -> checks.forEach(check -> check.checkCounts(maxTickCount));
     }
 
     private static long getTickUs(SimulationContext context) {

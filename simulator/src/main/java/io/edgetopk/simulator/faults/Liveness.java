@@ -3,7 +3,10 @@ package io.edgetopk.simulator.faults;
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.check.RankingInvariants;
@@ -19,7 +22,7 @@ import java.util.function.Predicate;
 /**
  * Checks that take time: each runs the simulation until a condition holds, or while one must.
  *
- * <p>Progress is not promised while the leader's limit on tracked entries is too low for every key at every site. The
+ * <p>Progress is not promised while the leader's limit on tracked entries is too low for every key of every ranking at every site. The
  * answer must then either make progress or name that limit, and no deadline but the longest applies.
  */
 final class Liveness {
@@ -29,6 +32,7 @@ final class Liveness {
     /** A view changes its scope at 2 s, with a log entry that can follow one in flight. Reads wait for that entry. */
     private static final long SCOPE_CHANGE_US = 60 * MILLISECOND_US;
 
+    private static final long RESOLUTION_TIMEOUT_US = 5 * SECOND_US;
     private static final long OBSERVATION_US = 6 * SECOND_US;
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
 
@@ -38,70 +42,113 @@ final class Liveness {
         this.context = context;
     }
 
-    /** Returns whether the latest answer of each ranking lists every site that has its labels, none of them stale. */
+    /** Returns whether each ranking's answer lists every running site with its labels, and none as stale without a wrong clock. */
     boolean isLive() {
-        return holdsForAll(ranking -> ranking.getLatestOfSelectedSites()
-                .filter(answer -> answer.sites().size() == countSelectedSites(ranking)
-                        && answer.sites().stream().noneMatch(Answer.Site::stale))
+        return holdsForAll(ranking -> getProgressingAnswer(ranking)
+                .filter(answer -> listSelectedSiteIds(ranking).stream()
+                        .allMatch(siteId -> answer.sites().stream()
+                                .anyMatch(site -> site.id().equals(siteId)
+                                        && (!site.stale() || ranking.excusesStaleFlag(answer, site)))))
                 .isPresent());
     }
 
     /** Waits for live answers that were made after this call. */
     void waitUntilLive(String cause, long timeoutUs) {
         Map<RankingInvariants, Optional<Answer>> before = new HashMap<>();
-        context.checker.getLiveRankings().forEach(ranking -> before.put(ranking, ranking.getLatestOfSelectedSites()));
+        context.checker.getLiveRankings().forEach(ranking -> before.put(ranking, getProgressingAnswer(ranking)));
         waitUntil(
                 "a live answer " + cause,
                 timeoutUs,
                 () -> isLive()
-                        && holdsForAll(ranking -> countSelectedSites(ranking) == 0
-                                || !ranking.getLatestOfSelectedSites().equals(before.get(ranking))));
+                        && holdsForAll(ranking -> listSelectedSiteIds(ranking).isEmpty()
+                                || !getProgressingAnswer(ranking).equals(before.get(ranking))));
+    }
+
+    /** Waits until each ranking has the events of every merged site through another site. */
+    void waitUntilMerged() {
+        waitUntil(
+                "the events of every merged site",
+                RECOVERY_TIMEOUT_US,
+                () -> holdsForAll(context.removals::areMergesComplete));
     }
 
     /** P1: waits until no batch is pending and the answers cover every acknowledged one. */
     void waitUntilEverythingIsCounted() {
+        List<SimulatedSite> sites = context.getRunningSites();
         waitUntil(
                 "an answer with every acknowledged event",
                 RECOVERY_TIMEOUT_US,
-                () -> context.sites.stream().noneMatch(SimulatedSite::hasPendingBatches)
-                        && holdsForAll(ranking -> findOmission(
-                                        ranking, ranking.getLatestOfSelectedSites(), context.sites, Long.MAX_VALUE)
-                                .isEmpty()));
+                () -> sites.stream().noneMatch(SimulatedSite::hasPendingBatches)
+                        && holdsForAll(
+                                ranking -> findOmission(ranking, getProgressingAnswer(ranking), sites, Long.MAX_VALUE)
+                                        .isEmpty()));
     }
 
     /**
      * P4: for some seconds, all but the last 2 s of the events of {@code sites} are in each main answer or, if these are
-     * not all sites, in each ranking over reachable sites. Either way they are in each current view.
+     * not all running sites, in each ranking over reachable sites. Either way they are in each current view.
      */
     void checkFreshness(List<SimulatedSite> sites) {
         for (long elapsedUs = 0; elapsedUs < OBSERVATION_US && !hasLowLimit(); elapsedUs += POLL_INTERVAL_US) {
             context.scheduler.runFor(POLL_INTERVAL_US);
             for (RankingInvariants ranking : context.checker.getLiveRankings()) {
-                Optional<Answer> answer = sites.size() == context.sites.size()
-                        ? ranking.getLatestOfSelectedSites()
+                Optional<Answer> answer = sites.equals(context.getRunningSites())
+                        ? getProgressingAnswer(ranking)
                         : ranking.getLatestReachable();
-                long boundUs = context.scheduler.getNowUs() - AnswerChecker.FRESHNESS_BOUND_US;
-                Optional<String> omission = findOmission(ranking, answer, sites, boundUs)
-                        .or(() -> findOmission(ranking, ranking.getLatestCurrent(), sites, boundUs - SCOPE_CHANGE_US)
+                long boundUs = getFreshnessBoundUs(answer);
+                long timeUs = context.scheduler.getNowUs() - boundUs;
+                Optional<String> omission = findOmission(ranking, answer, sites, timeUs)
+                        .or(() -> findOmission(ranking, ranking.getLatestCurrent(), sites, timeUs - SCOPE_CHANGE_US)
                                 .map(text -> "in the current view, " + text));
                 if (omission.isPresent()) {
-                    throw new PromiseViolation("P4 delay: " + omission.get() + ", acknowledged over 2 s ago: "
-                            + ranking.getWindow() + " " + answer.map(SimulationContext::summarize));
+                    throw new PromiseViolation(
+                            "P4 delay: " + omission.get() + ", acknowledged over " + boundUs / SECOND_US + " s ago: "
+                                    + ranking.getWindow() + " " + answer.map(SimulationContext::summarize));
                 }
             }
         }
     }
 
-    /** P5: while no site has events, each sends little more than its keepalive. */
-    void checkSilence() {
+    /**
+     * P5: once no count has changed for {@code settlingUs}, each site sends little more than its keepalive. After a clock
+     * step, events can leave a window later than they should. The observation is then repeated, until none does.
+     */
+    void checkSilence(long settlingUs) {
+        long total;
+        Runnable check;
+        do {
+            total = sumWindowTotals();
+            context.scheduler.runFor(settlingUs);
+            check = IdleMessageCheck.observeSites(context);
+        } while (context.features.contains(Feature.CLOCK_STEP) && sumWindowTotals() < total);
         if (!hasLowLimit()) {
-            IdleMessageCheck.checkSites(context);
+            check.run();
         }
+    }
+
+    /**
+     * The combined runs have no skew around rank k and little room for entries. For such traffic the guarantees allow an
+     * answer to be late while it says {@code resolving}, so these runs alone have a longer bound, in that state alone.
+     */
+    private long getFreshnessBoundUs(Optional<Answer> answer) {
+        boolean isResolving = answer.map(Answer::blockedReason).equals(Optional.of(Answer.BlockedReason.RESOLVING));
+        return context.isCombined && isResolving ? RESOLUTION_TIMEOUT_US : AnswerChecker.FRESHNESS_BOUND_US;
+    }
+
+    private long sumWindowTotals() {
+        CoordinatorProtocol protocol = context.getLeader().getProtocol();
+        return protocol.getRankings().keySet().stream()
+                .flatMap(name ->
+                        context.sites.stream().flatMap(site -> protocol.getCertificate(name, site.getId()).stream()))
+                .map(Certificate::coverage)
+                .filter(Coverage::hasWindow)
+                .mapToLong(Coverage::total)
+                .sum();
     }
 
     /** No site keeps a relay, which costs a follower's work and a hop, while all its direct links are intact. */
     void checkDirectLinks() {
-        for (SimulatedSite site : context.sites) {
+        for (SimulatedSite site : context.getRunningSites()) {
             List<Socket> sockets = site.getNode().getHost().getSockets();
             if (sockets.stream().anyMatch(Socket::isRelayed) && sockets.stream().noneMatch(Socket::isBroken)) {
                 throw new PromiseViolation("liveness: site=" + site.getNode().getId() + " still uses a relay");
@@ -131,10 +178,18 @@ final class Liveness {
                 .findFirst();
     }
 
-    private long countSelectedSites(RankingInvariants ranking) {
-        return context.sites.stream()
-                .filter(site -> ranking.isSelected(site.getNode().getId()))
-                .count();
+    /** Returns the main answer, or the reachable one if a site that has left for good may block the other. */
+    private Optional<Answer> getProgressingAnswer(RankingInvariants ranking) {
+        return context.removals.hasUnmergeableSite(ranking)
+                ? ranking.getLatestReachable()
+                : ranking.getLatestOfSelectedSites();
+    }
+
+    private List<String> listSelectedSiteIds(RankingInvariants ranking) {
+        return context.getRunningSites().stream()
+                .map(SimulatedSite::getId)
+                .filter(ranking::isSelected)
+                .toList();
     }
 
     /** A ranking at the limit is exempt. One that was never proved has no answer in which to name the limit. */
@@ -148,8 +203,8 @@ final class Liveness {
                                         .orElse(true)));
     }
 
-    private boolean hasLowLimit() {
+    boolean hasLowLimit() {
         CoordinatorNode leader = context.cluster.getLog().getLeader();
-        return leader != null && leader.getSettings().maxTrackedEntries() < context.getMaxEntryCount();
+        return leader != null && leader.getSettings().maxTrackedEntries() < context.getSufficientEntryLimit();
     }
 }

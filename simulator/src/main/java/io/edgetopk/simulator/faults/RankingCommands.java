@@ -43,18 +43,22 @@ final class RankingCommands {
     }
 
     static byte[] drawCreation(RandomGenerator random) {
+        return drawCreation(random, WINDOWS, drawLogUniform(random, 1, 50));
+    }
+
+    /** With this k the ranking claims its half of a low limit on entries, so that keys of the other become dormant. */
+    static byte[] drawWindowCreation(RandomGenerator random) {
+        return drawCreation(
+                random, WINDOWS.stream().filter(window -> !window.isAllTime()).toList(), 100);
+    }
+
+    private static byte[] drawCreation(RandomGenerator random, List<Window> windows, int k) {
         RecordProjection projection = random.nextBoolean() ? RecordProjection.KEY : Event.WEIGHTED;
-        var definition = new RankingDefinition(
-                projection, drawElement(random, WINDOWS), drawLogUniform(random, 1, 50), drawChance(random, 0.15));
         String name = drawName(random);
+        var labels = new TreeMap<>(name.equals(REGIONAL_NAME) ? REGION : Map.of());
         return Commands.putRanking(
                 name,
-                new RankingDefinition(
-                        projection,
-                        definition.window(),
-                        definition.k(),
-                        definition.exactCounts(),
-                        new TreeMap<>(name.equals(REGIONAL_NAME) ? REGION : Map.of())));
+                new RankingDefinition(projection, drawElement(random, windows), k, drawChance(random, 0.15), labels));
     }
 
     private static String drawName(RandomGenerator random) {

@@ -1,6 +1,7 @@
 package io.edgetopk.simulator.faults;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.check.PromiseViolation;
@@ -21,7 +22,7 @@ final class SimulatedProducer {
     private static final int MAX_PENDING_BATCHES = 3;
 
     /** A batch with its producer sequence, and the site's time, which is not before that of any of its events. */
-    record Request(String producerId, long sequence, ExpectedLog.Batch batch, long timeMs) {}
+    record Request(String producerId, long sequence, ExpectedLog.Batch batch, long timeMs, boolean hasWrongTime) {}
 
     private final ExpectedLog expectedLog;
     private final List<Key> keys;
@@ -35,13 +36,17 @@ final class SimulatedProducer {
     }
 
     /** Adds a batch of at least {@code minSize} events, unless the pipeline is full. */
-    void addBatch(int minSize, Supplier<Event> eventSupplier, long timeMs) {
+    void addBatch(int minSize, Supplier<Event> eventSupplier, long timeMs, long timeErrorMs) {
         if (pending.size() < MAX_PENDING_BATCHES) {
             List<Event> events = Stream.generate(eventSupplier)
                     .limit(expectedLog.findUnusedSize(minSize))
                     .toList();
-            pending.add(
-                    new Request("producer-" + instanceNumber, ++lastSequence, expectedLog.addBatch(events), timeMs));
+            ExpectedLog.Batch batch = expectedLog.addBatch(events);
+            boolean isTimeWrong = ClockHistory.isMistimed(timeErrorMs);
+            if (isTimeWrong) {
+                expectedLog.recordTimeError(batch, timeErrorMs);
+            }
+            pending.add(new Request("producer-" + instanceNumber, ++lastSequence, batch, timeMs, isTimeWrong));
         }
     }
 
@@ -50,6 +55,20 @@ final class SimulatedProducer {
         pending.clear();
         instanceNumber++;
         lastSequence = 0;
+    }
+
+    /**
+     * Abandons the batches after {@code watermark}, which a restart has lost, if a wrong clock gave them their time. A
+     * real site would give them a new one, which the expected log cannot follow.
+     */
+    void abandonMistimedBatches(long watermark) {
+        boolean hasMistimedBatch = pending.stream()
+                .filter(request -> request.batch().getWatermark() > watermark)
+                .anyMatch(Request::hasWrongTime);
+        if (hasMistimedBatch) {
+            expectedLog.discardBatchesAfter(watermark);
+            restart();
+        }
     }
 
     List<Request> getPendingRequests() {

@@ -5,9 +5,11 @@ import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
 import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.cluster.SiteNode;
+import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.Socket;
@@ -16,31 +18,43 @@ import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A site with the production store and protocol, and its producer. Subclasses open the store and commit to it. */
 abstract class SimulatedSite extends StorageServer {
     private static final double RESPONSE_LOSS_RATE = 0.05;
     private static final double REGION_CHANGE_RATE = 0.2;
+    private static final long MAX_MERGE_STEP_INTERVAL_US = 200 * MILLISECOND_US;
 
     final ExpectedLog expectedLog;
     final SimulatedProducer producer;
     private final SiteNode node;
-    private final Supplier<Event> eventSupplier;
+    private final SimulationContext context;
+    private final int index;
     private final long maxBatchIntervalUs;
     private final int maxBatchSize;
     private boolean producing = true;
     private final RandomGenerator regionRandom;
     private boolean isInRegion;
+    private @Nullable SimulatedProcess servingProcess;
+    private long servingSinceUs;
+    private boolean knowsTrueTime;
+
+    /** True once a batch was acknowledged while the site knew the true time. */
+    private boolean hasRightTime;
+
+    private Supplier<RankingCatalog> catalogSupplier = () -> RankingCatalog.INITIAL;
+    private @Nullable MergeAttempt mergeAttempt;
 
     SimulatedSite(SiteNode node, SimulationContext context) {
         super(node, context.random);
         this.node = node;
-        int index = context.sites.size();
-        eventSupplier = () -> context.streams.drawEvent(
-                index, context.scheduler.getNowUs(), node.getClock().getEpochMs());
+        this.context = context;
+        index = context.sites.size();
         expectedLog = new ExpectedLog(node.getId());
         producer = new SimulatedProducer(expectedLog, context.streams.getKeys());
         maxBatchIntervalUs = drawLogUniform(random, 200, 3_000) * MILLISECOND_US;
@@ -66,6 +80,31 @@ abstract class SimulatedSite extends StorageServer {
         return node;
     }
 
+    final String getId() {
+        return node.getId();
+    }
+
+    /** Returns whether a running process has opened the store and would acknowledge events. */
+    final boolean isServing() {
+        return servingProcess != null
+                && servingProcess.isRunning()
+                && node.getIngestRefusal().isEmpty();
+    }
+
+    /** Returns the rankings that a site has adopted, while it {@link #isServing}. */
+    final RankingCatalog getCatalog() {
+        return catalogSupplier.get();
+    }
+
+    final boolean canStartMerge() {
+        return !isRemoved() && !isMerging();
+    }
+
+    /** Makes the site receive the steps of {@code attempt}, between its batches and across its restarts. */
+    final void startMerge(MergeAttempt attempt) {
+        mergeAttempt = attempt;
+    }
+
     /** Stops or resumes the creation of batches. Pending ones are resent either way. */
     final void setProducing(boolean producing) {
         this.producing = producing;
@@ -87,28 +126,59 @@ abstract class SimulatedSite extends StorageServer {
         Map<String, String> labels = isInRegion ? RankingCommands.REGION : Map.of("region", "other");
         expectedLog.labels.recordStart(labels);
         node.setLabels(labels);
+        expectedLog.excusePlausibleTimes(hasRightTime && !expectedLog.hasReplacedDisk());
+        producer.abandonMistimedBatches(store.getWatermark());
+        expectedLog.addLogId(store.getLogId());
+        servingProcess = process;
+        servingSinceUs = context.scheduler.getNowUs();
+        knowsTrueTime = false;
+        catalogSupplier = () -> store.getRegistration().orElseThrow().catalog();
         node.runProtocol(new ObservedLog(store, cut -> expectedLog.recordCut(cut.getWatermark())));
         scheduleCommit(process, store, committer);
         process.repeat(SECOND_US, store::maintain);
     }
 
     private void scheduleCommit(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
-        process.schedule(random.nextLong(maxBatchIntervalUs), () -> {
-            for (int i = producing && maxBatchSize > 0 ? random.nextInt(1, 3) : 0; i > 0; i--) {
-                producer.addBatch(
-                        random.nextInt(1, maxBatchSize + 1),
-                        eventSupplier,
-                        node.getClock().getEpochMs());
+        process.schedule(random.nextLong(isMerging() ? MAX_MERGE_STEP_INTERVAL_US : maxBatchIntervalUs), () -> {
+            boolean acceptsEvents = node.getIngestRefusal().isEmpty() && committer.canAppend() && store.hasCapacity();
+            knowsTrueTime |= acceptsEvents && node.hasLeader() && context.clocks.areRightSince(getId(), servingSinceUs);
+            for (int i = acceptsEvents && producing && maxBatchSize > 0 ? random.nextInt(1, 3) : 0; i > 0; i--) {
+                addBatch();
             }
-            if (hasPendingBatches()
-                    && node.getIngestRefusal().isEmpty()
-                    && committer.canAppend()
-                    && store.hasCapacity()) {
-                appendPendingBatches(process, store, committer);
+            if (acceptsEvents && (hasPendingBatches() || isMerging())) {
+                if (isMerging() && (!hasPendingBatches() || random.nextBoolean())) {
+                    appendMergeStep(process, store, committer);
+                } else {
+                    appendPendingBatches(process, store, committer);
+                }
                 committer.commitGroup();
             } else {
                 scheduleCommit(process, store, committer);
             }
+        });
+    }
+
+    private void addBatch() {
+        long timeMs = node.readBatchTimeMs();
+        context.clocks.checkBatchTime(getId(), timeMs, node.hasLeader(), knowsTrueTime);
+        producer.addBatch(
+                random.nextInt(1, maxBatchSize + 1),
+                () -> context.streams.drawEvent(index, context.scheduler.getNowUs(), timeMs),
+                timeMs,
+                timeMs - Clock.toTrueEpochMs(context.scheduler.getNowUs()));
+    }
+
+    private boolean isMerging() {
+        return mergeAttempt != null && !mergeAttempt.isFinished();
+    }
+
+    private void appendMergeStep(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
+        MergeAttempt attempt = Objects.requireNonNull(mergeAttempt);
+        store.appendMergeStep(attempt.getNextStep(), result -> {
+            if (!drawChance(random, RESPONSE_LOSS_RATE)) {
+                attempt.handleResult(result);
+            }
+            scheduleCommit(process, store, committer);
         });
     }
 
@@ -122,6 +192,7 @@ abstract class SimulatedSite extends StorageServer {
             store.append(producer.encode(request, hasWeightedRanking), result -> {
                 results.add(result);
                 if (results.size() == requests.size()) {
+                    hasRightTime |= knowsTrueTime && result instanceof AppendResult.Saved saved && !saved.duplicate();
                     boolean delivered = !drawChance(random, RESPONSE_LOSS_RATE);
                     producer.handleResults(
                             requests, results, delivered, process.getScheduler().getNowUs());

@@ -7,6 +7,7 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
 
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.network.Host;
@@ -14,6 +15,7 @@ import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulation {
     private static final long SETTLING_US = 5 * SECOND_US;
-    private static final long OPERATOR_INTERVAL_US = 4 * SECOND_US;
+    static final long OPERATOR_INTERVAL_US = 4 * SECOND_US;
     private static final long FAILOVER_TIMEOUT_US = 3 * SECOND_US;
 
     /** The extra time if a site cannot hear the new leader: it must time out on the old link, and on the broken one. */
@@ -46,13 +48,16 @@ public final class Simulation {
     private static final long LINK_PROBE_TIMEOUT_US = 2 * SECOND_US;
 
     private static final double SINGLE_FAULT_PROBABILITY = 0.2;
+    private static final double COMBINED_REMOVAL_PROBABILITY = 0.7;
+    private static final double CLOCK_CORRECTION_PROBABILITY = 0.7;
 
     /** Faults after which a rebuilt cluster cannot continue the old generations or watermarks. */
     private static final List<FaultKind> FAULTS_WITHOUT_REBUILD =
             List.of(FaultKind.RESET_COMMAND, FaultKind.SITE_DISK_EMPTIED, FaultKind.SITE_DISK_ROLLED_BACK);
 
     /** The amount of work in a run. Two runs of one seed have equal summaries. */
-    public record Summary(long eventCount, int faultCount, long checkedAnswerCount, long simulatedSeconds) {}
+    public record Summary(
+            long eventCount, int faultCount, long checkedAnswerCount, long simulatedSeconds, Set<Feature> features) {}
 
     private final SimulationContext context;
     private final FaultInjector injector;
@@ -81,43 +86,71 @@ public final class Simulation {
         context.getServers()
                 .forEach(server -> context.scheduler.schedule(context.random.nextLong(4 * SECOND_US), server::start));
         CoordinatorNode firstLeader = context.cluster.initialize(List.of());
-        for (int remaining = context.random.nextInt(-2, 4); remaining > 0; remaining--) {
+        for (int remaining = context.isCombined ? 0 : context.random.nextInt(-2, 4); remaining > 0; remaining--) {
             firstLeader.submit(RankingCommands.drawCreation(context.random), applied -> {}, () -> {});
+        }
+        if (context.isCombined) {
+            firstLeader.submit(RankingCommands.drawWindowCreation(context.random), applied -> {}, () -> {});
         }
         new SimulatedReader(context).start();
         injector.start();
         context.scheduler.runFor(context.random.nextLong(5, 40) * SECOND_US);
         injector.stop();
         recoverFromFaults();
-        liveness.checkFreshness(context.sites);
+        liveness.checkFreshness(context.getRunningSites());
         boolean replicated = context.cluster.getCoordinators().size() > 1;
         runSometimes(
-                "rebuild", Collections.disjoint(injector.getKinds(), FAULTS_WITHOUT_REBUILD), this::rebuildCluster);
-        runSometimes("loss of a site", context.sites.size() > 1, this::loseSite);
+                "rebuild",
+                Collections.disjoint(injector.getKinds(), FAULTS_WITHOUT_REBUILD)
+                        && context.getRunningSites().equals(context.sites),
+                this::rebuildCluster);
+        double removalProbability = context.isCombined ? COMBINED_REMOVAL_PROBABILITY : SINGLE_FAULT_PROBABILITY;
+        runWithProbability("merge", hasSeveralSites() ? removalProbability : 0, this::mergeSite);
+        runWithProbability("reset of a lost site", hasSeveralSites() ? removalProbability : 0, this::resetLostSite);
+        runSometimes("loss of a site", hasSeveralSites(), this::loseSite);
         runSometimes("partition from the leader", replicated, this::partitionFromLeader);
         runSometimes("power loss of a follower", replicated, this::restartFollower);
         runSometimes("failover", replicated, this::failOver);
+        runWithProbability(
+                "correction of the clocks",
+                context.findWrongClocks().isEmpty() ? 0 : CLOCK_CORRECTION_PROBABILITY,
+                this::correctClocks);
         context.trace(() -> "PHASE no more events");
         context.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();
-        // After a clock step, events can leave a window at any later time, so its ranking need not be stable.
-        boolean isStable = context.checker.getLiveRankings().size()
-                == context.checker.getRankings().size();
-        runSometimes("silence", isStable, () -> {
-            context.scheduler.runFor(
-                    SETTLING_US + (context.checker.getRankings().size() > 1 ? RankingCommands.MAX_WINDOW_US : 0));
-            liveness.checkSilence();
-            liveness.checkDirectLinks();
-        });
+        runSometimes("silence", true, this::observeSilence);
         return new Summary(
                 context.scheduler.getEventCount(),
                 injector.getFaultCount(),
                 context.checker.getCheckedCount(),
-                context.scheduler.getNowUs() / SECOND_US);
+                context.scheduler.getNowUs() / SECOND_US,
+                collectFeatures());
+    }
+
+    private Set<Feature> collectFeatures() {
+        Set<Feature> features = EnumSet.copyOf(context.features);
+        if (context.checker.hasHadDormantKeys()) {
+            features.add(Feature.DORMANT_KEYS);
+        }
+        if (features.containsAll(EnumSet.range(Feature.DORMANT_KEYS, Feature.CLOCK_STEP))) {
+            features.add(Feature.COMBINATION);
+            if (!liveness.hasLowLimit()) {
+                features.add(Feature.COMBINATION_WITH_ALL_DEADLINES);
+            }
+        }
+        return features;
+    }
+
+    private boolean hasSeveralSites() {
+        return context.getRunningSites().size() > 1;
     }
 
     private void runSometimes(String name, boolean possible, Runnable phase) {
-        if (possible && drawChance(context.random, SINGLE_FAULT_PROBABILITY)) {
+        runWithProbability(name, possible ? SINGLE_FAULT_PROBABILITY : 0, phase);
+    }
+
+    private void runWithProbability(String name, double probability, Runnable phase) {
+        if (drawChance(context.random, probability)) {
             context.trace(() -> "PHASE " + name);
             phase.run();
         }
@@ -131,36 +164,36 @@ public final class Simulation {
             if (context.scheduler.getNowUs() >= nextOperatorActionUs) {
                 nextOperatorActionUs = context.scheduler.getNowUs() + OPERATOR_INTERVAL_US;
                 resetLostSites();
-                context.sites.forEach(SimulatedSite::repairMirrors);
+                context.getRunningSites().forEach(SimulatedSite::repairMirrors);
             }
             return liveness.isLive();
         });
         repairMirrorsPeriodically();
+        liveness.waitUntilMerged();
         context.scheduler.runFor(SETTLING_US);
     }
 
     /** A site can notice a mirror's lost disk after the answer is live, and then waits for the operator. */
     private void repairMirrorsPeriodically() {
         context.scheduler.schedule(OPERATOR_INTERVAL_US, () -> {
-            context.sites.forEach(SimulatedSite::repairMirrors);
+            context.getRunningSites().forEach(SimulatedSite::repairMirrors);
             repairMirrorsPeriodically();
         });
     }
 
     private void resetLostSites() {
-        CoordinatorNode leader = context.cluster.getLog().getLeader();
         for (Answer.Site site :
                 context.checker.getDefault().getLatest().map(Answer::sites).orElse(List.of())) {
             // A retired site keeps its state when it returns with another log, and only says so itself.
-            boolean refusing = context.sites.stream()
+            boolean refusing = context.getRunningSites().stream()
                     .anyMatch(candidate -> candidate.getNode().getId().equals(site.id())
-                            && candidate.expectedLog.hasSeveralBranches()
+                            && candidate.expectedLog.hasReplacedDisk()
                             && candidate.getNode().getIngestRefusal().isPresent());
             boolean lost =
                     site.state() == Answer.SiteState.LOG_LOST || (site.state() == Answer.SiteState.RETIRED && refusing);
-            if (leader != null && lost) {
+            if (lost) {
                 context.trace(() -> "the operator resets " + site.id());
-                leader.submit(Commands.reset(site.id()), applied -> {}, () -> {});
+                context.submitToLeader(Commands.reset(site.id()));
             }
         }
     }
@@ -181,22 +214,57 @@ public final class Simulation {
         context.scheduler.runFor(SETTLING_US);
     }
 
+    /** A window that a wrong clock has damaged may be flagged until the damage has left it, and no longer. */
+    private void correctClocks() {
+        context.findWrongClocks().forEach(context::correctClock);
+        liveness.waitUntilLive("after the correction of the clocks", ClockHistory.CORRECTION_TIMEOUT_US);
+        if (context.checker.getRankings().size() > 1) {
+            context.scheduler.runFor(RankingCommands.MAX_WINDOW_US);
+            liveness.waitUntilLive("once mistimed events have expired", ClockHistory.CORRECTION_TIMEOUT_US);
+        }
+    }
+
+    private void observeSilence() {
+        context.scheduler.runFor(context.checker.getRankings().size() > 1 ? RankingCommands.MAX_WINDOW_US : 0);
+        liveness.checkSilence(SETTLING_US);
+        liveness.checkDirectLinks();
+    }
+
+    private void mergeSite() {
+        context.removals.startMerge(drawElement(context.random, context.getRunningSites()));
+        liveness.waitUntilMerged();
+        checkRecoveryAfterRemoval("after a merge");
+    }
+
+    private void resetLostSite() {
+        context.removals.resetPermanently(drawElement(context.random, context.getRunningSites()));
+        context.scheduler.runFor(OPERATOR_INTERVAL_US); // Until then the latest answer can be older than the reset.
+        checkRecoveryAfterRemoval("after the reset of a site that stays away");
+    }
+
+    private void checkRecoveryAfterRemoval(String cause) {
+        liveness.waitUntilLive(cause, Liveness.RECOVERY_TIMEOUT_US);
+        context.scheduler.runFor(SETTLING_US);
+        liveness.checkFreshness(context.getRunningSites());
+    }
+
     private void loseSite() {
-        SimulatedSite lost = drawElement(context.random, context.sites);
+        SimulatedSite lost = drawElement(context.random, context.getRunningSites());
         lost.crash(true);
         context.scheduler.runFor(SETTLING_US);
         liveness.checkFreshness(
-                context.sites.stream().filter(site -> site != lost).toList());
+                context.getRunningSites().stream().filter(site -> site != lost).toList());
         lost.start();
         liveness.waitUntilLive("after the return of a site", SITE_RETURN_TIMEOUT_US);
     }
 
     private void partitionFromLeader() {
-        Host site = drawElement(context.random, context.sites).getNode().getHost();
+        Host site =
+                drawElement(context.random, context.getRunningSites()).getNode().getHost();
         Host leader = context.getLeader().getHost();
         Runnable healing = FaultInjector.partitionHosts(site, List.of(leader), context.random);
         context.scheduler.runFor(RELAY_TIMEOUT_US);
-        liveness.checkFreshness(context.sites);
+        liveness.checkFreshness(context.getRunningSites());
         healing.run();
         context.scheduler.runFor(SETTLING_US);
     }

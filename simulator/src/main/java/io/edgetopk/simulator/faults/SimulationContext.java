@@ -12,10 +12,12 @@ import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.simulator.check.AnswerChecker;
+import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
+import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.cluster.SimulatedRaftLog;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
@@ -23,32 +25,47 @@ import io.edgetopk.simulator.network.DatagramFaults;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster, the workload and the settings that one seed selects, with the checks that follow every log entry. */
 final class SimulationContext implements ClusterObserver {
     private static final double BLOCKED_UDP_PROBABILITY = 0.25;
+    private static final double COMBINED_PROBABILITY = 0.35;
     private static final int MAX_SITE_COUNT = 12;
+    private static final int MIN_COMBINED_SITE_COUNT = 3;
+    private static final int MAX_COMBINED_SITE_COUNT = 6;
+    private static final int COMBINED_RANKING_COUNT = 2;
+    private static final double MIN_COMBINED_LIMIT_RATIO = 1.5;
+    private static final int MAX_COMBINED_K = 20;
     private static final long MAX_COMMIT_LATENCY_US = 25 * MILLISECOND_US;
     private static final int MAX_STALLED_COMMIT_LATENCY_US = 4_000_000;
     private static final long BARRIER_RETRY_DELAY_US = 100 * MILLISECOND_US;
 
     final Scheduler scheduler = new Scheduler();
+    final ClockHistory clocks = new ClockHistory(scheduler);
     final RandomGenerator random;
     final Cluster cluster;
     final List<SimulatedSite> sites = new ArrayList<>();
     final EventStreams streams;
     final AnswerChecker checker;
+    final SiteRemovals removals = new SiteRemovals(this);
+    final Set<Feature> features = EnumSet.noneOf(Feature.class);
+
+    /** True in the runs that aim at {@link Feature#COMBINATION}, which independent draws would hardly ever give. */
+    final boolean isCombined;
 
     private final long maxEntryCount;
     private final @Nullable Consumer<String> traceWriter;
@@ -60,15 +77,19 @@ final class SimulationContext implements ClusterObserver {
         this.traceWriter = traceWriter;
         random = new SplittableRandom(seed);
         cluster = new Cluster(scheduler, random, this::drawCommitLatencyUs, this);
-        streams = new EventStreams(random);
-        settings = drawSettings(random);
+        isCombined = drawChance(random, COMBINED_PROBABILITY);
+        streams = new EventStreams(random, isCombined);
         for (int i = 1, count = drawElement(random, List.of(1, 3, 3, 3, 3, 5)); i <= count; i++) {
             cluster.addCoordinator("c" + i).setMaxApplyDelayUs(random.nextLong(5 * MILLISECOND_US));
+            clocks.recordCoordinatorError("c" + i, 0);
         }
         Map<String, ExpectedLog> expectedLogs = new LinkedHashMap<>();
         double mirroredShare = drawChance(random, 0.3) ? 0.6 : 0;
         int maxRoundTripMs = drawLogUniform(random, 2, 300);
-        for (int i = 0, count = drawLogUniform(random, 1, MAX_SITE_COUNT); i < count; i++) {
+        int siteCount = isCombined
+                ? drawLogUniform(random, MIN_COMBINED_SITE_COUNT, MAX_COMBINED_SITE_COUNT)
+                : drawLogUniform(random, 1, MAX_SITE_COUNT);
+        for (int i = 0; i < siteCount; i++) {
             long latencyUs = random.nextLong(1, maxRoundTripMs) * MILLISECOND_US / 2;
             var link = new LinkProfile(latencyUs, latencyUs / 20, drawLogUniform(random, 32_000, 1_000_000), 0);
             SiteNode node = cluster.addSite("s" + (i + 1), link);
@@ -79,16 +100,34 @@ final class SimulationContext implements ClusterObserver {
                     ? new MirroredSite(node, this, random.nextInt(1, 3))
                     : new UnmirroredSite(node, this, storeFactory);
             sites.add(site);
+            clocks.recordSiteError(site.getId(), 0);
             expectedLogs.put(site.getNode().getId(), site.expectedLog);
         }
-        checker = new AnswerChecker(expectedLogs, streams.getKeys());
+        checker = new AnswerChecker(expectedLogs, streams.getKeys(), clocks);
         maxEntryCount = sites.size()
                 * streams.getKeys().stream().mapToLong(Limits::getCapacityUnits).sum();
+        settings = drawSettings();
     }
 
-    /** Returns the entries that every key at every site would take. A long key takes several. */
-    long getMaxEntryCount() {
-        return maxEntryCount;
+    /**
+     * Returns the limit on entries from which on progress is promised: every key of every ranking at every site. A long key
+     * takes several. The combined runs tie most keys, and a site can watch only three quarters of its share.
+     */
+    long getSufficientEntryLimit() {
+        return (long) (maxEntryCount * checker.getRankings().size() * (isCombined ? MIN_COMBINED_LIMIT_RATIO : 1));
+    }
+
+    /** Returns the sites that have not been removed for the rest of the run. There is always one. */
+    List<SimulatedSite> getRunningSites() {
+        return sites.stream().filter(site -> !site.isRemoved()).toList();
+    }
+
+    /** Submits an operator's command, which is lost if there is no leader. */
+    void submitToLeader(byte[] command) {
+        CoordinatorNode leader = cluster.getLog().getLeader();
+        if (leader != null) {
+            leader.submit(command, applied -> {}, () -> {});
+        }
     }
 
     /** Returns the sites and their mirrors. */
@@ -101,8 +140,32 @@ final class SimulationContext implements ClusterObserver {
         return Objects.requireNonNull(cluster.getLog().getLeader(), "no leader");
     }
 
+    /** Moves the wall clock of {@code node}, a site or a coordinator, by {@code stepMs}. */
+    void stepClock(Node node, long stepMs) {
+        node.getClock().stepEpoch(stepMs);
+        long errorMs = node.getClock().getEpochErrorMs();
+        trace(() -> node.getId() + " has a clock error of " + errorMs + " ms");
+        if (node instanceof SiteNode) {
+            clocks.recordSiteError(node.getId(), errorMs);
+        } else {
+            clocks.recordCoordinatorError(node.getId(), errorMs);
+        }
+        features.add(Feature.CLOCK_STEP);
+    }
+
+    /** Returns the sites and coordinators whose wall clocks are wrong. */
+    List<Node> findWrongClocks() {
+        return Stream.<Node>concat(cluster.getSites().stream(), cluster.getCoordinators().stream())
+                .filter(node -> node.getClock().getEpochErrorMs() != 0)
+                .toList();
+    }
+
+    void correctClock(Node node) {
+        stepClock(node, -node.getClock().getEpochErrorMs());
+    }
+
     void redrawSettings() {
-        settings = drawSettings(random);
+        settings = drawSettings();
     }
 
     /** While more stalls have begun than ended, some commits take longer than the submitter's timeout. */
@@ -146,6 +209,20 @@ final class SimulationContext implements ClusterObserver {
                     + protocol.getAnswer().map(SimulationContext::summarize).orElse("no answer"));
         }
         checker.checkEntry(protocol, index, entry);
+        protocol.getAnswer().ifPresent(answer -> answer.sites().forEach(this::recordFeatures));
+        if (checker.getRankings().values().stream()
+                .anyMatch(ranking -> !ranking.definition().window().isAllTime())) {
+            features.add(Feature.WINDOW);
+        }
+    }
+
+    private void recordFeatures(Answer.Site site) {
+        if (site.mergedInto() != null) {
+            features.add(Feature.MERGE);
+        }
+        if (site.generation() > 1) {
+            features.add(Feature.RESET);
+        }
     }
 
     @Override
@@ -173,7 +250,8 @@ final class SimulationContext implements ClusterObserver {
             text.append(" " + site.id() + "@" + site.generation() + ":" + site.watermark())
                     .append(site.stale() ? ",stale" : "")
                     .append(site.reachable() ? "" : ",unreachable")
-                    .append(site.state() == Answer.SiteState.ACTIVE ? "" : "," + site.state());
+                    .append(site.state() == Answer.SiteState.ACTIVE ? "" : "," + site.state())
+                    .append(site.mergedInto() == null ? "" : ",in " + site.mergedInto());
         }
         return text.toString();
     }
@@ -191,7 +269,18 @@ final class SimulationContext implements ClusterObserver {
                 : random.nextLong(MAX_COMMIT_LATENCY_US);
     }
 
-    private static CoordinatorSettings drawSettings(RandomGenerator random) {
+    /**
+     * A site makes keys dormant from half of its share of the limit on. So a limit that is just sufficient
+     * gives dormant keys with every deadline in force, and a lower one gives more of them than a site can wake.
+     */
+    private CoordinatorSettings drawSettings() {
+        if (isCombined) {
+            double limitRatio = drawChance(random, 0.7)
+                    ? MIN_COMBINED_LIMIT_RATIO + random.nextDouble(0.2)
+                    : random.nextDouble(0.5, 1);
+            return new CoordinatorSettings(drawLogUniform(random, 1, MAX_COMBINED_K), drawChance(random, 0.15), (int)
+                    Math.ceil(limitRatio * maxEntryCount * COMBINED_RANKING_COUNT));
+        }
         int k = drawChance(random, 0.02) ? CoordinatorSettings.MAX_K : drawLogUniform(random, 1, 150);
         int maxTrackedEntries = drawChance(random, 0.05)
                 ? k + drawLogUniform(random, 1, 2_000)

@@ -1,7 +1,9 @@
 package io.edgetopk.simulator.faults;
 
 import java.io.PrintWriter;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -41,6 +43,7 @@ public final class Simulator implements Callable<Integer> {
     private final LongAdder faultCount = new LongAdder();
     private final LongAdder answerCount = new LongAdder();
     private final LongAdder simulatedSeconds = new LongAdder();
+    private final Map<Feature, Integer> seedCountsByFeature = new ConcurrentSkipListMap<>();
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new Simulator()).execute(arguments));
@@ -67,6 +70,7 @@ public final class Simulator implements Callable<Integer> {
         });
         output.println(passCount + " seeds passed (" + faultCount + " faults, " + answerCount + " answers checked, "
                 + simulatedSeconds + " simulated seconds), " + failureCount + " failed");
+        output.println("passed seeds by feature: " + seedCountsByFeature);
         return failureCount.get() == 0 ? 0 : 1;
     }
 
@@ -77,6 +81,7 @@ public final class Simulator implements Callable<Integer> {
             faultCount.add(summary.faultCount());
             answerCount.add(summary.checkedAnswerCount());
             simulatedSeconds.add(summary.simulatedSeconds());
+            summary.features().forEach(feature -> seedCountsByFeature.merge(feature, 1, Integer::sum));
         } catch (RuntimeException e) {
             failureCount.incrementAndGet();
             if (trace) {

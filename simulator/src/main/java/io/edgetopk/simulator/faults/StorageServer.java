@@ -34,6 +34,7 @@ abstract class StorageServer {
     private @Nullable StoreSettings settings;
     private boolean diskFull;
     private boolean crashing;
+    private boolean isRemoved;
 
     StorageServer(Node node, RandomGenerator random) {
         this.node = node;
@@ -49,7 +50,7 @@ abstract class StorageServer {
 
     /** Starts the process unless it is running. It can fail to start on a full disk, or crash while it recovers. */
     final void start() {
-        if (!node.getProcess().isAlive()) {
+        if (!node.getProcess().isAlive() && !isRemoved) {
             SimulatedProcess process = node.startProcess();
             process.setFailureHandler(this::handleFailure);
             scheduleCrash();
@@ -61,6 +62,16 @@ abstract class StorageServer {
     void crash(boolean powerLoss) {
         node.kill(powerLoss);
         disk = powerLoss ? disk.losePower(random) : disk.killProcess();
+    }
+
+    /** Kills the process, and starts none again. */
+    final void remove() {
+        isRemoved = true;
+        crash(random.nextBoolean());
+    }
+
+    final boolean isRemoved() {
+        return isRemoved;
     }
 
     /** Kills the process. The next one finds {@code replacement}, which is empty or an earlier copy. */

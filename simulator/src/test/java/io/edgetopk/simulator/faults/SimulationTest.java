@@ -6,6 +6,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,22 +17,32 @@ import picocli.CommandLine;
 final class SimulationTest {
     @Test
     void everyPromiseHoldsForTheFirstSeeds() {
-        checkSeeds(1, 400);
+        checkSeeds(1, 60);
     }
 
+    /** With the first seeds, these have over 1,000 runs besides the combined ones. */
     @Test
     @Tag("system")
-    void everyPromiseHoldsUpToSeedOneThousand() {
-        checkSeeds(401, 600);
+    void everyPromiseHoldsInManySeedsThatCombineTheFeatures() {
+        int seedCount = 1540;
+        String output = checkSeeds(61, seedCount);
+        for (Feature feature : Feature.values()) {
+            Matcher count = Pattern.compile("\\b" + feature + "=(\\d+)").matcher(output);
+            assertThat(count.find()).as(output).isTrue();
+            assertThat(Integer.parseInt(count.group(1)))
+                    .as("seeds with %s", feature)
+                    .isGreaterThan(seedCount / 25);
+        }
     }
 
-    private static void checkSeeds(int firstSeed, int seedCount) {
+    private static String checkSeeds(int firstSeed, int seedCount) {
         var output = new StringWriter();
         int exitCode = new CommandLine(new Simulator())
                 .setOut(new PrintWriter(output))
                 .execute("--seed=" + firstSeed, "--count=" + seedCount);
         assertThat(exitCode).as(output.toString()).isZero();
         assertThat(output.toString()).startsWith(seedCount + " seeds passed");
+        return output.toString();
     }
 
     @ParameterizedTest

@@ -1,0 +1,170 @@
+package io.edgetopk.simulator.check;
+
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.simulator.core.Clock;
+import io.edgetopk.simulator.core.Scheduler;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * The errors that the wall clocks have had, and what they excuse. Each allowance applies to one site, and is zero unless
+ * the product cannot do better: it sees only the difference between a site's clock and the leader's.
+ */
+public final class ClockHistory {
+    /** The leader's next log entry, its schedule, and the site's next tick. */
+    public static final long CORRECTION_TIMEOUT_US = 4 * Scheduler.SECOND_US;
+
+    /** The drift of the monotonic clocks over one session, and the rounding of the leader's wall clock. */
+    private static final long MAX_DRIFT_MS = 150;
+
+    /** Two wall clocks agree if they differ by at most this. */
+    private static final long TOLERANCE_MS = 2000;
+
+    /** A site reads the leader's clock late by up to this, while its link is healthy. */
+    private static final long MAX_READING_DELAY_MS = 300;
+
+    private final Scheduler scheduler;
+    private final Map<String, Long> coordinatorErrorsMs = new HashMap<>();
+    private final NavigableSet<Long> pastCoordinatorErrorsMs = new TreeSet<>(List.of(0L));
+    private final Map<String, SiteClock> siteClocks = new HashMap<>();
+    private long lastStepUs = Long.MIN_VALUE;
+
+    private static final class SiteClock {
+        final NavigableSet<Long> pastErrorsMs = new TreeSet<>(List.of(0L));
+        long errorMs;
+
+        /** Positive from a batch with a wrong time until the clocks agree again: how far ahead a time may be. */
+        long unconfirmedLeadMs;
+
+        /** No earlier than the time of the last batch, if no leader had confirmed the clock that gave it. */
+        long lastUnconfirmedMs = Long.MIN_VALUE;
+
+        /** No event with a wrong time has a later time, given or true. */
+        long mistimedUntilMs = Long.MIN_VALUE;
+    }
+
+    public ClockHistory(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    public void recordCoordinatorError(String coordinatorId, long errorMs) {
+        coordinatorErrorsMs.put(coordinatorId, errorMs);
+        pastCoordinatorErrorsMs.add(errorMs);
+        lastStepUs = scheduler.getNowUs();
+    }
+
+    public void recordSiteError(String siteId, long errorMs) {
+        getClock(siteId).errorMs = errorMs;
+        getClock(siteId).pastErrorsMs.add(errorMs);
+        lastStepUs = scheduler.getNowUs();
+    }
+
+    /** Returns whether the clocks of a site and of all coordinators have been right since {@code timeUs}. */
+    public boolean areRightSince(String siteId, long timeUs) {
+        return lastStepUs < timeUs
+                && getClock(siteId).errorMs == 0
+                && coordinatorErrorsMs.values().stream().allMatch(errorMs -> errorMs == 0);
+    }
+
+    /**
+     * Checks the time that a site gives to a batch now.
+     *
+     * @param knowsTrueTime true if the site's process has had a session while the clocks were right
+     */
+    public void checkBatchTime(String siteId, long timeMs, boolean hasSession, boolean knowsTrueTime) {
+        long errorMs = timeMs - getTrueEpochMs();
+        long hiddenErrorMs = getMaxHiddenErrorMs(siteId);
+        if (knowsTrueTime && Math.abs(errorMs) > hiddenErrorMs) {
+            throw new PromiseViolation("P2 time: site=" + siteId + " gives events a time that is wrong by " + errorMs
+                    + " ms, from a clock that the leader's contradicts");
+        }
+        SiteClock clock = getClock(siteId);
+        if (isMistimed(errorMs) || isMistimed(hiddenErrorMs)) {
+            clock.unconfirmedLeadMs = Math.max(clock.unconfirmedLeadMs, Math.max(errorMs, hiddenErrorMs));
+        }
+        if (clock.unconfirmedLeadMs > 0) {
+            clock.mistimedUntilMs = Math.max(clock.mistimedUntilMs, getTrueEpochMs() + clock.unconfirmedLeadMs);
+        }
+        boolean isConfirmed =
+                hasSession && !mayDisagree(siteId) && lastStepUs < scheduler.getNowUs() - CORRECTION_TIMEOUT_US;
+        if (isConfirmed) {
+            clock.unconfirmedLeadMs = 0;
+        }
+        clock.lastUnconfirmedMs = isConfirmed || knowsTrueTime ? Long.MIN_VALUE : timeMs + TOLERANCE_MS;
+    }
+
+    /** Records that a site has stopped for good. No leader can confirm the times of its last batches any more. */
+    public void recordRemoval(String siteId) {
+        SiteClock clock = getClock(siteId);
+        clock.mistimedUntilMs = Math.max(clock.mistimedUntilMs, clock.lastUnconfirmedMs);
+    }
+
+    /** Returns whether clocks excuse a stale flag in {@code window} on a site, which counts the logs of {@code logSiteIds}. */
+    boolean excusesStaleFlag(String siteId, Collection<String> logSiteIds, Window window, long windowStartMs) {
+        long epochMs = getTrueEpochMs() - getMaxHiddenErrorMs(siteId);
+        long earliestStartMs = window.getStartMs(epochMs - 2 * TOLERANCE_MS);
+        boolean hasMistimedEvents = logSiteIds.stream().anyMatch(id -> getClock(id).mistimedUntilMs >= earliestStartMs);
+        return !window.isAllTime()
+                && (mayDisagree(siteId) || hasMistimedEvents || startsAhead(siteId, window, windowStartMs));
+    }
+
+    boolean startsAhead(String siteId, Window window, long windowStartMs) {
+        return getMaxLeadMs() > TOLERANCE_MS
+                && windowStartMs > window.getStartMs(getTrueEpochMs() - getMaxHiddenErrorMs(siteId));
+    }
+
+    /** Returns whether a time with this error can differ by more than the tolerance from one with the opposite error. */
+    public static boolean isMistimed(long errorMs) {
+        return Math.abs(errorMs) > TOLERANCE_MS / 2;
+    }
+
+    /** Returns the largest error of a site's clock or a coordinator's that the other may have confirmed. */
+    long getMaxHiddenErrorMs(String siteId) {
+        long maxErrorMs = 0;
+        long maxDifferenceMs = TOLERANCE_MS + MAX_READING_DELAY_MS;
+        for (long siteErrorMs : getClock(siteId).pastErrorsMs) {
+            for (long otherMs : pastCoordinatorErrorsMs.subSet(
+                    siteErrorMs - maxDifferenceMs, true, siteErrorMs + maxDifferenceMs, true)) {
+                maxErrorMs = Math.max(maxErrorMs, Math.max(Math.abs(siteErrorMs), Math.abs(otherMs)));
+            }
+        }
+        return maxErrorMs + MAX_DRIFT_MS;
+    }
+
+    /**
+     * Returns how far a window can have moved ahead: only as far as both a site's clock and a leader's have been. A lost
+     * site's window follows those of the others.
+     */
+    long getMaxLeadMs() {
+        return MAX_DRIFT_MS
+                + siteClocks.entrySet().stream()
+                        .mapToLong(site -> Math.max(
+                                getMaxHiddenErrorMs(site.getKey()) - MAX_DRIFT_MS,
+                                Math.min(site.getValue().pastErrorsMs.last(), pastCoordinatorErrorsMs.last())))
+                        .max()
+                        .orElse(0);
+    }
+
+    /** Like {@link #getMaxLeadMs}, for a site that is not stale. */
+    long getMaxUnflaggedLeadMs(String siteId) {
+        return Math.min(getMaxHiddenErrorMs(siteId) + TOLERANCE_MS, getMaxLeadMs());
+    }
+
+    private boolean mayDisagree(String siteId) {
+        long errorMs = getClock(siteId).errorMs;
+        return coordinatorErrorsMs.values().stream()
+                .anyMatch(otherMs -> Math.abs(errorMs - otherMs) > TOLERANCE_MS - MAX_READING_DELAY_MS);
+    }
+
+    private long getTrueEpochMs() {
+        return Clock.toTrueEpochMs(scheduler.getNowUs());
+    }
+
+    private SiteClock getClock(String siteId) {
+        return siteClocks.computeIfAbsent(siteId, id -> new SiteClock());
+    }
+}

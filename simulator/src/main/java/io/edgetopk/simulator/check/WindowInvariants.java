@@ -1,0 +1,69 @@
+package io.edgetopk.simulator.check;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Checks one ranking's window against the true time, whatever the wall clocks show. */
+record WindowInvariants(Window window, Map<String, ExpectedLog> expectedLogs, ClockHistory clocks) {
+    private static final long FRESHNESS_BOUND_MS = AnswerChecker.FRESHNESS_BOUND_US / 1000;
+
+    /** Checks {@code answer}, which a client can read at the true time {@code epochMs}. */
+    void checkAnswer(Answer answer, long epochMs) {
+        for (Answer.Site site : window.isAllTime() ? List.<Answer.Site>of() : answer.sites()) {
+            if (!site.stale()) {
+                checkStart(
+                        answer,
+                        site,
+                        epochMs - FRESHNESS_BOUND_MS - clocks.getMaxHiddenErrorMs(site.id()),
+                        epochMs + clocks.getMaxUnflaggedLeadMs(site.id()));
+                listCountedLogs(answer, site).forEach(log -> checkEventTimes(answer, log));
+            } else if (site.reachable() && site.windowStartMs() > window.getStartMs(epochMs)) {
+                checkStart(answer, site, epochMs, epochMs + clocks.getMaxLeadMs());
+            }
+        }
+    }
+
+    boolean startsAhead(Answer.Site site) {
+        return clocks.startsAhead(site.id(), window, site.windowStartMs());
+    }
+
+    boolean excusesStaleFlag(Answer answer, Answer.Site site) {
+        List<String> logSiteIds =
+                listCountedLogs(answer, site).stream().map(Answer.Site::id).toList();
+        return clocks.excusesStaleFlag(site.id(), logSiteIds, window, site.windowStartMs());
+    }
+
+    /**
+     * The window of a site that is not stale starts where it should now, or where it should have 2 s ago. That of any
+     * site has dropped no event because of one wrong clock.
+     */
+    private void checkStart(Answer answer, Answer.Site site, long minEpochMs, long maxEpochMs) {
+        long earliestMs = window.getStartMs(minEpochMs);
+        long latestMs = window.getStartMs(maxEpochMs);
+        if (site.windowStartMs() < earliestMs || site.windowStartMs() > latestMs) {
+            throw new PromiseViolation("P4: version=" + answer.version() + " has " + site + ", expected a start in "
+                    + earliestMs + ".." + latestMs);
+        }
+    }
+
+    /** Without a stale flag, the window has the events whose true times are in it. */
+    private void checkEventTimes(Answer answer, Answer.Site site) {
+        Objects.requireNonNull(expectedLogs.get(site.id()))
+                .findMistimedEvent(
+                        site.first(), site.watermark(), site.windowStartMs(), clocks.getMaxHiddenErrorMs(site.id()))
+                .ifPresent(event -> {
+                    throw new PromiseViolation(
+                            "P4 time: version=" + answer.version() + " has no stale flag for " + event + " of " + site);
+                });
+    }
+
+    /** Returns {@code site} and the sites that are merged into it. */
+    private static List<Answer.Site> listCountedLogs(Answer answer, Answer.Site site) {
+        return answer.sites().stream()
+                .filter(other -> other.equals(site) || site.id().equals(other.mergedInto()))
+                .toList();
+    }
+}

@@ -1,0 +1,19 @@
+package io.edgetopk.simulator.faults;
+
+/** What a run can exercise. The simulator counts the runs with each, so that a rare combination does not go unnoticed. */
+public enum Feature {
+    /** A certificate was true only by the offset of a dormant key. */
+    DORMANT_KEYS,
+    /** An answer listed a site as merged into another. */
+    MERGE,
+    /** An answer listed a site in a later generation. */
+    RESET,
+    WINDOW,
+    CLOCK_STEP,
+    /** A site was merged, or reset and kept away, while it held dormant keys. */
+    REMOVAL_WITH_DORMANT_KEYS,
+    /** Dormant keys, a merge, a reset, a window and a clock step, all in one run. */
+    COMBINATION,
+    /** The same, in a run whose limit on tracked entries exempts it from no deadline. */
+    COMBINATION_WITH_ALL_DEADLINES
+}

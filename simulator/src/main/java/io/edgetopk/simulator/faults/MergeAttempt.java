@@ -1,0 +1,57 @@
+package io.edgetopk.simulator.faults;
+
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.MergeStep;
+import io.edgetopk.site.storage.RetiredDirectory;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run of {@code edgetopk merge}. The production code sends its steps in a blocking loop, so they are recorded first
+ * and then given to the receiver one at a time. A step whose response is lost is sent again.
+ */
+final class MergeAttempt {
+    private final ArrayDeque<MergeStep> steps = new ArrayDeque<>();
+    private boolean hasConflict;
+
+    MergeAttempt(MemoryDisk retiredDisk, String receiverId, RandomGenerator random) {
+        StorageServer.toRunnable(() -> {
+                    try (RetiredDirectory directory = RetiredDirectory.open(retiredDisk)) {
+                        directory.mergeInto(receiverId, this::recordStep, random);
+                    }
+                })
+                .run();
+    }
+
+    /** Returns whether the receiver refused because of its state, such as a window that starts too early. */
+    boolean hasConflict() {
+        return hasConflict;
+    }
+
+    /** The step after a commit asks whether anything is left. The recording says no, and the operator repeats the command. */
+    private boolean recordStep(MergeStep step) {
+        boolean followsCommit = !steps.isEmpty() && steps.getLast().commit() != null;
+        steps.add(step);
+        return followsCommit;
+    }
+
+    boolean isFinished() {
+        return steps.isEmpty();
+    }
+
+    MergeStep getNextStep() {
+        return steps.element();
+    }
+
+    /** The command ends after a refusal, and if an earlier run has merged the log. */
+    void handleResult(AppendResult result) {
+        if (result instanceof AppendResult.Saved saved && !saved.duplicate()) {
+            steps.remove();
+        } else {
+            steps.clear();
+            hasConflict = result instanceof AppendResult.Refused refused
+                    && refused.reason() == AppendResult.Reason.MERGE_CONFLICT;
+        }
+    }
+}

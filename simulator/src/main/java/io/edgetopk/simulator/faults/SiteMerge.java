@@ -1,0 +1,67 @@
+package io.edgetopk.simulator.faults;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.simulator.check.RankingInvariants;
+import io.edgetopk.simulator.disk.MemoryDisk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The manual's procedure for retiring a site: stop it, retire it, and merge its directory into another site. The operator
+ * repeats each command until the answers show its effect, and again if the receiver loses the merge with its disk.
+ */
+final class SiteMerge {
+    final SimulatedSite source;
+    final SimulatedSite receiver;
+    private final SimulationContext context;
+    private final RankingCatalog sourceCatalog;
+    private final MemoryDisk sourceDisk;
+    private @Nullable MergeAttempt attempt;
+
+    /** Stops {@code source}, which must be serving, for the rest of the run. */
+    SiteMerge(SimulationContext context, SimulatedSite source, SimulatedSite receiver) {
+        this.context = context;
+        this.source = source;
+        this.receiver = receiver;
+        sourceCatalog = source.getCatalog();
+        source.remove();
+        context.clocks.recordRemoval(source.getId());
+        source.expectedLog.excusePlausibleTimes(/* hasEarlierRightTime= */ false);
+        sourceDisk = source.copyDisk();
+    }
+
+    void start() {
+        context.trace(() -> "the operator merges " + source.getId() + " into " + receiver.getId());
+        runCommands();
+    }
+
+    /** Returns whether {@code ranking} has the events that the source counted for it, or cannot get them. */
+    boolean isComplete(RankingInvariants ranking) {
+        return !sourceCatalog.containsId(ranking.getId()) || ranking.isMerged(source.getId()) || isImpossible(ranking);
+    }
+
+    /** A ranking needs both sites' labels. A window that two wrong clocks have moved ahead waits for the receiver's. */
+    boolean isImpossible(RankingInvariants ranking) {
+        return ranking.hasLackedLabels(source.getId())
+                || ranking.hasLackedLabels(receiver.getId())
+                || ranking.startsAhead(source.getId());
+    }
+
+    private void runCommands() {
+        boolean isRetired = context.checker.getDefault().getLatest().stream()
+                .flatMap(answer -> answer.sites().stream())
+                .anyMatch(site -> site.id().equals(source.getId()) && site.state() == Answer.SiteState.RETIRED);
+        if (!isRetired) {
+            context.submitToLeader(Commands.retire(source.getId()));
+        }
+        if (!context.checker.getLiveRankings().stream().allMatch(this::isComplete) && receiver.canStartMerge()) {
+            if (attempt != null && attempt.hasConflict()) {
+                context.findWrongClocks().forEach(context::correctClock); // A clock that is behind holds a window back.
+            }
+            attempt = new MergeAttempt(sourceDisk, receiver.getId(), context.random);
+            receiver.startMerge(attempt);
+        }
+        context.scheduler.schedule(Simulation.OPERATOR_INTERVAL_US, this::runCommands);
+    }
+}
