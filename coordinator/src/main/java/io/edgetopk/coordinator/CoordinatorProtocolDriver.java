@@ -179,6 +179,11 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     }
 
     @Override
+    public void handleSuspected(Link link) {
+        submitStep(nowMs -> protocol.handleLinkSuspected(link.getId()));
+    }
+
+    @Override
     public void handleDisconnected(Link link, String reason) {
         LOG.info("Closed {}: {}", link, reason);
         links.remove(link.getId());

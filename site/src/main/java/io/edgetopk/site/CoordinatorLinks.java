@@ -26,7 +26,7 @@ final class CoordinatorLinks {
     }
 
     SiteProtocolDriver createDriver(SiteProtocol protocol, SiteLog log) {
-        return new SiteProtocolDriver(protocol, log, new CutReaders(log, wakeup), inbox, relay, directLinks.size());
+        return new SiteProtocolDriver(protocol, log, new CutReaders(log, wakeup), inbox, relay, directLinks);
     }
 
     /** Ends all links for good. Writer thread only. */

@@ -30,6 +30,11 @@ final class LinkInbox implements LinkListener {
     }
 
     @Override
+    public void handleSuspected(Link link) {
+        addEvent(listener -> listener.handleSuspected(link));
+    }
+
+    @Override
     public void handleDisconnected(Link link, String reason) {
         addEvent(listener -> listener.handleDisconnected(link, reason));
     }

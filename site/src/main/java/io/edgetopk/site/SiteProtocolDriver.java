@@ -1,13 +1,16 @@
 package io.edgetopk.site;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
+import io.edgetopk.transport.link.PersistentLink;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,7 +29,7 @@ final class SiteProtocolDriver implements LinkListener {
     private final TaskRunner tasks;
     private final LinkInbox inbox;
     private final RelayConnector relay;
-    private final int replicaCount;
+    private final List<PersistentLink> directLinks;
     private final Map<Long, Link> links = new LinkedHashMap<>();
     private volatile Status status = new Status(Optional.empty(), null, false, null);
 
@@ -49,14 +52,14 @@ final class SiteProtocolDriver implements LinkListener {
             CutReaders readers,
             LinkInbox inbox,
             RelayConnector relay,
-            int replicaCount) {
+            List<PersistentLink> directLinks) {
         this.protocol = protocol;
         this.log = log;
         this.readers = readers;
         tasks = new TaskRunner(protocol, log, SiteWriter::getNowMs, readers::startRead);
         this.inbox = inbox;
         this.relay = relay;
-        this.replicaCount = replicaCount;
+        this.directLinks = directLinks;
     }
 
     void handlePendingEvents() {
@@ -67,7 +70,7 @@ final class SiteProtocolDriver implements LinkListener {
         }
         OptionalLong leaderLinkId = protocol.getLeaderLinkId();
         long nowMs = SiteWriter.getNowMs();
-        boolean needsRelay = protocol.needsRelay(replicaCount, nowMs);
+        boolean needsRelay = protocol.needsRelay(directLinks.size(), nowMs);
         relay.closeUnusedLink(leaderLinkId, needsRelay, nowMs);
         if (needsRelay) {
             relay.openLink(
@@ -81,7 +84,7 @@ final class SiteProtocolDriver implements LinkListener {
     }
 
     long getNextDeadlineMs(long nowMs) {
-        boolean isSearching = protocol.needsRelay(replicaCount, nowMs + SiteWriter.MAINTENANCE_INTERVAL_MS);
+        boolean isSearching = protocol.needsRelay(directLinks.size(), nowMs + SiteWriter.MAINTENANCE_INTERVAL_MS);
         return Math.min(protocol.getNextDeadlineMs(), isSearching ? nowMs + RELAY_POLL_INTERVAL_MS : Long.MAX_VALUE);
     }
 
@@ -110,6 +113,11 @@ final class SiteProtocolDriver implements LinkListener {
     }
 
     @Override
+    public void handleSuspected(Link link) {
+        handleOutput(protocol.handleLinkSuspected(SiteWriter.getNowMs()));
+    }
+
+    @Override
     public void handleDisconnected(Link link, String reason) {
         links.remove(link.getId());
         long nowMs = SiteWriter.getNowMs();
@@ -126,6 +134,10 @@ final class SiteProtocolDriver implements LinkListener {
             if (link != null) {
                 link.send(send.frame(), send.delivery(), send.linkBytesPerSecond());
             }
+        }
+        // A site probes when it may soon need another replica, or when one has restarted.
+        if (output.sends().stream().anyMatch(send -> send.delivery() == Delivery.PROBE)) {
+            directLinks.forEach(PersistentLink::retryNow);
         }
         for (Output.Close close : output.closes()) {
             Link link = links.get(close.linkId());
@@ -147,6 +159,9 @@ final class SiteProtocolDriver implements LinkListener {
         }
         boolean hadLeader = status.leaderId() != null;
         status = current;
+        if (hadLeader != (leader != null)) {
+            directLinks.forEach(link -> link.setStandby(leader != null));
+        }
         if (current.refusal() != null) {
             LOG.error("The coordinator refuses this site: {}", current.refusal());
         } else if (current.leaderId() != null) {

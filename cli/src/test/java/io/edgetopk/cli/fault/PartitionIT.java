@@ -88,12 +88,35 @@ class PartitionIT extends FaultTestBase {
     /** The idle links to the followers are dropped too, and are the ones that the failover needs. */
     @Test
     void silentlyDroppedLinksAreReplaced() throws Exception {
-        for (String siteId : cluster.getSiteIds()) {
-            assertThat(cluster.getNetwork().dropConnections(siteId)).isPositive();
-        }
+        dropSiteConnections();
+        cluster.getSiteIds().forEach(cluster.getNetwork()::changeDatagramAddresses);
         measureWait("reconnect", load::waitUntilLive);
 
         killAndRestartLeader();
+    }
+
+    /**
+     * Reports still arrive from the same UDP address, so nothing shows the fault until TLS is needed: first for the keys
+     * of a new ranking, which exceed a datagram, and then for the notice of a failover.
+     */
+    @Test
+    void deadTcpBesideWorkingUdpIsReplaced() throws Exception {
+        dropSiteConnections();
+        measureWait("reports", load::waitUntilLive);
+        cluster.runAdminCommand(cluster.waitForLeader(), "rankings", "create", "new");
+        measureWait("new ranking", () -> load.waitUntilLive("new"));
+        cluster.runAdminCommand(cluster.waitForLeader(), "rankings", "delete", "new");
+
+        load.waitUntilLive();
+        selectPath();
+        dropSiteConnections();
+        killAndRestartLeader();
+    }
+
+    private void dropSiteConnections() {
+        for (String siteId : cluster.getSiteIds()) {
+            assertThat(cluster.getNetwork().dropConnections(siteId)).isPositive();
+        }
     }
 
     /** The history check fails if a report counts as fresh because it has just arrived. */

@@ -108,6 +108,13 @@ final class ProxyNetwork implements Closeable {
                 .sum();
     }
 
+    /** Gives the datagrams of {@code source} new source ports, as a NAT does that has lost its mappings. */
+    void changeDatagramAddresses(String source) {
+        routes.stream()
+                .filter(route -> route.nodes.source.equals(source))
+                .forEach(route -> route.proxy.changeDatagramAddresses());
+    }
+
     /** Ends all partitions and delays. Held bytes arrive, late. */
     void healAll() {
         for (Direction direction : directions.values()) {

@@ -55,11 +55,14 @@ final class ProxyRoute implements Closeable {
         executor.execute(this::acceptConnections);
     }
 
-    /** Blocks the open connections forever and tells neither end, as a NAT does. Returns their number. */
+    /** Blocks the open connections forever and tells neither end, as a firewall does. Returns their number. */
     int dropConnections() {
         connections.forEach(connection -> connection.dropped = true);
-        datagrams.dropMappings();
         return connections.size();
+    }
+
+    void changeDatagramAddresses() {
+        datagrams.dropMappings();
     }
 
     @Override

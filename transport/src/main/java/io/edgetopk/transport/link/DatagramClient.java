@@ -22,13 +22,17 @@ final class DatagramClient implements DatagramPath.Factory {
     }
 
     @Override
-    public DatagramPath createPath(Link link, Consumer<byte[]> frameHandler) {
+    public DatagramPath createPath(Link link, Consumer<byte[]> frameHandler, Runnable suspicionHandler) {
         path = new DatagramPath(
                 link,
                 new SiteEnd(!link.isRelayed(), () -> isRetransmitting(link.getChannel())),
                 (datagram, destination) -> sendDatagram(link.getChannel(), datagram, destination),
                 frameHandler,
+                suspicionHandler,
                 this::closeSocket);
+        if (link.getChannel() instanceof EpollSocketChannel stream) {
+            link.setTester(new ConnectionTester(loops, link, stream));
+        }
         return path;
     }
 

@@ -28,11 +28,14 @@ final class DatagramPath {
     /** What a socket's buffer is to TLS while the receiver has suspended reading. Further ones are repaired later. */
     static final int MAX_DATAGRAMS_WHILE_SUSPENDED = 16;
 
+    /** The probes that follow a suspicion have ended by then, and their own datagrams must not cause the next one. */
+    private static final long MIN_SUSPICION_INTERVAL_MS = 5000;
+
     /** Creates the path of a link that has negotiated one. */
     interface Factory {
         /** Returns null if the link cannot have one. */
         @Nullable
-        DatagramPath createPath(Link link, Consumer<byte[]> frameHandler);
+        DatagramPath createPath(Link link, Consumer<byte[]> frameHandler, Runnable suspicionHandler);
     }
 
     private final Link link;
@@ -40,12 +43,14 @@ final class DatagramPath {
     private final LinkEnd end;
     private final BiConsumer<byte[], InetSocketAddress> sender;
     private final Consumer<byte[]> frameHandler;
+    private final Runnable suspicionHandler;
     private final Runnable releaser;
     private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_DATAGRAMS);
     private @Nullable InetSocketAddress peerAddress;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = NEVER;
     private int acceptedWhileSuspendedCount;
+    private long nextSuspicionMs = Long.MIN_VALUE;
     private boolean isClosed;
     private volatile boolean usesDatagrams;
 
@@ -55,11 +60,13 @@ final class DatagramPath {
             LinkEnd end,
             BiConsumer<byte[], InetSocketAddress> sender,
             Consumer<byte[]> frameHandler,
+            Runnable suspicionHandler,
             Runnable releaser) {
         this.link = link;
         this.end = end;
         this.sender = sender;
         this.frameHandler = frameHandler;
+        this.suspicionHandler = suspicionHandler;
         this.releaser = releaser;
         channel = link.getChannel();
         peerAddress = end instanceof SiteEnd ? link.getRemoteAddress() : null;
@@ -113,12 +120,16 @@ final class DatagramPath {
         boolean isSuspended = !channel.config().isAutoRead();
         LinkEnd.Receipt receipt = end.handleDatagram(datagram, nowMs);
         link.getCounters().countReceivedDatagram(datagram.length, receipt != LinkEnd.Receipt.REJECTED);
+        if (end instanceof SiteEnd && datagram.length == DatagramServer.UNKNOWN_LINK_REPLY_BYTES) {
+            reportSuspicion();
+        }
         if (receipt != LinkEnd.Receipt.REJECTED && isSuspended) {
             acceptedWhileSuspendedCount++;
         }
         if (receipt == LinkEnd.Receipt.NEWEST && end instanceof CoordinatorEnd coordinator) {
             if (peerAddress != null && !peerAddress.equals(source)) {
                 coordinator.handleAddressChanged(nowMs);
+                reportSuspicion();
             }
             peerAddress = source;
         }
@@ -151,9 +162,18 @@ final class DatagramPath {
         output.receivedFrames().forEach(frameHandler);
         if (end instanceof SiteEnd site && site.hasTimedOut()) {
             link.handleTimeout();
+        } else if (end instanceof SiteEnd site && site.isPeerSilent()) {
+            reportSuspicion();
         }
         updateStatus();
         armTimer(end.getNextDeadlineMs());
+    }
+
+    private void reportSuspicion() {
+        if (getNowMs() >= nextSuspicionMs) {
+            nextSuspicionMs = getNowMs() + MIN_SUSPICION_INTERVAL_MS;
+            suspicionHandler.run();
+        }
     }
 
     private void updateStatus() {

@@ -17,6 +17,12 @@ import org.slf4j.LoggerFactory;
 
 /** A coordinator's UDP port, which passes each datagram to the link that its connection id names. Thread-safe. */
 final class DatagramServer implements DatagramPath.Factory {
+    /**
+     * The reply to a datagram of an unknown link, as after a restart. It cannot be authenticated, so the site only tests
+     * its links. It is too short to be answered in turn, or to amplify a flood.
+     */
+    static final int UNKNOWN_LINK_REPLY_BYTES = 1;
+
     private static final Logger LOG = LoggerFactory.getLogger(DatagramServer.class);
 
     private final LinkCounters counters;
@@ -43,7 +49,8 @@ final class DatagramServer implements DatagramPath.Factory {
     }
 
     @Override
-    public synchronized @Nullable DatagramPath createPath(Link link, Consumer<byte[]> frameHandler) {
+    public synchronized @Nullable DatagramPath createPath(
+            Link link, Consumer<byte[]> frameHandler, Runnable suspicionHandler) {
         if (paths.size() == DatagramCodec.CONNECTION_ID_COUNT) {
             return null;
         }
@@ -52,18 +59,23 @@ final class DatagramServer implements DatagramPath.Factory {
                 .findFirst()
                 .orElseThrow();
         var end = new CoordinatorEnd(connectionId, random);
-        var path = new DatagramPath(link, end, this::sendDatagram, frameHandler, () -> paths.remove(connectionId));
+        var path = new DatagramPath(
+                link, end, this::sendDatagram, frameHandler, suspicionHandler, () -> paths.remove(connectionId));
         paths.put(connectionId, path);
         LinkHandler.leaveKeepalivesToPeer(link.getChannel());
         return path;
     }
 
     private void dispatchDatagram(byte[] datagram, InetSocketAddress source) {
-        DatagramPath path = paths.get(DatagramCodec.readConnectionId(datagram));
-        if (path == null) {
-            counters.countReceivedDatagram(datagram.length, false);
-        } else {
+        int connectionId = DatagramCodec.readConnectionId(datagram);
+        DatagramPath path = paths.get(connectionId);
+        if (path != null) {
             path.handleDatagram(datagram, source);
+            return;
+        }
+        counters.countReceivedDatagram(datagram.length, false);
+        if (connectionId >= 0) {
+            sendDatagram(new byte[UNKNOWN_LINK_REPLY_BYTES], source);
         }
     }
 

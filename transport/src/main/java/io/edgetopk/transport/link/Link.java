@@ -32,6 +32,7 @@ public final class Link {
     private final LinkCounters counters;
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
     private volatile @Nullable DatagramPath datagramPath;
+    private volatile @Nullable ConnectionTester tester;
     private volatile boolean hasTimedOut;
 
     Link(Channel channel, WritePacer pacer, NodeIdentity peer, LinkCounters counters) {
@@ -88,6 +89,10 @@ public final class Link {
             writeFrame(frame);
         } else {
             path.sendFrame(frame, delivery, linkBytesPerSecond);
+        }
+        ConnectionTester currentTester = tester;
+        if (delivery == Delivery.PROBE && currentTester != null) {
+            currentTester.startTest();
         }
     }
 
@@ -151,6 +156,10 @@ public final class Link {
 
     void setDatagramPath(DatagramPath path) {
         datagramPath = path;
+    }
+
+    void setTester(ConnectionTester newTester) {
+        tester = newTester;
     }
 
     Channel getChannel() {

@@ -15,6 +15,7 @@ import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** The last handler of a link's pipeline, on either end: turns channel events into {@link LinkListener} calls. */
 @SuppressWarnings("FutureReturnValueIgnored") // channelInactive observes the result of a close.
 final class LinkHandler extends ChannelInboundHandlerAdapter {
-    /** Longest time that sent bytes may stay unacknowledged before the kernel drops the connection. */
-    private static final int TCP_USER_TIMEOUT_MS = 4000;
-
     private static final int KEEPALIVE_IDLE_SECONDS = 120;
     private static final int PASSIVE_KEEPALIVE_IDLE_SECONDS = 900;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
+
+    /** At 5% loss each way, this many in a row are lost once in 100,000 times. */
+    private static final int KEEPALIVE_COUNT = 5;
 
     private final WritePacer pacer;
     private final SslHandler tls;
@@ -53,11 +54,16 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
 
     /** Sets the TCP options of a link or relay socket. Only epoll has the timeouts; NIO ignores them. */
     static void configureSocket(Channel channel) {
+        configureSocket(channel, KEEPALIVE_IDLE_SECONDS);
+    }
+
+    static void configureSocket(Channel channel, int idleSeconds) {
         channel.setOption(ChannelOption.TCP_NODELAY, true);
         channel.setOption(ChannelOption.SO_KEEPALIVE, true);
-        channel.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+        channel.setOption(EpollChannelOption.TCP_KEEPIDLE, idleSeconds);
         channel.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
-        channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MS);
+        channel.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_COUNT);
+        channel.pipeline().addFirst(new UserTimeoutSwitch(TimeUnit.SECONDS.toMillis(idleSeconds) / 2));
     }
 
     /** A received keepalive does not reset the timer, so both ends of an idle connection would pay for their own. */
@@ -116,7 +122,8 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
             }
             var opened = new Link(context.channel(), pacer, peer, counters);
             if (hasDatagrams) {
-                datagramPath = pathFactory.createPath(opened, frame -> deliverFrame(opened, frame));
+                datagramPath = pathFactory.createPath(
+                        opened, frame -> deliverFrame(opened, frame), () -> listener.handleSuspected(opened));
                 if (datagramPath == null) {
                     exceptionCaught(context, new IllegalStateException("every connection id is in use"));
                     return;

@@ -9,5 +9,11 @@ public interface LinkListener {
 
     void handleMessage(Link link, byte[] frame);
 
+    /**
+     * Reports a sign that this link, and others of the site, may be dead: the site's datagrams come from a new address,
+     * get no response, or reach a process that does not know the link.
+     */
+    default void handleSuspected(Link link) {}
+
     void handleDisconnected(Link link, String reason);
 }

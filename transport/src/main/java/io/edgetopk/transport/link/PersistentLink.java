@@ -4,6 +4,7 @@ import io.edgetopk.transport.Addresses;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An unreachable peer is retried at most 500 ms apart at first, and then at most 2 s apart. A handshake costs kilobytes on a metered link, so the delay
  * grows, up to 8 s, while handshakes fail or links end within a second.
+ * On {@linkplain #setStandby standby} it grows to over a minute.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles its own failure.
 public final class PersistentLink implements AutoCloseable {
@@ -26,6 +28,9 @@ public final class PersistentLink implements AutoCloseable {
 
     /** Includes the time of the attempt, so the end of a partition that drops packets is still noticed at once. */
     private static final long SLOW_RETRY_INTERVAL_MS = 2000;
+
+    /** An attempt costs 100 to 120 IP bytes, so this takes under 3 a second. */
+    private static final long MAX_STANDBY_RETRY_DELAY_MS = 75_000;
 
     private static final int REJECTIONS_BEFORE_BACKOFF = 3;
     private static final int MAX_BACKOFF_EXPONENT = 4;
@@ -40,6 +45,8 @@ public final class PersistentLink implements AutoCloseable {
     private long connectedNanos;
     private int failureCount;
     private int rejectionCount;
+    private @Nullable Future<?> retry;
+    private boolean isStandby;
     private boolean isClosed;
 
     PersistentLink(
@@ -57,6 +64,22 @@ public final class PersistentLink implements AutoCloseable {
         loop.execute(this::attemptConnection);
     }
 
+    /** Sets whether the link is only a reserve. The end of a standby starts an attempt at once. */
+    public void setStandby(boolean newIsStandby) {
+        loop.execute(() -> {
+            isStandby = newIsStandby;
+            if (!isStandby) {
+                failureCount = 0;
+                advanceRetry();
+            }
+        });
+    }
+
+    /** Starts an attempt now, unless the link is open, is being opened or keeps being rejected. */
+    public void retryNow() {
+        loop.execute(this::advanceRetry);
+    }
+
     @Override
     public void close() {
         loop.execute(() -> {
@@ -67,7 +90,15 @@ public final class PersistentLink implements AutoCloseable {
         });
     }
 
+    private void advanceRetry() {
+        if (retry != null && rejectionCount <= REJECTIONS_BEFORE_BACKOFF) {
+            retry.cancel(false);
+            attemptConnection();
+        }
+    }
+
     private void attemptConnection() {
+        retry = null;
         if (isClosed) {
             return;
         }
@@ -95,9 +126,12 @@ public final class PersistentLink implements AutoCloseable {
         rejectionCount = wasRejected ? rejectionCount + 1 : 0;
         int exponent = Math.min(Math.max(0, rejectionCount - REJECTIONS_BEFORE_BACKOFF), MAX_BACKOFF_EXPONENT);
         long maxDelayMs = Math.max(BASE_RETRY_DELAY_MS << exponent, slowDelayMs);
+        if (isStandby && !wasRejected) {
+            maxDelayMs = Math.min(BASE_RETRY_DELAY_MS << failureCount, MAX_STANDBY_RETRY_DELAY_MS);
+        }
         if (!isClosed && !loop.isShuttingDown()) {
             long delayMs = ThreadLocalRandom.current().nextLong(maxDelayMs / 5, maxDelayMs);
-            loop.schedule(this::attemptConnection, delayMs, TimeUnit.MILLISECONDS);
+            retry = loop.schedule(this::attemptConnection, delayMs, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -118,6 +152,11 @@ public final class PersistentLink implements AutoCloseable {
         @Override
         public void handleMessage(Link source, byte[] frame) {
             listener.handleMessage(source, frame);
+        }
+
+        @Override
+        public void handleSuspected(Link source) {
+            listener.handleSuspected(source);
         }
 
         @Override

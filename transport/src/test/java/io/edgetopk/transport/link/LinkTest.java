@@ -20,15 +20,21 @@ import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -59,6 +65,12 @@ class LinkTest {
         final BlockingQueue<Link> links = new LinkedBlockingQueue<>();
         final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
         final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
+        final BlockingQueue<Link> suspectedLinks = new LinkedBlockingQueue<>();
+
+        @Override
+        public void handleSuspected(Link link) {
+            suspectedLinks.add(link);
+        }
 
         @Override
         public void handleConnected(Link link) {
@@ -283,6 +295,95 @@ class LinkTest {
             first.close();
             startLeader(first.getAddress());
             assertThat(clientEvents.links.take().getId()).isGreaterThan(firstId);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void probeEndsASilentlyDroppedLinkBeforeItsTimeout() throws Exception {
+        Link link = createSiteClient()
+                .connect(startLeader(ANY_PORT).getAddress(), clientEvents)
+                .get();
+        SilentDrop.setDropping(serverEvents.links.take().getChannel(), true);
+
+        link.send(createFrame(1), Delivery.PROBE, 32_000);
+
+        assertThat(clientEvents.closeReasons.take()).contains("dropped silently");
+    }
+
+    /** The server's I/O thread is blocked for several retransmission timeouts, as in a paused process. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void probeKeepsTheLinkToAPausedPeer() throws Exception {
+        try (var serverLoops = new EventLoops("paused", 1)) {
+            NodeCredentials credentials = issueCredentials("ca", NodeRole.COORDINATOR, "c1");
+            Listener server = new LinkServer(
+                            serverLoops, credentials, NodeRole.SITE, serverCounters, serverEvents, Optional::empty)
+                    .listen(ANY_PORT);
+            Link link = createSiteClient()
+                    .connect(server.getAddress(), clientEvents)
+                    .get();
+            serverEvents.links.take();
+            var closeReason = serverLoops.getNextLoop().submit(() -> {
+                link.send(createFrame(1), Delivery.PROBE, 32_000);
+                return clientEvents.closeReasons.poll(1500, TimeUnit.MILLISECONDS);
+            });
+
+            assertThat(closeReason.get()).isNull();
+            assertThat(serverEvents.frames.take()).hasSize(1);
+        }
+    }
+
+    @Test
+    void onlyADatagramOfAnUnknownLinkGetsAShortReply() throws Exception {
+        try (var socket = new java.net.DatagramSocket()) {
+            socket.connect(startLeader(ANY_PORT).getAddress());
+            socket.send(new DatagramPacket(new byte[1], 1));
+            socket.send(new DatagramPacket(new byte[30], 30));
+
+            var reply = new DatagramPacket(new byte[100], 100);
+            socket.receive(reply);
+            assertThat(reply.getLength()).isOne();
+            socket.setSoTimeout(200);
+            assertThatThrownBy(() -> socket.receive(reply)).isInstanceOf(SocketTimeoutException.class);
+        }
+    }
+
+    /** The first process ends without a sign, as in a loss of power. The heartbeat's timeout would close the link. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void siteSuspectsALinkThatARestartedCoordinatorDoesNotKnow() throws Exception {
+        Listener first = startLeader(ANY_PORT);
+        Link link = createSiteClient().connect(first.getAddress(), clientEvents).get();
+        Link accepted = serverEvents.links.take();
+        accepted.expectFrame(60_000);
+        await().until(accepted::usesDatagrams);
+        SilentDrop.setDropping(link.getChannel(), true);
+        first.close();
+        startLeader(first.getAddress());
+
+        link.send(createFrame(1), Delivery.ROUTINE, 32_000);
+
+        assertThat(clientEvents.suspectedLinks.poll(5, TimeUnit.SECONDS)).isSameAs(link);
+    }
+
+    @Test
+    void standbyLinkRetriesRarelyUntilItIsNeeded() throws Exception {
+        EventLoop loop = loops.getNextLoop();
+        var attemptCount = new AtomicInteger();
+        try (var link = new PersistentLink(loop, ANY_PORT, clientEvents, listener -> {
+            attemptCount.incrementAndGet();
+            return CompletableFuture.failedFuture(new ConnectException("refused"));
+        })) {
+            link.setStandby(true);
+            link.start();
+            for (int count = 0; count < 20; count++) {
+                link.retryNow();
+            }
+            await().during(Duration.ofMillis(2500)).until(() -> attemptCount.get() == 21);
+
+            link.setStandby(false);
+            await().until(() -> attemptCount.get() >= 24);
         }
     }
 
