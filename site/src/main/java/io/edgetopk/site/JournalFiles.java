@@ -1,8 +1,10 @@
 package io.edgetopk.site;
 
 import io.edgetopk.protocol.site.JournalStore;
+import io.edgetopk.transport.ThreadPools;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -10,7 +12,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -19,12 +24,17 @@ import org.slf4j.LoggerFactory;
 /**
  * The certificate journals of a site, in a subdirectory of its data directory: one file a ranking, named by its id. Each
  * record follows its length and its CRC32C. The files are not mirrored, and may be deleted while the site is stopped.
+ *
+ * <p>Every write is synced, in the background unless its mode asks for more. A record that a loss of power takes makes the
+ * site send all its keys again, which takes far longer than its start (journal/power-loss.md).
  */
 final class JournalFiles implements JournalStore {
     private static final Logger LOG = LoggerFactory.getLogger(JournalFiles.class);
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private final Path directory;
+    private final Set<Path> unsyncedPaths = ConcurrentHashMap.newKeySet();
+    private final Executor syncThread = ThreadPools.createOnDemandPool("journal-sync", 1);
 
     JournalFiles(Path dataDirectory) {
         directory = dataDirectory.resolve("certificates");
@@ -54,18 +64,33 @@ final class JournalFiles implements JournalStore {
         try {
             if (mode != Mode.REPLACE) {
                 writeFile(file, records, StandardOpenOption.APPEND, mode == Mode.APPEND_AND_SYNC);
+                scheduleSync(file);
             } else if (records.isEmpty()) {
                 Files.deleteIfExists(file);
             } else {
                 Path temporary = Files.createDirectories(directory).resolve(rankingId + ".tmp");
                 Files.deleteIfExists(temporary);
-                writeFile(temporary, records, StandardOpenOption.CREATE_NEW, /* sync= */ false);
+                writeFile(temporary, records, StandardOpenOption.CREATE_NEW, /* sync= */ true);
                 Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+                scheduleSync(directory);
             }
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot write {}, so a restart would send the site's keys again: {}", file, e.toString());
             return false;
+        }
+    }
+
+    private void scheduleSync(Path path) {
+        if (unsyncedPaths.add(path)) {
+            syncThread.execute(() -> {
+                unsyncedPaths.remove(path);
+                try (FileChannel channel = FileChannel.open(path)) {
+                    channel.force(/* metaData= */ false);
+                } catch (IOException e) {
+                    LOG.debug("Cannot sync {}, whose ranking may have been deleted: {}", path, e.toString());
+                }
+            });
         }
     }
 
