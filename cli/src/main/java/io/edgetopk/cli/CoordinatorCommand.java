@@ -62,7 +62,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             names = "--election-timeout",
             defaultValue = ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS + "ms",
             paramLabel = "DURATION",
-            description = "Shortest silence of the leader before an election; use one value on all replicas."
+            description = "Silence of the leader before an election; use one value on all replicas."
                     + " Default: ${DEFAULT-VALUE}.")
     private Duration electionTimeout;
 

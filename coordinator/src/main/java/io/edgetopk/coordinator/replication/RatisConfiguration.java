@@ -49,7 +49,7 @@ final class RatisConfiguration {
 
     private static void configureTimeouts(RaftProperties properties, ReplicaSettings settings) {
         TimeDuration maxElectionTimeout = toDuration(settings.getMaxElectionTimeoutMs());
-        Rpc.setTimeoutMin(properties, toDuration(settings.electionTimeoutMs()));
+        Rpc.setTimeoutMin(properties, toDuration(settings.getMinElectionTimeoutMs()));
         Rpc.setTimeoutMax(properties, maxElectionTimeout);
         // By default a leader that lost its majority starts no election for 10 s.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, maxElectionTimeout);

@@ -12,7 +12,7 @@ import javax.net.ssl.TrustManager;
  *
  * @param peers the Raft address (HOST:PORT) of every replica by id, this one included. Once the log holds a
  *     membership, that decides who is a member, and these addresses override the stored ones.
- * @param electionTimeoutMs the shortest silence after which a follower starts an election
+ * @param electionTimeoutMs the silence after which the first follower starts an election
  * @param snapshotThresholdBytes log growth after which a snapshot is taken
  * @param trustManager accepts the certificates of coordinators only
  */
@@ -39,6 +39,14 @@ public record ReplicaSettings(
                     + MIN_ELECTION_TIMEOUT_MS + ".." + MAX_ELECTION_TIMEOUT_MS);
         }
         peers = new TreeMap<>(peers);
+    }
+
+    /**
+     * Returns the silence after which a follower grants a pre-vote, which is two heartbeat intervals. When one follower
+     * has heard nothing for the election timeout, the other has then heard nothing for this long.
+     */
+    int getMinElectionTimeoutMs() {
+        return electionTimeoutMs * 2 / 3;
     }
 
     /** Returns the upper end of the randomized election timeout. */

@@ -77,7 +77,7 @@ final class RoleMonitor {
         long earlierCount = node.getMembership().current().keySet().stream()
                 .filter(id -> id.compareTo(settings.id()) < 0 && !id.equals(leadership.leaderId()))
                 .count();
-        long timeoutMs = settings.electionTimeoutMs() + (earlierCount + 1) * stepMs;
+        long timeoutMs = settings.electionTimeoutMs() + earlierCount * stepMs;
         if (nowMs - runningSinceMs >= timeoutMs) {
             node.startElectionIfLeaderIsSilent(timeoutMs);
         }
