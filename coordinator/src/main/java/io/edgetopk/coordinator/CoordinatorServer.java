@@ -83,6 +83,7 @@ public final class CoordinatorServer implements Closeable {
 
     /** Returns once the server listens. It answers reads after it has caught up with its peers. */
     public static CoordinatorServer start(ServerSettings settings) throws IOException {
+        LibraryPreloader.startLoading();
         var server = new CoordinatorServer(settings);
         try {
             server.startListening();

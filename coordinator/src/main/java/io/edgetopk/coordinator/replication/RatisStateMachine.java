@@ -40,8 +40,8 @@ final class RatisStateMachine extends BaseStateMachine {
     /** What Ratis stores and caches for an entry beside its payload, with the commit marker that follows it. */
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
-    /** Bounds the time that a restart spends on replaying the log. */
-    private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Bounds the time that a restart spends on replaying the log, which takes several times longer in a new JVM. */
+    private static final long MAX_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A large state raises that bound, so that snapshots cost at most this share of the time spent on entries. */
     private static final int MAX_SNAPSHOT_COST_PERCENT = 10;
