@@ -100,12 +100,13 @@ public final class QueryStallBenchmark implements Callable<Integer> {
         Histogram latency = phase.get().latencyMicros();
         System.out.printf(
                 Locale.ROOT,
-                "ack p50 %.1f, p99 %.1f, p99.9 %.1f, max %.0f ms; %.2f cores; %s in %d of %d samples%n",
+                "ack p50 %.1f, p99 %.1f, p99.9 %.1f, max %.0f ms; %.2f cores; %d MB; %s in %d of %d samples%n",
                 (double) latency.getValueAtPercentile(50) / 1e3,
                 (double) latency.getValueAtPercentile(99) / 1e3,
                 (double) latency.getValueAtPercentile(99.9) / 1e3,
                 (double) latency.getMaxValue() / 1e3,
                 (site.getUsage().getCpuSeconds() - startCpuSeconds) / seconds,
+                site.getUsage().getPeakResidentBytes() / 1_000_000,
                 description,
                 currentCount,
                 sampleCount);

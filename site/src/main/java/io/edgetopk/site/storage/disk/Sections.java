@@ -21,6 +21,10 @@ public final class Sections {
 
     private static final int LEVEL = 1;
 
+    // Shorter matches in a key's digits are accidents, which cost time and save nothing.
+    private static final int MIN_MATCH_BYTES = 7;
+    private static final int HASH_TABLE_BITS = 12;
+
     /** Holds native memory, so there are only as many as have been in use at once. */
     private record Codec(ZstdCompressCtx compressor, ZstdDecompressCtx decompressor, ByteWriter buffer) {}
 
@@ -33,7 +37,13 @@ public final class Sections {
             Codec idle = IDLE.poll();
             return idle != null
                     ? idle
-                    : new Codec(new ZstdCompressCtx().setLevel(LEVEL), new ZstdDecompressCtx(), new ByteWriter());
+                    : new Codec(
+                            new ZstdCompressCtx()
+                                    .setLevel(LEVEL)
+                                    .setMinMatch(MIN_MATCH_BYTES)
+                                    .setHashLog(HASH_TABLE_BITS),
+                            new ZstdDecompressCtx(),
+                            new ByteWriter());
         }
 
         private static boolean tryLoadLibrary() {

@@ -15,8 +15,8 @@ import java.util.Arrays;
 
 /** Writes a {@link RunFile} with one or more columns of values. */
 public final class RunWriter implements Closeable {
-    /** A lookup reads and expands one block. With a quarter of this, keys take 3% more space and 30% more time. */
-    private static final int MIN_BLOCK_BYTES = 16 << 10;
+    /** A lookup reads and expands one block. Smaller ones spend more on the code tables of each section. */
+    private static final int MIN_BLOCK_BYTES = 32 << 10;
 
     private static final int MAX_BLOCK_COUNT = 1 << 16;
 
