@@ -37,3 +37,24 @@ load average of 29 to 36 on 32 cores, with the files in the page cache. Times ar
 
 A ranking whose keys are all new every minute misses both targets: 4.3 million distinct keys have 35 MB of random bytes alone, and a
 key query inflates every hour's list of keys.
+
+## Blocks of keys
+
+The key query inflated 6,000 keys for each hour. A Bloom filter would skip only the hours without the key, and the keys that people ask
+about are in all of them. Format version 2 has blocks of 128 keys behind an index of first keys. 15f7ca6 against the commit "Index the
+keys of a history file, and store scope and total", alternately on an idle 32-core VM, three runs each:
+
+| New keys a minute | Size, MB | One key over 30 days, ms: before | After |
+|---|---|---|---|
+| 2 | 89.9, then 90.1 | 64, 63, 62 | 50, 50, 78 |
+| 100 | 169.9, then 173.8 | 979, 1,026, 1,198 | 58, 52, 65 |
+
+**The size at 100 new keys a minute stays missed, and no coder was tried,** because the benchmark's random bits alone come to the limit:
+
+| Part | Values | Entropy of each, bits | MB |
+|---|---|---|---|
+| Keys | 4.32 million | 77 | 42 |
+| Counts and their widths | 4.32 million | 31 | 17 |
+| Watermarks | 17.28 million | 20 | 42 |
+
+Only dropping data would leave room, and without the watermarks a stored answer could not be recounted.

@@ -46,7 +46,7 @@ final class JournalFiles implements JournalStore {
         try (Stream<Path> files = Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
             for (Path file : files.toList()) {
                 String name = file.getFileName().toString();
-                if (name.matches("[0-9]{1,9}")) {
+                if (name.matches("[0-9]{1,10}") && Long.parseLong(name) <= Integer.MAX_VALUE) {
                     records.put(Integer.valueOf(name), parseRecords(ByteBuffer.wrap(Files.readAllBytes(file))));
                 } else if (name.matches("[0-9]+\\.tmp")) {
                     Files.delete(file);

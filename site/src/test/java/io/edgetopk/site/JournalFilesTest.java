@@ -33,6 +33,14 @@ class JournalFilesTest {
     }
 
     @Test
+    void readsTheJournalOfAnyRankingId() {
+        JournalFiles files = new JournalFiles(dataDirectory);
+        files.writeRecords(Integer.MAX_VALUE, List.of(FIRST), Mode.REPLACE);
+
+        assertThat(files.readRecords()).containsOnlyKeys(Integer.MAX_VALUE);
+    }
+
+    @Test
     void damagedOrIncompleteRecordEndsTheList() throws IOException {
         JournalFiles files = new JournalFiles(dataDirectory);
         files.writeRecords(0, List.of(FIRST, SECOND), Mode.REPLACE);

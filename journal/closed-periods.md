@@ -1,0 +1,59 @@
+# The final answer of a calendar period
+
+## Problem
+
+History stored the last live answer of each period. One hour's lacked 18,498 lines, 97 of its 100 counts were wrong, and no site was
+stale: it missed the last tick and every line that a shipper sent after the boundary, and its counts were bounds. The final answer must
+be exact, come from the verifier, and survive failover, restarts and a site that is down across the boundary.
+
+## Options
+
+Only the last was built. The others were judged on paper.
+
+| Option | Why not |
+|---|---|
+| Hold the live window at the old period until the grace ends | The live answer would be a minute late each hour, and a lost site would stop it |
+| Fetch each site's top keys, then the missing counts | A second algorithm beside the verifier, with its own failover and its own limits for flat traffic |
+| Two rankings, for even and odd periods | A site that is down for two periods needs a third. Both would send keepalives all the time |
+| A stream for each unfinished period | Periods would not wait for each other. But one lost site would leave 24 streams of 120,000 entries in each replica, and a site's store has one cut for a set of counts |
+| **One internal ranking, for the oldest unfinished period** | Chosen. Sessions, planner and verifier are unchanged |
+
+The price is that periods close in order, and that a site counts a calendar ranking twice. The keys are shared, so that is the deltas
+and the runs. A site that never returns would make all others keep their panes for ever, so a period waits for one day.
+
+## Decisions along the way
+
+- **The policy is outside the state machine.** My first plan moved to the next period in the entry after the proof. History is written in
+  the background, so a snapshot and a crash, or full disks, could then lose an answer whose counts the sites had deleted. Now the leader
+  proposes the move after its own write is synced, and the state machine has one compare-and-set command.
+- **A new id for each period.** With one id, a queued report of the old period could be applied to the new one.
+- **The grace ends in the site's log, not at a tick.** A site without a leader seals no cut, and would count events for hours after the
+  grace. Comparing each batch's time alone is not enough either: after a clock goes back, the counted events would no longer be those up
+  to one watermark. Closing all earlier panes by the batch's time would let one wrong clock close 40 days. So only a pane that gets a
+  late event is closed.
+- **The progress of the cut is its total.** With the ranking's own progress, later periods would give the estimates a slope.
+
+## Time zones
+
+JDK 17 here lacks America/Coyhaique, and JDK 25 has it. On 15f7ca6, creating that ranking ended the replica on JDK 17, at once and at
+each start, and left such a site stale. Resolving the name lazily would end the crash, but leave the site useless, and two JDKs with
+different rules would still cut days differently without a sign. A bundled zone database only moves that to mixed releases. So the
+definition has the rules. They do not follow a later change of law until the ranking is defined again.
+
+The same cluster, upgraded, was live on all nodes with the ranking that had crashed it.
+
+## Measurements
+
+Eight real sites on one machine at a load average of 53 to 64, links of 256 kbit/s, `load --workload cdn --records --rate 8000`, three
+hourly rankings and `default`, before the link scheduler. One run each; all live versions matched the oracle.
+
+| Grace | Final after the grace | Longest delay of a live ranking at the boundary | While the periods closed |
+|---|---|---|---|
+| 30 s | 3.1, 3.6 and 5.3 s | 7.0 s | 3.6 s |
+| 5 s | 5.8, 6.7 and 7.5 s | 12.3 s, both together | |
+
+I had expected the closing to be the expensive part. The boundary is worse, because each hourly ranking starts again from nothing. Both are
+cold starts, and each change of the catalog restarted all sessions.
+
+With every clock moved by libfaketime and one of three sites down for three hours, those three periods were final and exact 4.2 s after the
+site's start.
