@@ -13,10 +13,12 @@ import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.site.CertificateBuilder;
+import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
 import io.edgetopk.protocol.site.SiteCertificate;
 import java.util.Arrays;
 import java.util.List;
@@ -56,20 +58,25 @@ class MalformedFrameTest {
         Plan.Assignment watch = new Plan.Assignment(-1, new Rule(SlackLevel.EXACT, Rule.NO_PREDECESSOR, 0));
         Plan plan = new Plan(false, new Limits(0, 10, false), List.of(Key.of("a")), List.of(watch));
         SiteCertificate empty = SiteCertificate.createEmpty(Certificate.FORMAT_VERSION);
-        byte[] encodedPlan = PlanCodec.encode(plan, empty.certificate());
+        Payload encodedPlan = PlanCodec.encode(plan, empty.certificate());
         assertThat(countRejectedMutations(
-                        encodedPlan, bytes -> PlanCodec.adopt(empty.certificate(), List.of(bytes), key -> key)))
+                        encodedPlan.bytes(),
+                        bytes -> PlanCodec.adopt(
+                                empty.certificate(), List.of(new Payload(bytes, encodedPlan.keys())), key -> key)))
                 .isPositive();
 
         Certificate draft = empty.certificate().adopt(plan);
         MapCut cut = new MapCut(Map.of(Key.of("a"), 900L, Key.of("b"), 70L, Key.of("bc"), 5L));
-        byte[] diff = new CertificateBuilder(empty)
-                .build(List.of(encodedPlan), cut, CertificateBuilder.CutKind.NEW, 1, 1000)
-                .diff();
-        int rejectedCount = countRejectedMutations(diff, bytes -> {
+        Payload diff = new CertificateBuilder(empty)
+                .build(List.of(encodedPlan), cut, CertificateBuilder.CutKind.NEW, 1, new KeyBudget(1000, 1000))
+                .payload();
+        int rejectedCount = countRejectedMutations(diff.bytes(), bytes -> {
             Verifier verifier = new Verifier(new DormantKeys());
-            verifier.replaceAll(
-                    Map.of("s1", DiffCodec.decode(draft, bytes, key -> key).certificate()));
+            verifier.replaceAll(Map.of(
+                    "s1",
+                    DiffCodec.decode(List.of(draft), new Payload(bytes, diff.keys()), index -> key -> key)
+                            .get(0)
+                            .certificate()));
             verifier.verify(2, false);
         });
         assertThat(rejectedCount).isPositive();

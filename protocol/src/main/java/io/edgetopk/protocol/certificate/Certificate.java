@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +38,7 @@ import java.util.stream.Stream;
  * @param expiredShare the {@link FixedPointRatio} of the total that has expired since the previous certificate
  * @param planEpoch the number of plans adopted in this stream
  * @param entries in ascending order of handle
- * @param namedKeys the last keys that plans have named, against which the next ones are compressed
+ * @param namedKeys in version 2, the last keys that plans have named, against which the next ones are compressed
  * @param digest a hash of every change of the stream; 0 in version 1
  */
 public record Certificate(
@@ -102,7 +103,7 @@ public record Certificate(
                         backlog,
                         nextHandle,
                         entries,
-                        namedKeys,
+                        List.of(),
                         digest);
     }
 
@@ -111,7 +112,17 @@ public record Certificate(
     }
 
     public long getPlannedBorder() {
-        return FixedPointRatio.multiply(limits.borderShare(), coverage.total());
+        return getBorderFor(limits.borderShare());
+    }
+
+    /** Rounding down would leave a border of 0, under which a site sends every key, for most of a sparse ranking's first minute. */
+    public long getBorderFor(long borderShare) {
+        long border = FixedPointRatio.multiply(borderShare, coverage.total());
+        return border == 0
+                        && formatVersion > 2
+                        && FixedPointRatio.toDouble(borderShare) * coverage.total() >= Estimator.MIN_FIRST_BORDER
+                ? 1
+                : border;
     }
 
     public long getBorder() {
@@ -126,7 +137,7 @@ public record Certificate(
     }
 
     public long getEstimate(Entry entry) {
-        return Math.max(0, Math.min(coverage.total(), entry.estimateAt(coverage.progress())));
+        return clampCount(entry.estimateAt(coverage.progress()));
     }
 
     /** Returns the standard deviation of the key's growth in one tick: the unit of {@link SlackLevel}. */
@@ -140,36 +151,113 @@ public record Certificate(
 
     /** Returns the part of the estimate that was subtracted for the panes that expired since the last certificate. */
     double getExpectedExpiry(Entry entry) {
-        return FixedPointRatio.toDouble(expiredShare) * getEstimate(entry);
+        if (formatVersion < 3 || expiredShare == 0) {
+            return FixedPointRatio.toDouble(expiredShare) * getEstimate(entry);
+        }
+        return getExpiryShare(entry) * getExpiredWeight();
+    }
+
+    /** Returns the key's expected share of the weight that expires next. */
+    public double getExpiryShare(Entry entry) {
+        return entry.expiryShare() == Entry.UNKNOWN_SHARE
+                ? getEstimate(entry) / Math.max(1.0, (double) coverage.total())
+                : entry.expiryShare();
+    }
+
+    /** Returns about the weight that has expired since the last certificate, or 0 if nothing is left. */
+    public double getExpiredWeight() {
+        return expiredShare == 0 || expiredShare == FixedPointRatio.ONE
+                ? 0
+                : (double) coverage.total() * expiredShare / (FixedPointRatio.ONE - expiredShare);
     }
 
     /** An idle site has no guards, so its counts are exact. */
     public long getGuardWidth(Entry entry) {
-        if (entry.anchorProgress() == coverage.progress() || progressPerTick == 0) {
+        return entry.anchorProgress() == coverage.progress() ? getAnchorError(entry) : getRuleWidth(entry);
+    }
+
+    /** Returns by how much a count of this draft may be rounded when it is reported: 0 or a power of two. */
+    long getRoundingError(Entry entry) {
+        if (!roundsCounts() || !entry.isReported()) {
+            return 0;
+        }
+        long fineError = toWidth(Math.scalb(getDeviation(entry), -limits.precisionBits()));
+        return Long.highestOneBit(Math.max(fineError, getRuleWidth(entry) / Estimator.GUARD_PER_ROUNDING_ERROR));
+    }
+
+    /** Returns the value that a report of this draft gives for {@code count}. */
+    public long roundCount(Entry entry, long count) {
+        long error = getRoundingError(entry);
+        long estimate = getEstimate(entry);
+        return error == 0 ? count : clampCount(estimate + ((count - estimate + error) & -(2 * error)));
+    }
+
+    long clampCount(long count) {
+        return Math.max(0, Math.min(coverage.total(), count));
+    }
+
+    /** Returns how far from its anchor the count of an entry may be that was reported at this cut; otherwise 0. */
+    public long getAnchorError(Entry entry) {
+        return roundsCounts() && entry.anchorProgress() == coverage.progress() ? entry.getAnchorError() : 0;
+    }
+
+    private boolean roundsCounts() {
+        return limits.precisionBits() > 0 && progressPerTick > 0;
+    }
+
+    private long getRuleWidth(Entry entry) {
+        if (progressPerTick == 0) {
             return 0;
         } else if (!entry.isWatched()) {
             return getUnwatchedGuardWidth(entry);
         }
-        return expiredShare > 0 && entry.guard() < Estimator.MIN_GUARD_LEVEL_AT_EXPIRY
+        return entry.guard() < (expiredShare > 0 ? Estimator.MIN_GUARD_LEVEL_AT_EXPIRY : SlackLevel.EXACT + 1)
                 ? 0
                 : toWidth(SlackLevel.getMultiple(entry.guard()) * getDeviation(entry));
     }
 
     /** Returns the guard that {@code entry} has, or would have, without a rule. */
     public long getUnwatchedGuardWidth(Entry entry) {
-        return entry.exactAllowance() > 0 ? 0 : getPlannedBorder() / Estimator.LOCAL_GUARD_DIVISOR;
+        return entry.exactAllowance() > 0
+                ? 0
+                : Math.max(getPlannedBorder() / Estimator.LOCAL_GUARD_DIVISOR, getBorderNoise());
+    }
+
+    /** Returns by how much chance moves a small count near the border. Guards and evictions leave that much room. */
+    public long getBorderNoise() {
+        long border = getPlannedBorder();
+        return formatVersion < 3 || border > Estimator.MAX_NOISY_BORDER
+                ? 0
+                : Math.min(border / 2, (long) (Estimator.BORDER_NOISE_DEVIATIONS * Math.sqrt((double) border)));
     }
 
     public long getSlack(Entry predecessor, Entry entry) {
-        return toWidth(SlackLevel.getMultiple(entry.slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2);
+        return toWidth(SlackLevel.getMultiple(entry.slack()) * (getDeviation(predecessor) + getDeviation(entry)) / 2)
+                + getAnchorError(predecessor)
+                + getAnchorError(entry);
     }
 
-    /** Returns true if a report must give the entry's count, whatever it is: it is exact, and expects an event a tick. */
+    /** Returns true if a report must give the entry's count, whatever it is: it is exact, and expects events. */
     public boolean isCountDue(Entry entry) {
-        return !entry.isReported()
-                || (entry.anchorProgress() != coverage.progress()
-                        && getGuardWidth(entry) == 0
-                        && getDeviation(entry) >= entry.dispersion());
+        if (!entry.isReported()) {
+            return true;
+        } else if (entry.anchorProgress() == coverage.progress() || getRuleWidth(entry) > 0) {
+            return false;
+        }
+        return formatVersion < 3
+                ? getDeviation(entry) >= entry.dispersion()
+                : getGrowthPerTick(entry) + getExpectedExpiry(entry) >= Estimator.MIN_DUE_EVENTS * entry.dispersion();
+    }
+
+    BitSet findDueIndexes() {
+        EntryList list = getEntryList();
+        BitSet indexes = new BitSet(list.size());
+        for (int index = 0; index < list.size(); index++) {
+            if (isCountDue(list.get(index))) {
+                indexes.set(index);
+            }
+        }
+        return indexes;
     }
 
     public long getLowerBound(Entry entry) {
@@ -274,7 +362,7 @@ public record Certificate(
                 plan.limits() == null ? limits : plan.limits(),
                 backlog,
                 nextHandle + appended.size(),
-                extended.withRules(changes),
+                clearAnchorErrors(extended.withRules(changes), changes),
                 appendNamedKeys(plan.newKeys()),
                 formatVersion == 1 ? 0 : newDigest);
     }
@@ -288,7 +376,12 @@ public record Certificate(
         next.checkFollows(coverage);
         long expired = coverage.getExpiredUntil(next);
         long share = FixedPointRatio.divide((double) expired, (double) (next.total() + expired));
-        EntryList advanced = share == 0 ? getEntryList() : getEntryList().subtractExpired(next.progress(), share);
+        EntryList list = getEntryList();
+        EntryList advanced = list.withAnchors(
+                IntStream.range(0, share == 0 ? 0 : list.size()).toArray(),
+                index -> formatVersion < 3
+                        ? Version2Estimator.subtractExpired(list.get(index), next.progress(), share)
+                        : Estimator.subtractExpired(list.get(index), next.progress(), expired, share));
         return new Certificate(
                 formatVersion,
                 next,
@@ -305,9 +398,12 @@ public record Certificate(
 
     /** Returns {@code entry} of this draft, anchored at {@code count}. */
     public Entry anchorEntry(Entry entry, long count) {
-        return entry.isReported()
-                ? Estimator.updateEntry(entry, formatVersion, coverage, count, getExpectedExpiry(entry))
-                : Estimator.startEntry(entry, coverage, count, 0);
+        if (!entry.isReported()) {
+            return Estimator.startEntry(entry, formatVersion, coverage, count, 0);
+        }
+        return formatVersion < 3
+                ? Version2Estimator.updateEntry(entry, formatVersion, coverage, count, getExpectedExpiry(entry))
+                : Estimator.updateEntry(entry, this, count);
     }
 
     /**
@@ -327,29 +423,30 @@ public record Certificate(
             removed.set(sleep.index());
             newDigest = Estimator.mix(newDigest, checkRange("offset", sleep.count(), 0, total));
         }
-        List<EntryList.AnchorChange> anchors = new ArrayList<>();
-        for (IndexedCount exact : diff.exactCounts()) {
-            Entry entry = anchorEntry(entries.get(exact.index()), checkRange("count", exact.count(), 0, total));
-            anchors.add(new EntryList.AnchorChange(exact.index(), entry));
-            newDigest = entry.mixInto(newDigest);
+        List<IndexedCount> exactCounts = diff.exactCounts();
+        int[] anchoredIndexes =
+                exactCounts.stream().mapToInt(IndexedCount::index).toArray();
+        EntryList anchored = getEntryList()
+                .withAnchors(
+                        anchoredIndexes,
+                        position -> anchorEntry(
+                                getEntryList().get(anchoredIndexes[position]),
+                                checkRange("count", exactCounts.get(position).count(), 0, total)));
+        for (int index : anchoredIndexes) {
+            newDigest = anchored.get(index).mixInto(newDigest);
         }
         List<Entry> appended = createEntries(diff.addedKeys());
         for (Entry entry : appended) {
             newDigest = entry.mixInto(newDigest + entry.key().hashCode());
         }
-        EntryList updated = getEntryList().withAnchors(anchors).splice(removed, appended);
+        EntryList updated = anchored.splice(removed, appended);
         checkRange("entry count", updated.size(), 0, 2L * Limits.MAX_CAPACITY);
         for (long value : new long[] {
             watermark(), coverage.progress(), total, progressPerTick, getPlannedBorder(), removed.hashCode()
         }) {
             newDigest = Estimator.mix(newDigest, value);
         }
-        if (formatVersion > 2) {
-            // The next report codes these as differences, and an idle site's certificates differ in nothing else.
-            for (long value : new long[] {coverage.first(), coverage.windowStartMs(), coverage.windowEndMs()}) {
-                newDigest = Estimator.mix(newDigest, value);
-            }
-        }
+
         return new Certificate(
                 formatVersion,
                 coverage,
@@ -364,6 +461,18 @@ public record Certificate(
                 formatVersion == 1 ? 0 : newDigest);
     }
 
+    /** A count that was rounded for a wide guard must be reported again if a round asks for it at the same cut. */
+    private EntryList clearAnchorErrors(EntryList list, List<EntryList.RuleChange> changes) {
+        int[] indexes = changes.stream()
+                .mapToInt(EntryList.RuleChange::index)
+                .filter(index -> list.get(index).errorWidth() > 0)
+                .toArray();
+        return list.withAnchors(
+                indexes,
+                position -> list.get(indexes[position])
+                        .withDetails(list.get(indexes[position]).expiryShare(), 0));
+    }
+
     private List<Entry> createEntries(List<AddedKey> addedKeys) {
         Map<Key, Integer> handles =
                 findHandles(addedKeys.stream().map(AddedKey::key).toList());
@@ -375,6 +484,7 @@ public record Certificate(
             }
             created.add(Estimator.startEntry(
                     Entry.createUnreported(handle, added.key()),
+                    formatVersion,
                     coverage,
                     checkRange("count", added.count(), 0, coverage.total()),
                     added.rising() ? estimateRisingSlope(added.count()) : 0));
@@ -389,7 +499,7 @@ public record Certificate(
     }
 
     private List<Key> appendNamedKeys(List<Key> keys) {
-        return formatVersion == 1 || keys.isEmpty()
+        return formatVersion != 2 || keys.isEmpty()
                 ? namedKeys
                 : Stream.concat(namedKeys.stream(), keys.stream())
                         .skip(Math.max(0, namedKeys.size() + keys.size() - NAMED_KEY_COUNT))
@@ -401,9 +511,10 @@ public record Certificate(
         Map<Key, Integer> handles = new HashMap<>();
         if (!keys.isEmpty()) {
             Set<Key> keySet = new HashSet<>(keys);
-            for (Entry entry : entries) {
-                if (keySet.contains(entry.key())) {
-                    handles.put(entry.key(), entry.handle());
+            EntryList list = getEntryList();
+            for (int index = 0; index < list.size(); index++) {
+                if (keySet.contains(list.getKey(index))) {
+                    handles.put(list.getKey(index), list.getHandle(index));
                 }
             }
         }

@@ -35,7 +35,7 @@ public final class CertificateCodec {
         writer.writeUnsigned(certificate.progressPerTick());
         writer.writeUnsigned(certificate.planEpoch());
         PlanCodec.writeLimits(writer, certificate.limits(), version);
-        DiffCodec.writeBacklog(writer, certificate.backlog(), Certificate.createEmpty(version));
+        DiffLayout.writeBacklog(writer, certificate.backlog(), Certificate.createEmpty(version));
         writer.writeUnsigned(certificate.nextHandle());
         writer.writeList(certificate.entries(), entry -> {
             writer.writeUnsigned(entry.handle());
@@ -55,6 +55,13 @@ public final class CertificateCodec {
                 writer.writeBits(Float.floatToIntBits(entry.dispersion()), Integer.SIZE);
                 writer.writeUnsigned(entry.dispersionSampleCount());
             }
+            if (version > 2) {
+                writer.writeSigned(
+                        (Float.floatToIntBits(Entry.UNKNOWN_SHARE) - Float.floatToIntBits(entry.expiryShare()))
+                                >> Entry.SHARE_SHIFT,
+                        0);
+                writer.writeUnsigned(entry.errorWidth());
+            }
         });
     }
 
@@ -71,7 +78,7 @@ public final class CertificateCodec {
                 expiredShare,
                 reader.readUnsigned(),
                 PlanCodec.readLimits(reader, version),
-                DiffCodec.readBacklog(reader, Certificate.createEmpty(version)),
+                DiffLayout.readBacklog(reader, Certificate.createEmpty(version)),
                 reader.readInt("nextHandle"),
                 reader.readList(() -> readEntry(reader, version, coverage.weighted(), keyReader)),
                 namedKeys,
@@ -86,7 +93,7 @@ public final class CertificateCodec {
         if (certificate.formatVersion() > 2) {
             return (int) Estimator.mix(mixDeltaBases(certificate), Estimator.FINGERPRINT);
         } else if (certificate.formatVersion() > 1) {
-            return (int) Estimator.mix(certificate.digest(), Estimator.FINGERPRINT);
+            return (int) Estimator.mix(certificate.digest(), Version2Estimator.FINGERPRINT);
         }
         BitWriter writer = new BitWriter();
         writeCertificate(
@@ -135,6 +142,11 @@ public final class CertificateCodec {
                 version == 1 ? 0 : reader.readInt("exactAllowance", 0, Estimator.EXACT_REPORT_ALLOWANCE),
                 weighted ? Float.intBitsToFloat((int) reader.readBits(Integer.SIZE)) : 1,
                 weighted ? reader.readInt("dispersionSampleCount", 0, Estimator.DISPERSION_SAMPLE_COUNT) : 0,
+                version > 2
+                        ? Float.intBitsToFloat(Float.floatToIntBits(Entry.UNKNOWN_SHARE)
+                                - ((int) reader.readSigned(0) << Entry.SHARE_SHIFT))
+                        : Entry.UNKNOWN_SHARE,
+                version > 2 ? reader.readInt("errorWidth", 0, Long.SIZE - 1) : 0,
                 rule.guard(),
                 rule.predecessor(),
                 rule.slack());

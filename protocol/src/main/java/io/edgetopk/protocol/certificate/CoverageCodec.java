@@ -1,11 +1,13 @@
 package io.edgetopk.protocol.certificate;
 
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import java.util.List;
 
 /**
- * The encoding of a coverage relative to the previous one, whose progress is coded separately. It takes one bit if
+ * The encoding of a coverage relative to the previous one. Apart from its progress, it takes one bit if
  * every new record was counted with weight 1 and nothing expired.
  */
 final class CoverageCodec {
@@ -17,9 +19,47 @@ final class CoverageCodec {
 
     private static final int MS_PER_SECOND = 1000;
 
+    /** A tick's progress is expected to differ from the usual one by about this power of two less. */
+    private static final int LOAD_NOISE_BITS = 3;
+
+    private static final int PROGRESS_PER_TICK_ORDER = 8;
+
     private CoverageCodec() {}
 
-    static void writeChange(BitWriter writer, Coverage base, Coverage next) {
+    /** {@code knownRecordCount}, unless it is 0, is the number of new records of another ranking in the same report. */
+    static void writeAdvance(BitWriter writer, Certificate base, Certificate draft, long knownRecordCount) {
+        long progressPerTick = draft.progressPerTick();
+        writer.writeBoolean(progressPerTick != base.progressPerTick());
+        if (progressPerTick != base.progressPerTick()) {
+            writer.writeUnsigned(progressPerTick, PROGRESS_PER_TICK_ORDER);
+        }
+        long added = draft.coverage().progress() - base.coverage().progress();
+        if (knownRecordCount > 0) {
+            writer.writeBoolean(added == knownRecordCount);
+        }
+        if (knownRecordCount == 0 || added != knownRecordCount) {
+            writer.writeSigned(added - progressPerTick, DiffCodec.getOrder(progressPerTick >> LOAD_NOISE_BITS));
+        }
+        writeChange(writer, base.coverage(), draft.coverage(), knownRecordCount);
+    }
+
+    /** Returns {@code base} advanced to the cut of a report. */
+    static Certificate readAdvance(BitReader reader, Certificate base, long knownRecordCount) {
+        long progressPerTick = reader.readBoolean()
+                ? checkRange("progressPerTick", reader.readUnsigned(PROGRESS_PER_TICK_ORDER), 0, Coverage.MAX_PROGRESS)
+                : base.progressPerTick();
+        long added = knownRecordCount > 0 && reader.readBoolean()
+                ? knownRecordCount
+                : progressPerTick + reader.readSigned(DiffCodec.getOrder(progressPerTick >> LOAD_NOISE_BITS));
+        long progress = base.coverage().progress() + added;
+        return base.advanceTo(
+                base.formatVersion() == 1
+                        ? Coverage.createAllTime(progress)
+                        : readChange(reader, base.coverage(), progress, knownRecordCount),
+                progressPerTick);
+    }
+
+    private static void writeChange(BitWriter writer, Coverage base, Coverage next, long knownRecordCount) {
         long added = next.progress() - base.progress();
         boolean regular = next.equals(advance(base, next.progress(), added, 0, 0, 0));
         writer.writeBoolean(regular);
@@ -41,8 +81,10 @@ final class CoverageCodec {
         }
         writer.writeBoolean(records == added);
         if (records != added) {
-            long predicted = predictRecords(base, added);
-            writer.writeSigned(records - predicted, DiffCodec.getOrder(predicted >> PREDICTION_ERROR_BITS));
+            long predicted = knownRecordCount > 0 ? knownRecordCount : predictRecords(base, added);
+            writer.writeSigned(
+                    records - predicted,
+                    knownRecordCount > 0 ? 0 : DiffCodec.getOrder(predicted >> PREDICTION_ERROR_BITS));
         }
         writer.writeUnsigned(startSeconds);
         writer.writeSigned(endSeconds, 0);
@@ -52,17 +94,19 @@ final class CoverageCodec {
         }
     }
 
-    static Coverage readChange(BitReader reader, Coverage base, long progress) {
+    private static Coverage readChange(BitReader reader, Coverage base, long progress, long knownRecordCount) {
         long added = progress - base.progress();
         if (reader.readBoolean()) {
             return advance(base, progress, added, 0, 0, 0);
         } else if (!reader.readBoolean()) {
             return readCoverage(reader);
         }
-        long predicted = predictRecords(base, added);
+        long predicted = knownRecordCount > 0 ? knownRecordCount : predictRecords(base, added);
         long records = reader.readBoolean()
                 ? added
-                : predicted + reader.readSigned(DiffCodec.getOrder(predicted >> PREDICTION_ERROR_BITS));
+                : predicted
+                        + reader.readSigned(
+                                knownRecordCount > 0 ? 0 : DiffCodec.getOrder(predicted >> PREDICTION_ERROR_BITS));
         long startSeconds = reader.readUnsigned();
         long endSeconds = reader.readSigned(0);
         long expired =

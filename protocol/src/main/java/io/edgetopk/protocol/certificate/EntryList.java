@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.function.IntFunction;
 
 /**
  * An immutable list of entries in ascending order of handle, stored by column. The coordinator scans every entry of
@@ -17,6 +18,12 @@ import java.util.RandomAccess;
 final class EntryList extends AbstractList<Entry> implements RandomAccess {
     private static final int ANCHOR_FIELDS = 4;
     private static final int RULE_FIELDS = 2;
+
+    /** Where the last field of an anchor has its parts, below the dispersion and above the allowance. */
+    private static final int SAMPLE_COUNT_SHIFT = 5;
+
+    private static final int ERROR_SHIFT = 8;
+    private static final int SHARE_SHIFT = 14;
     private static final EntryList EMPTY = new EntryList(new int[0], new Key[0], new int[0], new long[0], 0);
 
     private final int[] handles;
@@ -25,16 +32,13 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     /** For each entry: predecessor, then guard and slack. */
     private final int[] rules;
 
-    /** For each entry: progress, count, slope, and then dispersion, its sample count and the allowance. */
+    /** For each entry: progress, count, slope, and then the other parts of the estimate. */
     private final long[] anchors;
 
     private final int capacityUnits;
 
     /** A new rule for the entry at {@code index}. */
     record RuleChange(int index, Rule rule) {}
-
-    /** The entry at {@code index} takes the estimate of {@code entry}. */
-    record AnchorChange(int index, Entry entry) {}
 
     private EntryList(int[] handles, Key[] keys, int[] rules, long[] anchors, int capacityUnits) {
         this.handles = handles;
@@ -57,15 +61,18 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     public Entry get(int index) {
         int widths = rules[RULE_FIELDS * index + 1];
         int offset = ANCHOR_FIELDS * index;
+        int parts = (int) anchors[offset + 3];
         return new Entry(
                 handles[index],
                 keys[index],
                 anchors[offset],
                 anchors[offset + 1],
                 anchors[offset + 2],
-                (byte) anchors[offset + 3],
+                parts & ((1 << SAMPLE_COUNT_SHIFT) - 1),
                 Float.intBitsToFloat((int) (anchors[offset + 3] >> Integer.SIZE)),
-                (byte) (anchors[offset + 3] >> Byte.SIZE),
+                (parts & ((1 << ERROR_SHIFT) - 1)) >> SAMPLE_COUNT_SHIFT,
+                Float.intBitsToFloat(parts >>> SHARE_SHIFT << Entry.SHARE_SHIFT),
+                (parts & ((1 << SHARE_SHIFT) - 1)) >> ERROR_SHIFT,
                 widths >> SlackLevel.BITS,
                 rules[RULE_FIELDS * index],
                 widths & ((1 << SlackLevel.BITS) - 1));
@@ -115,19 +122,14 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return handle == Rule.NO_PREDECESSOR ? -1 : Math.max(-1, Arrays.binarySearch(handles, handle));
     }
 
-    EntryList withAnchors(List<AnchorChange> changes) {
-        if (changes.isEmpty()) {
+    /** Returns a copy in which each entry at {@code indexes} has the estimate that {@code update} gives for its position there. */
+    EntryList withAnchors(int[] indexes, IntFunction<Entry> update) {
+        if (indexes.length == 0) {
             return this;
         }
         EntryList copy = new EntryList(handles, keys, rules, anchors.clone(), capacityUnits);
-        changes.forEach(change -> copy.setAnchor(change.index(), change.entry()));
-        return copy;
-    }
-
-    EntryList subtractExpired(long progress, long expiredShare) {
-        EntryList copy = new EntryList(handles, keys, rules, anchors.clone(), capacityUnits);
-        for (int index = 0; index < size(); index++) {
-            copy.setAnchor(index, Estimator.subtractExpired(get(index), progress, expiredShare));
+        for (int position = 0; position < indexes.length; position++) {
+            copy.setAnchor(indexes[position], update.apply(position));
         }
         return copy;
     }
@@ -187,7 +189,9 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         anchors[ANCHOR_FIELDS * index + 1] = entry.anchorCount();
         anchors[ANCHOR_FIELDS * index + 2] = entry.slope();
         anchors[ANCHOR_FIELDS * index + 3] = (long) Float.floatToRawIntBits(entry.dispersion()) << Integer.SIZE
-                | entry.dispersionSampleCount() << Byte.SIZE
+                | (long) (Float.floatToRawIntBits(entry.expiryShare()) >> Entry.SHARE_SHIFT) << SHARE_SHIFT
+                | entry.errorWidth() << ERROR_SHIFT
+                | entry.dispersionSampleCount() << SAMPLE_COUNT_SHIFT
                 | entry.exactAllowance();
     }
 }

@@ -6,6 +6,8 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.codec.WireAccounting.Cause;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +24,7 @@ public final class PlanCodec {
 
     private PlanCodec() {}
 
-    public static byte[] encode(Plan plan, Certificate draft) {
+    public static Payload encode(Plan plan, Certificate draft) {
         BitWriter writer = new BitWriter();
         writer.writeBoolean(plan.urgent());
         Limits limits = plan.limits();
@@ -30,9 +32,9 @@ public final class PlanCodec {
         if (limits != null) {
             writeLimits(writer, limits, draft.formatVersion());
         }
-        writer.accountBits(Cause.PLAN, 0);
-        KeyListCodec.writeKeys(writer, plan.newKeys(), draft.namedKeys());
-        writer.accountBits(Cause.KEY_NAME_DOWN, plan.newKeys().size());
+        if (draft.formatVersion() < 3) {
+            KeyListCodec.writeKeys(writer, plan.newKeys(), draft.namedKeys());
+        }
         writer.writeUnsigned(plan.assignments().size());
         long previous = -1L - plan.newKeys().size();
         for (Plan.Assignment assignment : plan.assignments()) {
@@ -40,38 +42,38 @@ public final class PlanCodec {
             writeRule(writer, assignment.rule(), assignment.reference(), draft.formatVersion());
             previous = assignment.reference();
         }
-        writer.accountBits(Cause.PLAN, plan.assignments().size());
-        return writer.toByteArray();
+        writer.accountBits(
+                WireAccounting.getListener(), Cause.PLAN, plan.assignments().size());
+        return new Payload(writer.toByteArray(), draft.formatVersion() < 3 ? List.of() : plan.newKeys());
     }
 
     /** Returns {@link Plan#urgent()}, which needs no certificate. */
-    public static boolean isUrgent(byte[] bytes) {
-        return new BitReader(bytes).readBoolean();
+    public static boolean isUrgent(Payload plan) {
+        return new BitReader(plan.bytes()).readBoolean();
     }
 
     /** Returns {@link Plan#limits()}, which needs no certificate either. */
-    public static Optional<Limits> readLimits(byte[] bytes, int version) {
-        BitReader reader = new BitReader(bytes);
+    public static Optional<Limits> readLimits(Payload plan, int version) {
+        BitReader reader = new BitReader(plan.bytes());
         reader.readBoolean();
         return reader.readBoolean() ? Optional.of(readLimits(reader, version)) : Optional.empty();
     }
 
     /** Returns {@code base} after it has adopted the encoded plans. {@code interner} is applied to each new key. */
-    public static Certificate adopt(Certificate base, List<byte[]> plans, UnaryOperator<Key> interner) {
+    public static Certificate adopt(Certificate base, List<Payload> plans, UnaryOperator<Key> interner) {
         Certificate draft = base;
-        for (byte[] plan : plans) {
+        for (Payload plan : plans) {
             draft = draft.adopt(decode(plan, draft, interner));
         }
         return draft;
     }
 
-    static Plan decode(byte[] bytes, Certificate draft, UnaryOperator<Key> interner) {
-        BitReader reader = new BitReader(bytes);
+    static Plan decode(Payload plan, Certificate draft, UnaryOperator<Key> interner) {
+        BitReader reader = new BitReader(plan.bytes());
         boolean urgent = reader.readBoolean();
         Limits limits = reader.readBoolean() ? readLimits(reader, draft.formatVersion()) : null;
-        List<Key> newKeys = KeyListCodec.readKeys(reader, draft.namedKeys()).stream()
-                .map(interner)
-                .toList();
+        List<Key> newKeys = (draft.formatVersion() < 3 ? KeyListCodec.readKeys(reader, draft.namedKeys()) : plan.keys())
+                .stream().map(interner).toList();
         List<Plan.Assignment> assignments = new ArrayList<>();
         int reference = -1 - newKeys.size();
         for (int remaining = reader.readInt("assignment count"); remaining > 0; remaining--) {
@@ -90,6 +92,9 @@ public final class PlanCodec {
         if (version > 1) {
             writer.writeUnsigned(limits.dormancyThreshold());
         }
+        if (version > 2) {
+            writer.writeUnsigned(limits.precisionBits());
+        }
     }
 
     static Limits readLimits(BitReader reader, int version) {
@@ -97,7 +102,8 @@ public final class PlanCodec {
                 checkRange("borderShare", reader.readUnsigned(BORDER_SHARE_ORDER), 0, FixedPointRatio.ONE),
                 reader.readInt("capacity", 0, Limits.MAX_CAPACITY),
                 reader.readBoolean(),
-                version == 1 ? 0 : reader.readInt("dormancyThreshold", 0, Limits.MAX_CAPACITY));
+                version == 1 ? 0 : reader.readInt("dormancyThreshold", 0, Limits.MAX_CAPACITY),
+                version < 3 ? 0 : reader.readInt("precisionBits", 0, Limits.MAX_PRECISION_BITS));
     }
 
     static void writeRule(BitWriter writer, Rule rule, int reference, int version) {

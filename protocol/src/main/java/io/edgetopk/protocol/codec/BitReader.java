@@ -138,7 +138,7 @@ public final class BitReader {
         return Arrays.copyOfRange(buffer, offset, offset + length);
     }
 
-    private static long fromZigzag(long zigzag) {
+    static long fromZigzag(long zigzag) {
         return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 

@@ -107,9 +107,9 @@ public final class BitWriter {
         elements.forEach(elementWriter);
     }
 
-    /** Tells {@link WireAccounting} of the bits since the previous call, which hold {@code itemCount} items. */
-    public void accountBits(WireAccounting.Cause cause, int itemCount) {
-        WireAccounting.getListener().addBits(cause, bitCount - accountedBitCount, itemCount);
+    /** Tells {@code listener} of the bits since the previous call, which hold {@code itemCount} items. */
+    public void accountBits(WireAccounting.Listener listener, WireAccounting.Cause cause, int itemCount) {
+        listener.addBits(cause, bitCount - accountedBitCount, itemCount);
         accountedBitCount = bitCount;
     }
 
@@ -131,7 +131,7 @@ public final class BitWriter {
         return value.ordinal();
     }
 
-    private static long toZigzag(long value) {
+    static long toZigzag(long value) {
         return (value << 1) ^ (value >> 63);
     }
 

@@ -19,7 +19,31 @@ public final class KeyListCodec {
     /** The coordinator rebuilds the dictionary for each report that adds a key, so its size costs time. */
     private static final int DICTIONARY_BYTES = 4 << 10;
 
+    /** From this many keys on, DEFLATE's table is a small part of its output, and it is twenty times as fast. */
+    private static final int MAX_SHORT_LIST_SIZE = 24;
+
     private KeyListCodec() {}
+
+    /** Like {@link #writeKeys}, with the shorter of DEFLATE and {@link ShortKeyListCodec}. */
+    public static void writeShortest(BitWriter writer, List<Key> keys, List<Key> knownKeys) {
+        BitWriter deflated = new BitWriter();
+        writeKeys(deflated, keys, knownKeys);
+        byte[] bytes = deflated.toByteArray();
+        byte[] shortList = keys.size() <= MAX_SHORT_LIST_SIZE ? ShortKeyListCodec.encode(keys, knownKeys) : bytes;
+        writer.writeBoolean(shortList.length < bytes.length);
+        writer.writeTrailingBytes(shortList.length < bytes.length ? shortList : bytes);
+    }
+
+    /** Reads the rest of {@code reader}, which {@link #writeShortest} has written. */
+    public static List<Key> readShortest(BitReader reader, int keyCount, List<Key> knownKeys) {
+        if (reader.readBoolean()) {
+            checkRange("key count", keyCount, 0, MAX_SHORT_LIST_SIZE);
+            return ShortKeyListCodec.decode(reader.readTrailingBytes(), keyCount, knownKeys);
+        }
+        List<Key> keys = readKeys(new BitReader(reader.readTrailingBytes()), knownKeys);
+        checkRange("key count", keys.size(), keyCount, keyCount);
+        return keys;
+    }
 
     /** {@code knownKeys} has the keys most likely to resemble the new ones last. */
     public static void writeKeys(BitWriter writer, List<Key> keys, List<Key> knownKeys) {

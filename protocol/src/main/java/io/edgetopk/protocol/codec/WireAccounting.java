@@ -10,11 +10,11 @@ public final class WireAccounting {
     public enum Cause {
         /** The watermark, the totals and the window. */
         COVERAGE,
-        /** A count that is due in every tick, or that a round asks for. */
+        /** A count that is due in every tick. */
         EXACT_COUNT,
         /** A count that has broken its rule, with its index. */
         REPAIR,
-        /** An exact count or a repair, in a report in which a pane has expired. */
+        /** A count that is due in a report in which a pane has expired. */
         EXPIRY,
         /** The indexes of evicted and dormant entries, and the counts of added ones. */
         ENTRY_CHANGE,
@@ -46,7 +46,7 @@ public final class WireAccounting {
         void addPlans(int rankingId, boolean isUrgent, int siteCount);
     }
 
-    private static final Listener NO_LISTENER = new Listener() {
+    public static final Listener NO_LISTENER = new Listener() {
         @Override
         public void selectRanking(int rankingId) {}
 
@@ -63,6 +63,22 @@ public final class WireAccounting {
     private static volatile Listener current = NO_LISTENER;
 
     private WireAccounting() {}
+
+    public static boolean isEnabled() {
+        return !getListener().equals(NO_LISTENER);
+    }
+
+    /** Returns the listener, after it has selected the ranking. */
+    public static Listener selectRanking(int rankingId) {
+        getListener().selectRanking(rankingId);
+        return getListener();
+    }
+
+    /** Accounts for one ranking's part of {@code keyNames}, which has {@code frameKeyCount} keys. */
+    public static void addKeyNames(int rankingId, Cause cause, int keyCount, int frameKeyCount, byte[] keyNames) {
+        selectRanking(rankingId)
+                .addBits(cause, (long) Byte.SIZE * keyNames.length * keyCount / Math.max(1, frameKeyCount), keyCount);
+    }
 
     public static Listener getListener() {
         return current;

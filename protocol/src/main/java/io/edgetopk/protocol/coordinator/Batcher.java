@@ -105,7 +105,8 @@ final class Batcher {
 
     boolean hasQueuedReports(int rankingId) {
         return updates.stream()
-                .anyMatch(update -> update instanceof Certify certify && certify.rankingId() == rankingId);
+                .anyMatch(update -> update instanceof Certify certify
+                        && certify.certificates().stream().anyMatch(next -> next.rankingId() == rankingId));
     }
 
     boolean isStalled() {
@@ -128,7 +129,7 @@ final class Batcher {
 
     void runDueWork(long nowMs, Output output) {
         boolean isDue = nowMs >= getNextDeadlineMs();
-        if (inFlight == null && (isDue || updates.size() >= EARLY_BATCH_SITES * getRankingCount())) {
+        if (inFlight == null && (isDue || updates.size() >= EARLY_BATCH_SITES)) {
             inFlight = takeBatch(nowMs);
             proposedAtMs = nowMs;
         } else if (inFlight == null || !isDue) {
@@ -158,8 +159,9 @@ final class Batcher {
 
     private Batch takeBatch(long nowMs) {
         List<Update> taken = new ArrayList<>();
+        CertifyCodec certifyCodec = new CertifyCodec(FormatVersion.LATEST);
         for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
-            byteCount += CommandCodec.getEncodedLength(updates.getFirst());
+            byteCount += CommandCodec.measureByteCount(updates.getFirst(), certifyCodec);
             taken.add(updates.removeFirst());
         }
         hasBacklog = !updates.isEmpty();

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -66,25 +67,22 @@ sealed interface Command {
             implements Update {}
 
     /**
-     * A site's next certificate. It includes the plans that the site adopted, so plans need no entry of their own.
+     * A site's next certificates, from one frame. Before version 3 it has one.
      *
+     * @param diffs the changes of all of them, as they were sent
+     */
+    record Certify(String siteId, int generation, int formatVersion, List<NextCertificate> certificates, Payload diffs)
+            implements Update {}
+
+    /**
+     * One ranking's part of a {@link Certify}. It includes the plans that the site adopted, so plans need no entry of their own.
+     *
+     * @param streamId its incarnation is the same in all parts
      * @param sequence 1 replaces the stored certificate; any other must follow it
      * @param sealedAtMs a lower bound on when the cut was sealed
-     * @param adoptedPlans encoded as they were sent
-     *
      */
-    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    record Certify(
-            String siteId,
-            int generation,
-            int rankingId,
-            int formatVersion,
-            StreamId streamId,
-            long sequence,
-            long sealedAtMs,
-            List<byte[]> adoptedPlans,
-            byte[] diff)
-            implements Update {}
+    record NextCertificate(
+            int rankingId, StreamId streamId, long sequence, long sealedAtMs, List<Payload> adoptedPlans) {}
 
     record MarkLogLost(String siteId, int generation) implements Update {}
 

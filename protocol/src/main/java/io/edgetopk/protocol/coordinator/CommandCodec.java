@@ -18,7 +18,6 @@ import io.edgetopk.protocol.coordinator.Command.SetClosings;
 import io.edgetopk.protocol.coordinator.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
-import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.message.ReportCodec;
 import io.edgetopk.protocol.ranking.CalendarCodec;
 import io.edgetopk.protocol.ranking.Labels;
@@ -66,7 +65,8 @@ final class CommandCodec {
             if (version > 1) {
                 writer.writeList(batch.scheduledRankingIds(), writer::writeUnsigned);
             }
-            writer.writeList(batch.updates(), update -> writeUpdate(writer, update, version));
+            CertifyCodec certifyCodec = new CertifyCodec(version);
+            writer.writeList(batch.updates(), update -> writeUpdate(writer, update, version, certifyCodec));
         } else if (command instanceof Initialize initialize) {
             writer.writeEnum(CommandType.INITIALIZE);
             writer.writeLong(initialize.clusterId());
@@ -101,6 +101,7 @@ final class CommandCodec {
     static Decoded decode(byte[] bytes) {
         BitReader reader = new BitReader(bytes);
         int version = reader.readInt("log entry format version", FormatVersion.FIRST, FormatVersion.LATEST);
+        CertifyCodec certifyCodec = new CertifyCodec(version);
         Command command = switch (reader.readEnum(CommandType.class)) {
             case BARRIER -> new Barrier(reader.readBoolean());
             case BATCH ->
@@ -110,7 +111,7 @@ final class CommandCodec {
                         readSettings(reader),
                         reader.readBoolean(),
                         version > 1 ? reader.readList(() -> reader.readInt("rankingId")) : List.of(),
-                        reader.readList(() -> readUpdate(reader, version)));
+                        reader.readList(() -> readUpdate(reader, version, certifyCodec)));
             case INITIALIZE -> new Initialize(reader.readLong(), reader.readList(reader::readString));
             case RETIRE -> new Retire(reader.readString());
             case RESET -> new Reset(reader.readString());
@@ -127,9 +128,13 @@ final class CommandCodec {
         return new Decoded(command, version);
     }
 
-    static int getEncodedLength(Update update) {
+    /** Returns about what {@code update} adds to the batch that {@code certifyCodec} measures. */
+    static int measureByteCount(Update update, CertifyCodec certifyCodec) {
+        if (update instanceof Certify certify) {
+            return certifyCodec.measureByteCount(certify);
+        }
         BitWriter writer = new BitWriter();
-        writeUpdate(writer, update, FormatVersion.LATEST);
+        writeUpdate(writer, update, FormatVersion.LATEST, certifyCodec);
         return writer.getByteCount();
     }
 
@@ -143,20 +148,11 @@ final class CommandCodec {
         return new CoordinatorSettings(reader.readInt("k"), reader.readBoolean(), reader.readInt("maxTrackedEntries"));
     }
 
-    private static void writeUpdate(BitWriter writer, Update update, int version) {
+    private static void writeUpdate(BitWriter writer, Update update, int version, CertifyCodec certifyCodec) {
         writer.writeString(update.siteId());
         if (update instanceof Certify certify) {
             writer.writeEnum(UpdateType.CERTIFY);
-            writer.writeUnsigned(certify.generation());
-            if (version > 1) {
-                writer.writeUnsigned(certify.rankingId());
-                writer.writeUnsigned(certify.formatVersion());
-            }
-            MessageCodec.writeStreamId(writer, certify.streamId());
-            writer.writeUnsigned(certify.sequence());
-            writer.writeLong(certify.sealedAtMs());
-            writer.writeList(certify.adoptedPlans(), writer::writeBytes);
-            writer.writeBytes(certify.diff());
+            certifyCodec.write(writer, certify);
         } else if (update instanceof Open open) {
             writer.writeEnum(UpdateType.OPEN);
             writer.writeLong(open.clusterId());
@@ -185,20 +181,10 @@ final class CommandCodec {
         }
     }
 
-    private static Update readUpdate(BitReader reader, int version) {
+    private static Update readUpdate(BitReader reader, int version, CertifyCodec certifyCodec) {
         String siteId = reader.readString();
         return switch (reader.readEnum(UpdateType.class)) {
-            case CERTIFY ->
-                new Certify(
-                        siteId,
-                        reader.readInt("generation"),
-                        version > 1 ? reader.readInt("rankingId") : RankingCatalog.BUILT_IN_ID,
-                        version > 1 ? reader.readInt("formatVersion", 1, version) : 1,
-                        MessageCodec.readStreamId(reader),
-                        reader.readUnsigned(),
-                        reader.readLong(),
-                        reader.readList(reader::readBytes),
-                        reader.readBytes());
+            case CERTIFY -> certifyCodec.read(reader, siteId);
             case OPEN ->
                 new Open(
                         siteId,

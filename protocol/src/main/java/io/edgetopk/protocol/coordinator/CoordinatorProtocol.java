@@ -47,8 +47,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorProtocol implements LinkProtocol {
     /** What a site may send after its hello. */
-    private static final Set<Class<?>> SESSION_MESSAGES =
-            Set.of(Report.class, Resumed.class, Probe.class, ForkCheck.class, ForkFound.class, CountReply.class);
+    private static final Set<Class<?>> SESSION_MESSAGES = Set.of(
+            Report.class,
+            Resumed.class,
+            Probe.class,
+            ForkCheck.class,
+            ForkFound.class,
+            CountReply.class,
+            Message.Bulk.class,
+            Message.BulkReceived.class);
 
     private final CoordinatorSettings settings;
     private final ParallelRunner runner;

@@ -2,20 +2,26 @@ package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Barrier;
+import io.edgetopk.protocol.coordinator.Command.Batch;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.coordinator.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
+import io.edgetopk.protocol.coordinator.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.Reset;
 import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
+import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.Bulk;
+import io.edgetopk.protocol.message.Message.BulkReceived;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
 import io.edgetopk.protocol.message.Message.Probe;
-import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -25,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One term of leadership. It holds the sessions, and routes each event to the class that has the job: {@link Admission}
@@ -42,9 +49,9 @@ final class Leader {
     private static final String OTHER_LABELS = "another process of the site has registered other labels";
 
     /** What every session has told its site. When the state's differs, all sessions start again. */
-    private record Announcement(long clusterId, int featureLevel, int versionEra, RankingCatalog catalog) {
+    private record Announcement(long clusterId, int featureLevel, int versionEra) {
         static Announcement of(ReplicatedState state) {
-            return new Announcement(state.clusterId, state.featureLevel, state.versionEra, state.rankings.catalog);
+            return new Announcement(state.clusterId, state.featureLevel, state.versionEra);
         }
     }
 
@@ -59,7 +66,9 @@ final class Leader {
     private final CountCollector counts = new CountCollector();
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
+    private final KeyCache keyCache = new KeyCache();
     private Announcement announcement;
+    private RankingCatalog announcedCatalog;
     private boolean hasCommittedBatch;
     private long nextScanMs;
 
@@ -82,6 +91,7 @@ final class Leader {
         reachability = new ReachabilityMonitor(batcher);
         plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
         announcement = Announcement.of(state);
+        announcedCatalog = state.rankings.catalog;
         nextScanMs = nowMs;
         links.values().forEach(link -> handleHello(link, nowMs, output));
     }
@@ -92,8 +102,9 @@ final class Leader {
     }
 
     long getNextDeadlineMs() {
-        return publishingSinceMs.orElse(
-                Math.min(Math.min(nextScanMs, schedule.getNextTickMs()), batcher.getNextDeadlineMs()));
+        return publishingSinceMs.orElse(Math.min(
+                Math.min(nextScanMs, schedule.getNextTickMs()),
+                Math.min(batcher.getNextDeadlineMs(), plans.getNextDeadlineMs())));
     }
 
     /** Ends the site's session if the link may have a new one, unless the link is that of another log. */
@@ -118,13 +129,26 @@ final class Leader {
                 session.getLink().send(message, output);
             }
         } else if (message instanceof Report report && session.isConfirmed()) {
-            handleReport(session, report, nowMs, output);
+            handleReport(session, report, OptionalLong.empty(), nowMs, output);
+        } else if (message instanceof Bulk bulk
+                && session.isConfirmed()
+                && bulk.sessionNumber() == session.getNumber()) {
+            if (!(bulk.message() instanceof Report report) || report.isTick()) {
+                throw new MalformedDataException("a bulk frame of a site must be a report without a tick");
+            }
+            link.send(new BulkReceived(), Delivery.ROUTINE, output);
+            handleReport(session, report, OptionalLong.of(bulk.tickTimeMs()), nowMs, output);
+        } else if (message instanceof BulkReceived && session.isConfirmed()) {
+            session.getPlanSender().handleBulkReceived();
+            plans.sendDuePlans(session, nowMs, output);
+            expectNextTick(session, nowMs, output);
         } else if (message instanceof Resumed resumed && session.confirm(resumed) && resumed.logLost()) {
             batcher.add(new MarkLogLost(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
             admission.releaseHolder(link.siteId());
             endSession(link.siteId());
         } else if (message instanceof CountReply reply && session.isConfirmed()) {
             counts.handleReply(link.siteId(), reply);
+            expectNextTick(session, nowMs, output);
         } else if (message instanceof ForkFound) {
             batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
         }
@@ -159,7 +183,20 @@ final class Leader {
         }
         result.rejectedSites().forEach((siteId, cause) -> closeSession(siteId, "invalid report: " + cause, output));
         if (!announcement.equals(Announcement.of(state))) {
-            restartSessions(nowMs, output);
+            // The links of a cluster that was not initialized have had no answer, so they are opened too.
+            List<SiteLink> restarted =
+                    announcement.clusterId() == 0 ? List.copyOf(links.values()) : getSessionLinks(session -> true);
+            announcement = Announcement.of(state);
+            restartSessions(restarted, nowMs, output);
+        }
+        if (!announcedCatalog.equals(state.rankings.catalog)) {
+            announcedCatalog = state.rankings.catalog;
+            // A rebuilt cluster learns its catalog from a hello, which may also have changed that site's labels.
+            restartSessions(
+                    getSessionLinks(session -> session.getLink().getWireVersion() < 3 || command instanceof Batch),
+                    nowMs,
+                    output);
+            plans.updateCatalog(sessions.values(), nowMs, output);
         }
         batcher.takeCommitted().ifPresent(batch -> handleBatchCommitted(batch, nowMs, output));
     }
@@ -168,7 +205,7 @@ final class Leader {
     void runDueWork(long nowMs, Output output) {
         publishingSinceMs.ifPresent(startMs -> schedule.addCommitSample(nowMs - startMs));
         publishingSinceMs = OptionalLong.empty();
-        plans.runDuePlanners(sessions.values(), nowMs, output);
+        plans.runDueWork(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
         if (nowMs >= nextScanMs) {
             // After a pause of this process the reports are still in the sockets, so the scan waits for them.
@@ -181,7 +218,8 @@ final class Leader {
         batcher.runDueWork(nowMs, output);
     }
 
-    private void handleReport(Session session, Report report, long nowMs, Output output) {
+    /** {@code bulkTickTimeMs} is present for a report in the bulk lane. */
+    private void handleReport(Session session, Report report, OptionalLong bulkTickTimeMs, long nowMs, Output output) {
         String siteId = session.getSiteId();
         if (batcher.isStalled()) {
             closeSession(siteId, "the replicated log does not accept reports", output);
@@ -190,24 +228,40 @@ final class Leader {
         startTickIfDue(nowMs, output);
         session.handleReport(report, nowMs);
         boolean isCurrentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
-        long proposeByMs = report.rankings().isEmpty() ? getLateTimeMs(nowMs) : Long.MAX_VALUE;
-        for (RankingReport part : report.rankings()) {
-            Certify certify = session.createCertify(part);
-            boolean isAwaited = isCurrentTick && !session.owesReply(certify.rankingId());
-            proposeByMs = plans.getRanking(certify.rankingId())
-                    .handleReport(siteId, isAwaited, schedule.getLateDelayMs(), nowMs);
+        long proposeByMs = getLateTimeMs(nowMs);
+        Lane lane = bulkTickTimeMs.isPresent() ? Lane.BULK : Lane.ROUTINE;
+        for (Certify certify : session.createUpdates(report, lane, bulkTickTimeMs.orElse(session.getReportedAtMs()))) {
             batcher.add(certify);
-            batcher.verifyBy(certify.rankingId(), proposeByMs);
+            for (NextCertificate next : certify.certificates()) {
+                if (session.hasRanking(next.rankingId())) {
+                    boolean isAwaited = isCurrentTick && !session.hasUnansweredUrgentPlan(next.rankingId());
+                    proposeByMs = plans.getRanking(next.rankingId())
+                            .handleReport(siteId, isAwaited, schedule.getLateDelayMs(), nowMs);
+                    batcher.verifyBy(next.rankingId(), proposeByMs);
+                }
+            }
         }
         if (report.status() != null) {
             batcher.add(new SetStatus(siteId, report.status()), proposeByMs);
         }
-        long dueMs = isCurrentTick && session.getReportedAtMs() < schedule.getNextTickMs()
-                ? schedule.getNextTickMs()
-                : session.getReportedAtMs() + schedule.getTickMs();
-        reachability.handleReport(session, dueMs, proposeByMs, nowMs);
+        reachability.handleReport(session, getNextTickMs(session), proposeByMs, nowMs);
         renewHolder(session, nowMs);
-        output.expectations().add(new Output.Expectation(session.getLink().id(), dueMs - nowMs));
+        expectNextTick(session, nowMs, output);
+    }
+
+    /** Returns when the site's next tick is due. */
+    private long getNextTickMs(Session session) {
+        long reportedAtMs = session.getReportedAtMs();
+        return reportedAtMs >= schedule.getCurrentTickMs() && reportedAtMs < schedule.getNextTickMs()
+                ? schedule.getNextTickMs()
+                : reportedAtMs + schedule.getTickMs();
+    }
+
+    /** Any frame meets the link's expectation, so each one renews it. */
+    private void expectNextTick(Session session, long nowMs, Output output) {
+        if (session.getReportedAtMs() != RankedSite.UNKNOWN_TIME) {
+            output.expectations().add(new Output.Expectation(session.getLink().id(), getNextTickMs(session) - nowMs));
+        }
     }
 
     private void handleBatchCommitted(Batcher.Committed batch, long nowMs, Output output) {
@@ -242,22 +296,23 @@ final class Leader {
             link.close(OTHER_LABELS, output);
             return;
         }
-        Session session = new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), output);
+        Session session =
+                new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), keyCache, output);
         sessions.put(link.siteId(), session);
         renewHolder(session, nowMs);
         session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
         plans.startSession(session, nowMs, output);
     }
 
-    /** The links of a cluster that was not initialized have had no answer, so they are opened too. */
-    private void restartSessions(long nowMs, Output output) {
-        List<SiteLink> restarted = announcement.clusterId() == 0
-                ? List.copyOf(links.values())
-                : sessions.values().stream().map(Session::getLink).toList();
-        announcement = Announcement.of(state);
-        sessions.clear();
-        plans.retainAwaited(siteId -> false);
-        restarted.forEach(link -> admission.requestSession(link, nowMs, nowMs, output));
+    private List<SiteLink> getSessionLinks(Predicate<Session> filter) {
+        return sessions.values().stream().filter(filter).map(Session::getLink).toList();
+    }
+
+    private void restartSessions(List<SiteLink> restarted, long nowMs, Output output) {
+        for (SiteLink link : restarted) {
+            endSession(link.siteId());
+            admission.requestSession(link, nowMs, nowMs, output);
+        }
         batcher.proposeBy(nowMs);
     }
 
@@ -308,7 +363,9 @@ final class Leader {
     }
 
     private void endSession(String siteId) {
-        sessions.remove(siteId);
-        plans.stopAwaiting(siteId);
+        Session session = sessions.remove(siteId);
+        if (session != null) {
+            plans.endSession(session);
+        }
     }
 }

@@ -33,17 +33,17 @@ final class RankingPlanner {
     /** True while the planner has given up the ranking over the reachable sites because of lost sites' offsets. */
     private boolean ignoresOffsets;
 
-    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry, long nowMs) {
+    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry, int tickMs, long nowMs) {
         this.registry = registry;
         ranking = registry.get(entry.id());
         CoordinatorSettings settings = registry.getSettings(entry);
-        builder = new PlanBuilder(
-                planner.update(createPlannerInput(settings, nowMs)).targets());
+        builder = new PlanBuilder(planner.update(createPlannerInput(settings, Set.of(), tickMs, nowMs))
+                .targets());
     }
 
-    /** Returns the decision for a new session, whose first plan asks for a report. */
-    Decision getFirstDecision() {
-        return new Decision(builder, true, true, Set.of());
+    /** Returns the decision with which a session starts the ranking. */
+    Decision getFirstDecision(boolean isUrgent) {
+        return new Decision(builder, true, isUrgent, Set.of());
     }
 
     /** Returns true if the ranking over the reachable sites waits for a round's replies, not for new keys. */
@@ -52,11 +52,27 @@ final class RankingPlanner {
         return !result.isProved() && result.borderProved() && !ignoresOffsets;
     }
 
-    Decision update(CoordinatorSettings settings, long nowMs) {
-        Planner.Decision decision = planner.update(createPlannerInput(settings, nowMs));
-        boolean isChanged = !decision.targets().equals(builder.getTargets());
-        builder = new PlanBuilder(decision.targets());
-        return new Decision(builder, isChanged, decision.urgent(), decision.unprovedKeys());
+    Targets getTargets() {
+        return builder.getTargets();
+    }
+
+    /** {@code sharedKeys} are exact in another ranking of the same events. */
+    Decision update(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
+        Planner.Decision decision = planner.update(createPlannerInput(settings, sharedKeys, tickMs, nowMs));
+        return createDecision(decision.targets(), decision.urgent(), decision.unprovedKeys());
+    }
+
+    /** Returns {@code previous}, the result of {@link #update}, with the changes that can use another ranking's message. */
+    Decision refresh(Decision previous) {
+        return previous.isChanged() || previous.isUrgent()
+                ? previous
+                : createDecision(planner.refreshTargets(), false, previous.unprovedKeys());
+    }
+
+    private Decision createDecision(Targets targets, boolean isUrgent, Set<Key> unprovedKeys) {
+        boolean isChanged = !targets.equals(builder.getTargets());
+        builder = isChanged ? new PlanBuilder(targets) : builder;
+        return new Decision(builder, isChanged, isUrgent, unprovedKeys);
     }
 
     /**
@@ -81,7 +97,7 @@ final class RankingPlanner {
         return verifier.verify(settings.k(), settings.exactCounts());
     }
 
-    private PlannerInput createPlannerInput(CoordinatorSettings settings, long nowMs) {
+    private PlannerInput createPlannerInput(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
         RankingScope all = ranking.getAllScope();
         return new PlannerInput(
                 all.sites().stream()
@@ -94,6 +110,8 @@ final class RankingPlanner {
                 settings.exactCounts(),
                 all.siteCapacity(),
                 registry.hasDormantCapacity(),
+                sharedKeys,
+                tickMs,
                 nowMs);
     }
 }

@@ -28,6 +28,8 @@ final class RankingRegistry {
     /** The highest version that a deleted ranking has published. A ranking of the same name continues above it. */
     long maxDeletedVersion;
 
+    final DeletedRankings deleted = new DeletedRankings();
+
     /** By id, in the order of the catalog. */
     private Map<Integer, RankingState> states = new LinkedHashMap<>();
 
@@ -108,7 +110,7 @@ final class RankingRegistry {
     }
 
     long getNextExpiryMs() {
-        long expiryMs = Long.MAX_VALUE;
+        long expiryMs = deleted.getNextExpiryMs();
         for (RankingState ranking : getAll()) {
             expiryMs = Math.min(expiryMs, ranking.getNextExpiryMs());
         }
@@ -131,7 +133,7 @@ final class RankingRegistry {
             }
             updated.put(entry.id(), ranking);
         }
-        getAll().forEach(deleted -> maxDeletedVersion = Math.max(maxDeletedVersion, deleted.getMaxVersion()));
+        getAll().forEach(ended -> maxDeletedVersion = Math.max(maxDeletedVersion, ended.getMaxVersion()));
         catalog = newCatalog;
         states = updated;
     }

@@ -13,6 +13,7 @@ import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Publication.Position;
 import io.edgetopk.protocol.coordinator.Publication.Proof;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,12 +74,27 @@ final class RankingSnapshotCodec {
         if (formatVersion > 1) {
             ranking.dormantKeys = DormantKeys.readSnapshot(reader, formatVersion);
         }
+        Iterator<Certificate> certificates =
+                readCertificates(reader, ranking.sites.size(), formatVersion).iterator();
+        ranking.sites.values().forEach(site -> site.certificate = certificates.next());
+    }
+
+    /** Appends {@code certificates} to {@code writer}, and returns all of its content in consecutive chunks. */
+    static List<byte[]> encodeCertificates(BitWriter writer, List<Certificate> certificates, int formatVersion) {
+        ChunkWriter chunks = new ChunkWriter(writer);
+        writeCertificates(chunks, certificates, formatVersion);
+        return chunks.finish();
+    }
+
+    static List<Certificate> readCertificates(BitReader reader, int certificateCount, int formatVersion) {
         List<Key> keys = reader.readList(reader::readKey);
-        for (RankedSite site : ranking.sites.values()) {
+        List<Certificate> certificates = new ArrayList<>();
+        while (certificates.size() < certificateCount) {
             int version = formatVersion == 1 ? 1 : reader.readInt("certificate version", 1, Certificate.FORMAT_VERSION);
-            site.certificate = CertificateCodec.readCertificate(
-                    reader, version, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)));
+            certificates.add(CertificateCodec.readCertificate(
+                    reader, version, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1))));
         }
+        return certificates;
     }
 
     private static void writeCertificates(ChunkWriter chunks, List<Certificate> certificates, int formatVersion) {

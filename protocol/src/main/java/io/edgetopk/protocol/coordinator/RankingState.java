@@ -8,10 +8,10 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
-import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.coordinator.Command.NextCertificate;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -186,25 +186,29 @@ final class RankingState {
     }
 
     /**
-     * Applies a site's next certificate, and returns it.
+     * Returns the certificate that {@code next} extends.
      *
-     * @throws MalformedDataException if the report does not follow the stored certificate, which then stays
+     * @throws MalformedDataException if it does not follow the stored one
      */
-    Certificate applyReport(Certify certify, int featureLevel, long monotonicMs) {
+    Certificate getBase(Certify certify, NextCertificate next) {
         RankedSite site = getSite(certify.siteId());
-        boolean extendsStored = site.isContinuedBy(certify.streamId(), certify.formatVersion())
-                && certify.sequence() == site.sequence + 1;
-        if (!extendsStored && certify.sequence() != 1) {
+        if (next.sequence() == 1) {
+            return Certificate.createEmpty(certify.formatVersion());
+        } else if (!site.isContinuedBy(next.streamId(), certify.formatVersion())
+                || next.sequence() != site.sequence + 1) {
             throw new MalformedDataException(
-                    "sequence=" + certify.sequence() + " does not follow sequence=" + site.sequence);
+                    "sequence=" + next.sequence() + " does not follow sequence=" + site.sequence);
         }
-        Certificate base = extendsStored
-                ? site.certificate.upgradeTo(certify.formatVersion())
-                : Certificate.createEmpty(certify.formatVersion());
-        Certificate draft =
-                PlanCodec.adopt(base, certify.adoptedPlans(), getVerifier().getKeyTable()::intern);
-        DiffCodec.Step step =
-                DiffCodec.decode(draft, certify.diff(), getVerifier().getKeyTable()::intern);
+        return site.certificate.upgradeTo(certify.formatVersion());
+    }
+
+    /**
+     * Stores a site's next certificate, which {@code step} has derived from {@link #getBase}.
+     *
+     * @throws MalformedDataException if it contradicts the stored certificate, which then stays
+     */
+    void applyReport(String siteId, NextCertificate report, DiffCodec.Step step, int featureLevel, long monotonicMs) {
+        RankedSite site = getSite(siteId);
         Certificate next = step.certificate();
         checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
         checkRange(
@@ -214,15 +218,14 @@ final class RankingState {
                 Long.MAX_VALUE);
         dormantKeys.applyReport(
                 site.getId(),
-                !extendsStored,
-                step.diff().getWakingKeys(draft),
-                step.diff().getSleepingKeys(draft),
+                report.sequence() == 1,
+                step.diff().getWakingKeys(step.draft()),
+                step.diff().getSleepingKeys(step.draft()),
                 featureLevel > 2);
         site.certificate = next;
-        site.streamId = certify.streamId();
-        site.sequence = certify.sequence();
-        site.sealedAtMs = Math.min(certify.sealedAtMs(), monotonicMs);
-        return next;
+        site.streamId = report.streamId();
+        site.sequence = report.sequence();
+        site.sealedAtMs = Math.min(report.sealedAtMs(), monotonicMs);
     }
 
     /**

@@ -72,7 +72,11 @@ final class ReplicatedState {
                 mayDefer = batch.defersVerification() && sites.size() == siteCount;
             }
         } else if (!(command instanceof Barrier)) {
+            List<RankingState> previousRankings = List.copyOf(rankings.getAll());
             error = applyOperatorCommand(command, stamp);
+            previousRankings.stream()
+                    .filter(ranking -> featureLevel > 2 && rankings.find(ranking.id) == null)
+                    .forEach(ranking -> rankings.deleted.add(ranking, monotonicMs));
             mayDefer = false;
             if (error == null) {
                 rankings.invalidateAll();
@@ -143,6 +147,7 @@ final class ReplicatedState {
     }
 
     private void advanceClock(Stamp stamp) {
+        rankings.deleted.removeExpired(stamp.term() == term ? stamp.monotonicMs() : Long.MAX_VALUE);
         if (stamp.term() == term) {
             monotonicMs = Math.max(monotonicMs, stamp.monotonicMs());
             return;

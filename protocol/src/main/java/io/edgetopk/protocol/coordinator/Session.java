@@ -1,16 +1,18 @@
 package io.edgetopk.protocol.coordinator;
 
-import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
-
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.Command.Certify;
+import io.edgetopk.protocol.coordinator.Command.NextCertificate;
 import io.edgetopk.protocol.datagram.Delivery;
-import io.edgetopk.protocol.message.Message.PlanUpdate;
-import io.edgetopk.protocol.message.Message.RankingPlan;
+import io.edgetopk.protocol.link.KeyNames;
+import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.message.Message.CatalogUpdate;
 import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.RateLimit;
 import io.edgetopk.protocol.message.Message.Report;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** The leader's end of a session with one site: its clock, its rate limit, and a stream for each ranking. Not replicated. */
 final class Session {
@@ -58,19 +61,22 @@ final class Session {
     private final int generation;
     private final TickTimeCoder timeCoder;
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
-    private final List<RankingChannel> channels = new ArrayList<>();
-    private final Map<Integer, RankingChannel> channelsByRankingId = new HashMap<>();
-    private final List<RankingPlan> unsentPlans = new ArrayList<>();
+    private final KeyNames names;
+    private final PlanSender planSender;
 
+    /** By index. It keeps a deleted ranking for as long as the replicated state can decode its reports. */
+    private final Map<Integer, RankingChannel> channels = new HashMap<>();
+
+    private final Map<Integer, RankingChannel> channelsByRankingId = new HashMap<>();
+    private int nextIndex;
     private boolean isConfirmed;
-    private boolean hasUrgentPlan;
     private long reportedAtMs = RankedSite.UNKNOWN_TIME;
     private long heardAtMs;
     private Schedule sentSchedule;
     private int rateLimit;
 
     /** Opens the session with a {@link Resume}. Its {@code number} is that of the batch that opened it. */
-    Session(SiteLink link, ReplicatedState state, long number, Schedule schedule, Output output) {
+    Session(SiteLink link, ReplicatedState state, long number, Schedule schedule, KeyCache keyCache, Output output) {
         SiteRecord site = Objects.requireNonNull(state.sites.find(link.siteId()));
         this.link = link;
         this.number = number;
@@ -80,17 +86,9 @@ final class Session {
         heardAtMs = schedule.leaderTimeMs();
         sentSchedule = schedule;
         rateLimit = link.hello().linkBytesPerSecond();
-        RankingCatalog catalog = state.rankings
-                .catalog
-                .restrictTo(link.getWireVersion())
-                .selectForSite(link.hello().labels());
-        List<StreamStart> starts = new ArrayList<>();
-        for (RankingCatalog.Entry entry : catalog.entries()) {
-            starts.add(addChannel(
-                    entry.id(),
-                    state.rankings.get(entry.id()).getSite(site.id),
-                    catalog.entries().size()));
-        }
+        names = new KeyNames(keyCache::intern);
+        planSender = new PlanSender(link, number, names);
+        List<StreamStart> starts = addChannels(state.rankings);
         link.send(
                 new Resume(
                         term,
@@ -104,6 +102,26 @@ final class Session {
                         starts,
                         schedule),
                 output);
+    }
+
+    /** Tells the site of the catalog, and returns the ids of the rankings that start with it. */
+    List<Integer> updateCatalog(RankingRegistry rankings, Output output) {
+        channelsByRankingId.keySet().removeIf(id -> rankings.find(id) == null);
+        channels.values()
+                .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
+        int firstIndex = nextIndex;
+        link.send(new CatalogUpdate(rankings.catalog, addChannels(rankings)), output);
+        return IntStream.range(firstIndex, nextIndex)
+                .mapToObj(index -> Objects.requireNonNull(channels.get(index)).rankingId)
+                .toList();
+    }
+
+    PlanSender getPlanSender() {
+        return planSender;
+    }
+
+    long getNumber() {
+        return number;
     }
 
     SiteLink getLink() {
@@ -146,8 +164,8 @@ final class Session {
         return matches;
     }
 
-    boolean owesReply(int rankingId) {
-        return getChannel(rankingId).plans.owesReply();
+    boolean hasUnansweredUrgentPlan(int rankingId) {
+        return getChannel(rankingId).plans.hasUnansweredUrgentPlan();
     }
 
     /** Takes the header of a report, which the seal times of its rankings refer to. */
@@ -162,30 +180,32 @@ final class Session {
     }
 
     /**
-     * Returns the log record for one ranking's part of the last report.
+     * Returns the log records of the last report, whose seal times refer to {@code tickTimeMs}.
      *
      * @throws MalformedDataException if it does not fit the session
      */
-    Certify createCertify(RankingReport report) {
-        RankingChannel channel =
-                channels.get((int) checkRange("rankingIndex", report.rankingIndex(), 0, channels.size() - 1));
-        if (report.sealAgeMs() != RankingReport.SAME_CUT) {
-            channel.sealedAtMs = OptionalLong.of(
-                    report.sealAgeMs() < 0 ? RankedSite.UNKNOWN_TIME : reportedAtMs - report.sealAgeMs());
+    List<Certify> createUpdates(Report report, Lane lane, long tickTimeMs) {
+        List<Key> keys = names.decodeKeys(report.keyNames(), lane);
+        List<RankingReport> parts = report.rankings();
+        if (parts.size() == 1
+                && parts.get(0).rankingIndex() < nextIndex
+                && !channels.containsKey(parts.get(0).rankingIndex())) {
+            return List.of(); // It has waited in the bulk lane since before its ranking was deleted.
+        } else if (report.diffs().size() < parts.size()
+                && parts.stream().map(RankingReport::rankingIndex).distinct().count() < parts.size()) {
+            throw new MalformedDataException("the report has two certificates of one ranking");
         }
-        long sealedAtMs = channel.sealedAtMs.orElseThrow(
-                () -> new MalformedDataException("the first report of a ranking must seal a cut"));
-        List<byte[]> adoptedPlans = channel.plans.takeAdoptedPlans(report.adoptedPlanCount());
-        return new Certify(
-                getSiteId(),
-                generation,
-                channel.rankingId,
-                channel.plans.getFormatVersion(),
-                channel.streamId,
-                ++channel.sequence,
-                sealedAtMs,
-                adoptedPlans,
-                report.diff());
+        List<NextCertificate> certificates = parts.stream()
+                .map(part -> createNextCertificate(part, tickTimeMs))
+                .toList();
+        return IntStream.range(0, report.diffs().size())
+                .mapToObj(index -> new Certify(
+                        getSiteId(),
+                        generation,
+                        link.getWireVersion(),
+                        link.getWireVersion() > 2 ? certificates : List.of(certificates.get(index)),
+                        new Payload(report.diffs().get(index), keys)))
+                .toList();
     }
 
     void handleCommitted(RankingState ranking) {
@@ -210,27 +230,51 @@ final class Session {
         }
     }
 
-    /** Adds the plan that asks for the ranking's first report to the next frame. */
+    /** Adds the plan that starts the ranking to the next frame. */
     void addFirstPlan(int rankingId, RankingPlanner.Decision decision) {
-        addPlan(rankingId, getChannel(rankingId).plans.createFirstPlan(decision), true);
+        addPlan(rankingId, getChannel(rankingId).plans.createFirstPlan(decision));
     }
 
     /** Returns what the site lacks of the decision's targets, for {@link #addPlan}. Changes only that ranking's stream. */
-    Optional<byte[]> createPlan(int rankingId, RankingPlanner.Decision decision) {
+    Optional<Payload> createPlan(int rankingId, RankingPlanner.Decision decision) {
         return getChannel(rankingId).plans.createPlan(decision);
     }
 
-    void addPlan(int rankingId, byte[] plan, boolean isUrgent) {
-        unsentPlans.add(new RankingPlan(getChannel(rankingId).index, plan));
-        hasUrgentPlan |= isUrgent;
+    void addPlan(int rankingId, Payload plan) {
+        planSender.addPlan(getChannel(rankingId).index, rankingId, plan);
     }
 
-    void sendPlans(Output output) {
-        if (!unsentPlans.isEmpty()) {
-            link.send(new PlanUpdate(unsentPlans), hasUrgentPlan ? Delivery.URGENT : Delivery.ROUTINE, output);
-            unsentPlans.clear();
-            hasUrgentPlan = false;
+    private NextCertificate createNextCertificate(RankingReport report, long tickTimeMs) {
+        RankingChannel channel = channels.get(report.rankingIndex());
+        if (channel == null) {
+            throw new MalformedDataException("rankingIndex=" + report.rankingIndex() + " is not in the session");
+        } else if (report.sealAgeMs() != RankingReport.SAME_CUT) {
+            channel.sealedAtMs =
+                    OptionalLong.of(report.sealAgeMs() < 0 ? RankedSite.UNKNOWN_TIME : tickTimeMs - report.sealAgeMs());
         }
+        long sealedAtMs = channel.sealedAtMs.orElseThrow(
+                () -> new MalformedDataException("the first report of a ranking must seal a cut"));
+        return new NextCertificate(
+                channel.rankingId,
+                channel.streamId,
+                ++channel.sequence,
+                sealedAtMs,
+                channel.plans.takeAdoptedPlans(report.adoptedPlanCount()));
+    }
+
+    /** Adds the rankings that the site should report and that the session lacks. */
+    private List<StreamStart> addChannels(RankingRegistry rankings) {
+        List<RankingCatalog.Entry> entries = rankings.catalog
+                .restrictTo(link.getWireVersion())
+                .selectForSite(link.hello().labels())
+                .entries();
+        List<StreamStart> starts = new ArrayList<>();
+        for (RankingCatalog.Entry entry : entries) {
+            if (!hasRanking(entry.id())) {
+                starts.add(addChannel(entry.id(), rankings.get(entry.id()).getSite(getSiteId()), entries.size()));
+            }
+        }
+        return starts;
     }
 
     private StreamStart addChannel(int rankingId, RankedSite site, int rankingCount) {
@@ -240,10 +284,10 @@ final class Session {
                 ? site.certificate.upgradeTo(link.getWireVersion())
                 : Certificate.createEmpty(link.getWireVersion());
         int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES / rankingCount);
-        PlanStream plans = new PlanStream(streamId, base, link.getWireVersion(), keyByteBudget);
+        PlanStream plans = new PlanStream(streamId, base, keyByteBudget);
         RankingChannel channel =
-                new RankingChannel(channels.size(), rankingId, streamId, plans, continuesStream ? site.sequence : 0);
-        channels.add(channel);
+                new RankingChannel(nextIndex++, rankingId, streamId, plans, continuesStream ? site.sequence : 0);
+        channels.put(channel.index, channel);
         channelsByRankingId.put(rankingId, channel);
         return new StreamStart(
                 streamId,

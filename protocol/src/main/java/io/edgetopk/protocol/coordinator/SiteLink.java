@@ -18,10 +18,11 @@ record SiteLink(long id, String siteId, Hello hello) {
         send(message, Delivery.STREAM, output);
     }
 
-    void send(Message message, Delivery delivery, Output output) {
-        output.sends()
-                .add(new Output.Send(
-                        id, MessageCodec.encode(message, getWireVersion()), hello.linkBytesPerSecond(), delivery));
+    /** Returns the length of the frame. */
+    int send(Message message, Delivery delivery, Output output) {
+        byte[] frame = MessageCodec.encode(message, getWireVersion());
+        output.sends().add(new Output.Send(id, frame, hello.linkBytesPerSecond(), delivery));
+        return frame.length;
     }
 
     void close(String reason, Output output) {

@@ -53,6 +53,9 @@ final class SnapshotCodec {
             ranking.sites.values().forEach(site -> writeStreamPosition(writer, site));
             sections.add(RankingSnapshotCodec.startEncoding(writer, ranking, version));
         }
+        if (version > 2) {
+            sections.add(state.rankings.deleted.startEncoding(version));
+        }
         return () ->
                 sections.stream().flatMap(section -> section.get().stream()).toList();
     }
@@ -81,6 +84,10 @@ final class SnapshotCodec {
             RankingState ranking = state.rankings.get(entry.id());
             readRanking(reader, ranking, state.sites.getAll(), version);
             ranking.verifyScopes(state.rankings.getSettings(entry));
+        }
+        if (version > 2) {
+            reader.skipToByteBoundary();
+            state.rankings.deleted.readSnapshot(reader, version);
         }
         reader.checkEnd();
         return state;

@@ -67,11 +67,11 @@ public final class CoordinatorEnd extends LinkEnd {
     /** A site that was cut off has not noticed, so this end repeats {@link Kind#CLOSE} until it must have. */
     @Override
     public void handleStreamClosed(long nowMs) {
-        super.handleStreamClosed(nowMs);
-        isStreamClosed = true;
-        if (isStreamRequestPending()) {
+        if (mayHaveTimedOut()) {
             lastCloseMs = nowMs + HEARTBEAT_INTERVAL_MS + SiteEnd.SILENCE_TIMEOUT_MS;
         }
+        super.handleStreamClosed(nowMs);
+        isStreamClosed = true;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.edgetopk.protocol.datagram;
 
-/** How a frame travels on a link that uses datagrams. Every frame arrives once and in order, whichever is chosen. */
+/** How a frame travels on a link that uses datagrams. Every frame arrives once, and in order except as {@link #BULK} says. */
 public enum Delivery {
     /** On the TLS stream, and in a datagram too, so that a stalled stream holds up no later frame. */
     STREAM,
@@ -9,5 +9,7 @@ public enum Delivery {
     /** Like {@link #ROUTINE}, but a resolution round or a query waits for it, so it is sent redundantly. */
     URGENT,
     /** Like {@link #STREAM}, as a test of the link, which ends if the peer does not respond. */
-    PROBE
+    PROBE,
+    /** On the TLS stream only. It arrives after all earlier frames, but later ones that are not bulk do not wait for it. */
+    BULK
 }

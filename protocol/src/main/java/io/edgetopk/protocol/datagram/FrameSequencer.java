@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers the frames of one link, and turns what either path delivers into each frame once, in order. */
 final class FrameSequencer {
@@ -31,6 +32,7 @@ final class FrameSequencer {
 
     private final ArrayDeque<SentFrame> unacknowledged = new ArrayDeque<>();
     private final Map<Long, byte[]> waitingFrames = new HashMap<>();
+    private final ArrayDeque<Packet> waitingBulk = new ArrayDeque<>();
     private long waitingBytes;
     private long sentCount;
     private long acknowledgedCount;
@@ -49,7 +51,7 @@ final class FrameSequencer {
     }
 
     boolean hasGap() {
-        return !waitingFrames.isEmpty();
+        return !waitingFrames.isEmpty() || !waitingBulk.isEmpty();
     }
 
     long allocateSequence() {
@@ -77,18 +79,26 @@ final class FrameSequencer {
         while (!unacknowledged.isEmpty() && unacknowledged.element().sequence < acknowledgedCount) {
             unacknowledged.remove();
         }
-        if (packet.sequence() < receivedCount
+        if (packet.kind() == Packet.Kind.BULK) {
+            waitingBulk.add(packet);
+        } else if (packet.sequence() < receivedCount
                 || waitingFrames.putIfAbsent(packet.sequence(), packet.payload()) != null) {
             return;
         }
         waitingBytes += packet.payload().length + WAITING_FRAME_OVERHEAD_BYTES;
-        for (byte[] next = waitingFrames.remove(receivedCount);
-                next != null;
-                next = waitingFrames.remove(receivedCount)) {
+        for (byte[] next = takeDeliverableFrame(); next != null; next = takeDeliverableFrame()) {
             waitingBytes -= next.length + WAITING_FRAME_OVERHEAD_BYTES;
-            receivedCount++;
             output.add(next);
         }
         MalformedDataException.checkRange("bytes behind a missing frame", waitingBytes, 0, MAX_WAITING_BYTES);
+    }
+
+    private byte @Nullable [] takeDeliverableFrame() {
+        if (!waitingBulk.isEmpty() && waitingBulk.element().sequence() <= receivedCount) {
+            return waitingBulk.remove().payload();
+        }
+        byte[] next = waitingFrames.remove(receivedCount);
+        receivedCount += next == null ? 0 : 1;
+        return next;
     }
 }

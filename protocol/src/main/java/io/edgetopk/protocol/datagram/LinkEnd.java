@@ -64,6 +64,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
 
     private boolean isStreamRequestPending;
 
+    /** True if nothing has arrived on TLS since this end last wrote to it. */
+    private boolean isStreamUnanswered;
+
     private int linkBytesPerSecond = Integer.MAX_VALUE;
 
     /** When the link will have carried all that was sent on either path. */
@@ -83,6 +86,14 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
 
     public void sendFrame(byte[] frame, Delivery delivery, int newLinkBytesPerSecond, long nowMs) {
         linkBytesPerSecond = newLinkBytesPerSecond;
+        if (delivery == Delivery.BULK) {
+            // The session leaves room beside bulk frames, so they do not count against datagrams.
+            output.streamWrites()
+                    .add(streamCodec.encode(
+                            new Packet(Kind.BULK, frames.getReceivedCount(), frames.getSentCount(), frame)));
+            isStreamUnanswered = true;
+            return;
+        }
         var packet = new Packet(Kind.DATA, frames.getReceivedCount(), frames.allocateSequence(), frame);
         boolean fits = frame.length > 0
                 && frame.length <= DatagramCodec.MAX_FRAME_BYTES
@@ -108,6 +119,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
      */
     public final void handleStreamPacket(byte[] bytes, long nowMs) {
         Packet packet = streamCodec.decode(bytes);
+        isStreamUnanswered = false;
         isStreamRequestPending &= packet.kind() != Kind.RESPONSE;
         handlePacket(packet, false, nowMs);
     }
@@ -189,8 +201,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         return unansweredRequestCount;
     }
 
-    final boolean isStreamRequestPending() {
-        return isStreamRequestPending;
+    /** Returns true if the end of the TLS connection may be the timeout of a write, which the peer has not noticed. */
+    final boolean mayHaveTimedOut() {
+        return isStreamRequestPending || (usesDatagrams && isStreamUnanswered);
     }
 
     final void installKeys(DatagramCodec codec) {
@@ -243,11 +256,12 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     final void writeStream(Packet packet, long nowMs) {
         byte[] bytes = streamCodec.encode(packet);
         output.streamWrites().add(bytes);
+        isStreamUnanswered = true;
         occupyLink(bytes.length, nowMs);
     }
 
     private void handlePacket(Packet packet, boolean isDatagram, long nowMs) {
-        long receivedCount = frames.getReceivedCount();
+        int deliveredCount = output.receivedFrames().size();
         frames.handlePacket(packet, output.receivedFrames());
         gapDeadlineMs = frames.hasGap() ? Math.min(gapDeadlineMs, nowMs + REORDERING_MS) : NEVER;
         if (packet.kind() == Kind.REQUEST && isDatagram) {
@@ -257,7 +271,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         } else if (packet.kind() == Kind.STOP && usesDatagrams) {
             stopDatagrams(nowMs);
         }
-        observePacket(packet, isDatagram, frames.getReceivedCount() > receivedCount, nowMs);
+        observePacket(packet, isDatagram, output.receivedFrames().size() > deliveredCount, nowMs);
         if (unansweredRequestCount == 0 && getMissingSinceMs() > nowMs) {
             nextRequestMs = Long.MIN_VALUE;
         }

@@ -25,7 +25,9 @@ record Packet(Kind kind, long acknowledgement, long sequence, byte[] payload) {
         /** Site to coordinator: datagrams work in both directions. */
         START,
         /** Either end: all further frames use TLS. */
-        STOP
+        STOP,
+        /** A frame without a number. The sequence is how many frames must be delivered before it. */
+        BULK
     }
 
     static Packet createControl(Kind kind, long acknowledgement) {

@@ -2,6 +2,8 @@ package io.edgetopk.protocol.message;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.link.KeyNames;
+import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Collections;
@@ -14,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A site sends {@link Hello} on each link. The leader answers with {@link Resume} and an urgent {@link PlanUpdate},
  * or with {@link Refusal}. The site confirms with {@link Resumed}, and then sends one {@link Report} a tick and one for
- * each urgent plan. A session has a fixed list of rankings, to which a {@code rankingIndex} refers. When the catalog
- * changes, the leader starts a new session on the same link.
+ * each urgent plan. A {@code rankingIndex} numbers the rankings in the order in which the session has started them. A
+ * {@link CatalogUpdate} starts and ends rankings; in version 2 the leader starts a new session instead.
  */
 public sealed interface Message {
     /** Names a sequence of certificates. A site starts a new one whenever it cannot continue the last. */
@@ -123,33 +125,59 @@ public sealed interface Message {
     /** Leader to site: the leader can take reports at this rate, which may be below that of the link. */
     record RateLimit(int bytesPerSecond) implements Message {}
 
-    /** Leader to site: new rules. The replicated log gets the same bytes, so keys are compressed once. */
-    record PlanUpdate(List<RankingPlan> plans) implements Message {}
+    /**
+     * Leader to site: the rankings have changed.
+     *
+     * @param streams one for each entry of {@code catalog} that the site's labels select and the session lacks
+     */
+    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) implements Message {}
 
-    /** An encoded plan. */
+    /**
+     * Either end: a {@link Report} or a {@link PlanUpdate} in the bulk {@link Lane}. It can arrive after its session has ended.
+     *
+     * @param tickTimeMs the time to which a report's {@code sealAgeMs} refers
+     */
+    record Bulk(long sessionNumber, long tickTimeMs, Message message) implements Message {}
+
+    /** Either end: the session's next {@link Bulk} has arrived. */
+    record BulkReceived() implements Message {}
+
+    /**
+     * Leader to site: new rules.
+     *
+     * @param keyNames the new keys of all plans, coded by {@link KeyNames}; empty in version 2
+     */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    record RankingPlan(int rankingIndex, byte[] plan) {}
+    record PlanUpdate(List<RankingPlan> plans, byte[] keyNames) implements Message {}
+
+    /** An encoded plan, which takes the next {@code keyCount} keys of its message. */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    record RankingPlan(int rankingIndex, int keyCount, byte[] plan) {}
 
     /**
      * Site to leader: the next certificates. A tick without any shows that the site is reachable while it computes them.
      *
      * @param timeCode the time of the tick, coded by {@link TickTimeCoder}; 0 unless {@code isTick}
      * @param status only in a tick, and only if it has changed
+     * @param keyNames the added keys, coded by {@link KeyNames}; empty in version 2
+     * @param diffs the encoded changes to the rankings' certificates: one for all, or in version 2 one for each
      */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
     record Report(
             boolean isTick,
             long timeCode,
             List<RankingReport> rankings,
-            @Nullable SiteStatus status) implements Message {}
+            @Nullable SiteStatus status,
+            byte[] keyNames,
+            List<byte[]> diffs)
+            implements Message {}
 
     /**
      * The next certificate of one ranking.
      *
      * @param sealAgeMs how long before the session's latest tick its cut was sealed, or one of the constants
-     * @param diff the encoded changes to the previous certificate after it has adopted those plans
      */
-    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    record RankingReport(int rankingIndex, long sealAgeMs, int adoptedPlanCount, byte[] diff) {
+    record RankingReport(int rankingIndex, long sealAgeMs, int adoptedPlanCount) {
         /** The cut is that of the previous certificate. */
         public static final long SAME_CUT = -1;
 

@@ -7,6 +7,10 @@ import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.message.Message.Bulk;
+import io.edgetopk.protocol.message.Message.BulkReceived;
+import io.edgetopk.protocol.message.Message.CatalogUpdate;
 import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -52,7 +56,10 @@ public final class MessageCodec {
         FORK_CHECK,
         FORK_FOUND,
         COUNT_QUERY,
-        COUNT_REPLY
+        COUNT_REPLY,
+        CATALOG_UPDATE,
+        BULK,
+        BULK_RECEIVED
     }
 
     private MessageCodec() {}
@@ -63,12 +70,23 @@ public final class MessageCodec {
 
     public static byte[] encode(Message message, int version) {
         BitWriter writer = new BitWriter();
-        if (message instanceof Report report) {
+        if (message instanceof Bulk bulk) {
+            writer.writeEnum(Type.BULK);
+            writer.writeUnsigned(bulk.sessionNumber());
+            writer.writeLong(bulk.tickTimeMs());
+            writer.writeTrailingBytes(encode(bulk.message(), version));
+        } else if (message instanceof BulkReceived) {
+            writer.writeEnum(Type.BULK_RECEIVED);
+        } else if (message instanceof CatalogUpdate update) {
+            writer.writeEnum(Type.CATALOG_UPDATE);
+            update.catalog().write(writer, version);
+            writer.writeList(update.streams(), stream -> writeStreamStart(writer, stream));
+        } else if (message instanceof Report report) {
             writer.writeEnum(Type.REPORT);
             ReportCodec.writeReport(writer, report, version);
         } else if (message instanceof PlanUpdate update) {
             writer.writeEnum(Type.PLAN);
-            ReportCodec.writePlans(writer, update);
+            ReportCodec.writePlans(writer, update, version);
         } else if (message instanceof Hello hello) {
             writer.writeEnum(Type.HELLO);
             writeHello(writer, hello);
@@ -131,7 +149,7 @@ public final class MessageCodec {
         BitReader reader = new BitReader(frame);
         Message message = switch (reader.readEnum(Type.class)) {
             case REPORT -> ReportCodec.readReport(reader, version);
-            case PLAN -> ReportCodec.readPlans(reader);
+            case PLAN -> ReportCodec.readPlans(reader, version);
             case HELLO -> readHello(reader);
             case RESUME -> readResume(reader, version);
             case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class), reader.readUnsigned());
@@ -152,6 +170,10 @@ public final class MessageCodec {
                                 ? checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS)
                                 : Coverage.UNKNOWN_TOTAL);
             case FORK_FOUND -> new ForkFound();
+            case CATALOG_UPDATE ->
+                new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));
+            case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader, version));
+            case BULK_RECEIVED -> new BulkReceived();
         };
         reader.checkEnd();
         return message;
@@ -230,12 +252,7 @@ public final class MessageCodec {
         writer.writeUnsigned(resume.generation());
         writer.writeLong(resume.certifiedIncarnationId());
         writer.writeUnsigned(resume.certifiedWatermark());
-        for (StreamStart stream : resume.streams()) {
-            writeStreamId(writer, stream.streamId());
-            writer.writeUnsigned(stream.baseSequence());
-            writer.writeBits(stream.baseDigest(), Integer.SIZE);
-            writer.writeLong(stream.minWindowStartMs());
-        }
+        resume.streams().forEach(stream -> writeStreamStart(writer, stream));
         writeSchedule(writer, resume.schedule());
     }
 
@@ -259,6 +276,23 @@ public final class MessageCodec {
                         .limit(streamCount)
                         .toList(),
                 readSchedule(reader));
+    }
+
+    private static Message readBulkMessage(BitReader reader, int version) {
+        checkRange("wire version of a bulk frame", version, 3, FormatVersion.LATEST);
+        reader.skipToByteBoundary();
+        return switch (reader.readEnum(Type.class)) {
+            case REPORT -> ReportCodec.readReport(reader, version);
+            case PLAN -> ReportCodec.readPlans(reader, version);
+            default -> throw new MalformedDataException("a bulk frame must be a report or a plan");
+        };
+    }
+
+    private static void writeStreamStart(BitWriter writer, StreamStart stream) {
+        writeStreamId(writer, stream.streamId());
+        writer.writeUnsigned(stream.baseSequence());
+        writer.writeBits(stream.baseDigest(), Integer.SIZE);
+        writer.writeLong(stream.minWindowStartMs());
     }
 
     private static StreamStart readStreamStart(BitReader reader) {

@@ -16,11 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 
 /**
  * The frames that carry the rankings' opaque payloads: reports and plans. A tick of one ranking on schedule has a header
- * of one byte, and each further ranking adds about two.
+ * of one byte, and each further ranking adds four bits.
  */
 public final class ReportCodec {
     private static final long MAX_TIME_MS = 1L << 40;
@@ -52,35 +51,52 @@ public final class ReportCodec {
             nextIndex = ranking.rankingIndex() + 1;
         }
         writer.writeBoolean(false);
-        writePayloads(
-                writer, report.rankings().stream().map(RankingReport::diff).toList());
+        writeKeyNames(writer, report.keyNames(), version);
+        writePayloads(writer, report.diffs());
     }
 
     static Report readReport(BitReader reader, int version) {
         Kind kind = reader.readEnum(Kind.class);
         long timeCode = kind == Kind.REPLY ? 0 : readTimeCode(reader);
         SiteStatus status = kind == Kind.TICK_WITH_STATUS ? readStatus(reader, version) : null;
-        List<Function<byte[], RankingReport>> headers = new ArrayList<>();
+        List<RankingReport> rankings = new ArrayList<>();
         for (int nextIndex = 0; reader.readBoolean(); ) {
             int index = checkIndex(nextIndex + reader.readSigned(0));
             long sealAgeMs = checkRange("sealAgeMs", reader.readSigned(0), RankingReport.MISALIGNED_CUT, MAX_TIME_MS);
-            int adoptedPlanCount = reader.readInt("adoptedPlanCount");
-            headers.add(diff -> new RankingReport(index, sealAgeMs, adoptedPlanCount, diff));
+            rankings.add(new RankingReport(index, sealAgeMs, reader.readInt("adoptedPlanCount")));
             nextIndex = index + 1;
         }
-        return new Report(kind != Kind.REPLY, timeCode, readPayloads(reader, headers), status);
+        checkRange("ranking count", rankings.size(), 0, RankingCatalog.MAX_ENTRIES);
+        int diffCount = version > 2 ? Math.min(1, rankings.size()) : rankings.size();
+        return new Report(
+                kind != Kind.REPLY,
+                timeCode,
+                rankings,
+                status,
+                readKeyNames(reader, version),
+                readPayloads(reader, diffCount));
     }
 
-    static void writePlans(BitWriter writer, PlanUpdate update) {
+    static void writePlans(BitWriter writer, PlanUpdate update, int version) {
         writer.writeList(update.plans(), plan -> writer.writeUnsigned(plan.rankingIndex()));
+        writeKeyNames(writer, update.keyNames(), version);
+        if (update.keyNames().length > 0) {
+            update.plans().forEach(plan -> writer.writeUnsigned(plan.keyCount()));
+        }
         writePayloads(writer, update.plans().stream().map(RankingPlan::plan).toList());
     }
 
-    static PlanUpdate readPlans(BitReader reader) {
+    static PlanUpdate readPlans(BitReader reader, int version) {
         List<Integer> indexes = reader.readList(() -> checkIndex(reader.readUnsigned()));
-        List<Function<byte[], RankingPlan>> headers = new ArrayList<>();
-        indexes.forEach(index -> headers.add(plan -> new RankingPlan(index, plan)));
-        return new PlanUpdate(readPayloads(reader, headers));
+        byte[] keyNames = readKeyNames(reader, version);
+        List<Integer> keyCounts = indexes.stream()
+                .map(index -> keyNames.length > 0 ? reader.readInt("keyCount") : 0)
+                .toList();
+        List<RankingPlan> plans = new ArrayList<>();
+        for (byte[] plan : readPayloads(reader, indexes.size())) {
+            plans.add(new RankingPlan(indexes.get(plans.size()), keyCounts.get(plans.size()), plan));
+        }
+        return new PlanUpdate(plans, keyNames);
     }
 
     public static void writeStatus(BitWriter writer, SiteStatus status, int version) {
@@ -122,13 +138,25 @@ public final class ReportCodec {
         }
     }
 
-    private static <T> List<T> readPayloads(BitReader reader, List<Function<byte[], T>> headers) {
-        List<T> parts = new ArrayList<>();
-        for (Function<byte[], T> header : headers) {
-            parts.add(
-                    header.apply(parts.size() < headers.size() - 1 ? reader.readBytes() : reader.readTrailingBytes()));
+    private static List<byte[]> readPayloads(BitReader reader, int payloadCount) {
+        List<byte[]> payloads = new ArrayList<>();
+        while (payloads.size() < payloadCount) {
+            payloads.add(payloads.size() < payloadCount - 1 ? reader.readBytes() : reader.readTrailingBytes());
         }
-        return parts;
+        return payloads;
+    }
+
+    private static void writeKeyNames(BitWriter writer, byte[] keyNames, int version) {
+        if (version > 2) {
+            writer.writeBoolean(keyNames.length > 0);
+        }
+        if (keyNames.length > 0) {
+            writer.writeBytes(keyNames);
+        }
+    }
+
+    private static byte[] readKeyNames(BitReader reader, int version) {
+        return version > 2 && reader.readBoolean() ? reader.readBytes() : new byte[0];
     }
 
     private static long readTimeCode(BitReader reader) {
@@ -136,6 +164,6 @@ public final class ReportCodec {
     }
 
     private static int checkIndex(long index) {
-        return (int) checkRange("rankingIndex", index, 0, RankingCatalog.MAX_ENTRIES - 1);
+        return (int) checkRange("rankingIndex", index, 0, Integer.MAX_VALUE - 1);
     }
 }

@@ -90,7 +90,7 @@ final class BorderPolicy {
         }
         if (input.isAtTotalLimit() && !current.equals(Limits.NONE)) {
             // No rule helps, and a window gets below the limit only with later cuts.
-            return new Limits(current.borderShare(), current.capacity(), false, current.dormancyThreshold());
+            return new Limits(current.borderShare(), current.capacity(), false, current.dormancyThreshold(), 0);
         }
         adaptRatio(input);
         // A cut that needs more keys than the sites can hold or have sent is not kept: a later one may need none.
@@ -109,7 +109,8 @@ final class BorderPolicy {
                 isClose ? current.borderShare() : share,
                 CapacityPolicy.chooseCapacity(input, current.capacity()),
                 holdCut,
-                CapacityPolicy.chooseDormancyThreshold(input, current.dormancyThreshold()));
+                CapacityPolicy.chooseDormancyThreshold(input, current.dormancyThreshold()),
+                current.precisionBits());
     }
 
     /** The ratio doubles only if the cost of naming would stay below its limit at twice the rate. */
@@ -159,9 +160,6 @@ final class BorderPolicy {
     private static boolean isBorderFalling(PlannerInput input, Limits limits) {
         return input.getReachableCertificates().stream()
                 .anyMatch(certificate -> !certificate.isAtCapacity(input.maxSiteCapacity())
-                        && certificate.getBorder()
-                                > FixedPointRatio.multiply(
-                                        limits.borderShare(),
-                                        certificate.coverage().total()));
+                        && certificate.getBorder() > certificate.getBorderFor(limits.borderShare()));
     }
 }

@@ -17,7 +17,10 @@ final class CostModel {
     private static final double REPAIR_BYTES = 1.6;
 
     /** What a residual takes beyond the logarithm of its deviation: 2.05 bits of entropy, and the code's loss. */
-    private static final double RESIDUAL_EXTRA_BITS = 2.8;
+    private static final double RESIDUAL_EXTRA_BITS = 2.3;
+
+    /** What a rounded residual takes beyond its precision. */
+    private static final double ROUNDED_EXTRA_BITS = 1.8;
 
     /** A random walk that is sampled once a tick leaves a guard of m deviations after about (m + 0.6)^2 ticks. */
     private static final double GUARD_OVERSHOOT = 0.6;
@@ -31,15 +34,20 @@ final class CostModel {
     private CostModel() {}
 
     /** Returns the expected report bytes a tick for a key with the given guard. */
-    static double estimateBytesPerTick(Trend trend, int guard, int siteCount) {
+    static double estimateBytesPerTick(Trend trend, int guard, int siteCount, int precisionBits) {
         double deviation = trend.deviationSum / siteCount;
         double dispersion = trend.getDispersion();
         double eventsPerTick = (deviation / dispersion) * (deviation / dispersion);
-        double repairBytes = REPAIR_BYTES + computeLog2(dispersion) / Byte.SIZE;
+        double repairBytes = REPAIR_BYTES + (precisionBits > 0 ? 0 : computeLog2(dispersion) / Byte.SIZE);
+        double maxExactBits = precisionBits > 0 ? precisionBits + ROUNDED_EXTRA_BITS : Double.MAX_VALUE;
         if (guard == SlackLevel.EXACT) {
-            return eventsPerTick < 1
-                    ? eventsPerTick * repairBytes
-                    : (computeLog2(deviation) + RESIDUAL_EXTRA_BITS) / Byte.SIZE;
+            // A rare key takes about the entropy of its events, and any other that of a normal distribution.
+            double bits = eventsPerTick < 1
+                    ? eventsPerTick
+                            * (computeLog2(dispersion / Math.max(eventsPerTick, Double.MIN_NORMAL))
+                                    + RESIDUAL_EXTRA_BITS)
+                    : computeLog2(deviation) + RESIDUAL_EXTRA_BITS;
+            return trend.isShared ? 0 : Math.min(bits, maxExactBits) / Byte.SIZE;
         }
         double multiple = SlackLevel.getMultiple(guard);
         double noiseExits = SLOPE_ERROR_EXITS / ((multiple + GUARD_OVERSHOOT) * (multiple + GUARD_OVERSHOOT));
@@ -51,7 +59,9 @@ final class CostModel {
 
     /** Returns the squared change of a site's rate in one tick, in deviations. */
     private static double getSquaredDrift(Trend trend) {
-        return trend.deviationSum == 0 ? 0 : trend.accelerationVariance / (trend.deviationSum * trend.deviationSum);
+        return trend.deviationSum == 0
+                ? 0
+                : trend.getAccelerationVariance() / (trend.deviationSum * trend.deviationSum);
     }
 
     private static double computeLog2(double value) {

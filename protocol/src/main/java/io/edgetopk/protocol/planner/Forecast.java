@@ -14,7 +14,7 @@ import java.util.Objects;
 /** The future of one ranking, over all sites or over the reachable ones: how close each key comes to another. */
 final class Forecast {
     /** The half-width of a key's projected band, in standard deviations. Narrower ones cause rounds, wider ones bytes. */
-    private static final double HORIZON_DEVIATIONS = 1.5;
+    private static final double HORIZON_DEVIATIONS = 2;
 
     /** The same for the check of the next tick. Any value from 0.2 to 0.7 costs the same. */
     private static final double NEXT_TICK_DEVIATIONS = 0.7;
@@ -32,8 +32,10 @@ final class Forecast {
     private final List<Trend> order;
     private final int k;
     private final boolean includeLost;
+    private final ExpirySchedule expiries;
 
-    Forecast(VerificationResult result, Map<Key, Trend> trends, boolean includeLost) {
+    Forecast(VerificationResult result, Map<Key, Trend> trends, ExpirySchedule expiries, boolean includeLost) {
+        this.expiries = expiries;
         order = result.candidates().stream()
                 .map(bounds -> Objects.requireNonNull(trends.get(bounds.key())))
                 .toList();
@@ -52,12 +54,15 @@ final class Forecast {
         double[] below = createInfiniteArray(size);
         double[] unwatchedRatio = new double[size];
         // Bands are concave below and convex above, so two that are apart at both ends are apart in between.
-        for (int ticks : new int[] {0, horizonTicks}) {
+        for (int ticks : expiries.selectTicks(horizonTicks)) {
+            double expiredTicks = expiries.getExpiredTicks(ticks);
             double[] lower = new double[size];
             double[] upper = new double[size];
             for (int index = 0; index < size; index++) {
-                lower[index] = order.get(index).getLower(ticks, HORIZON_DEVIATIONS, includeLost);
-                upper[index] = order.get(index).getUpper(ticks, HORIZON_DEVIATIONS, includeLost);
+                Trend trend = order.get(index);
+                double margin = HORIZON_DEVIATIONS * trend.getUncertainty(ticks, expiredTicks, expiries.getLagTicks());
+                lower[index] = getLower(trend, ticks, expiredTicks) - margin;
+                upper[index] = getUpper(trend, ticks, expiredTicks) + margin;
             }
             double threshold = findKthLargest(lower);
             double lowestAbove = Double.POSITIVE_INFINITY;
@@ -86,10 +91,10 @@ final class Forecast {
         return gaps;
     }
 
-    /** Returns true if the slack in {@code watchList} is likely to leave the next tick's order unproved. */
+    /** Returns true if the slack in {@code watchList} is likely to leave the next tick's order unproved. An expiry suspends it. */
     boolean isSlackRunningOut(Map<Key, Target> watchList) {
         List<Trend> next = new ArrayList<>(order);
-        next.sort(Comparator.comparingDouble(trend -> -trend.getLower(1, 0, includeLost)));
+        next.sort(Comparator.comparingDouble(trend -> -getLower(trend, 1, 0)));
         for (int index = 1; index < next.size(); index++) {
             Trend first = next.get(Math.min(index, k) - 1);
             Trend second = next.get(index);
@@ -99,14 +104,25 @@ final class Forecast {
                 slack = Math.min(
                         slack, SlackLevel.getMultiple(target.slack()) * (first.deviationSum + second.deviationSum) / 2);
             }
-            double gap = first.getLower(1, NEXT_TICK_DEVIATIONS, includeLost)
-                    - second.getUpper(1, NEXT_TICK_DEVIATIONS, includeLost);
+            double gap = getLower(first, 1, 0)
+                    - getUpper(second, 1, 0)
+                    - NEXT_TICK_DEVIATIONS * (first.getUncertainty(1, 0, 0) + second.getUncertainty(1, 0, 0));
             boolean narrowable = slack > 0 || (target == null && second.untracked > 0);
             if (narrowable && gap < slack) {
                 return true;
             }
         }
         return false;
+    }
+
+    private double getLower(Trend trend, int ticks, double expiredTicks) {
+        return trend.getEstimate(ticks, expiredTicks) + (includeLost ? trend.lostLower : 0);
+    }
+
+    private double getUpper(Trend trend, int ticks, double expiredTicks) {
+        return trend.getEstimate(ticks, expiredTicks)
+                + trend.getUntracked(ticks, expiredTicks)
+                + (includeLost ? trend.lostUpper : 0);
     }
 
     /** Returns the slack that the reachable sites hold for a key, apart from their borders. */

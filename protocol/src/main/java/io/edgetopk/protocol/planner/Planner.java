@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when to change the sites' rules. It changes them for one of three reasons:
@@ -28,8 +29,23 @@ import java.util.stream.IntStream;
  * </ol>
  *
  * <p>A poor decision costs bytes or time, never a wrong answer: the verifier does not trust the planner.
+ *
+ * <p>Its {@link State} follows the ranking over the reachable sites, and any state can follow any other.
  */
 public final class Planner {
+    /** What the planner is doing. */
+    private enum State {
+        /** The order is proved. A plan for the second or third reason takes effect in the next tick. */
+        MONITORING,
+        /** A key that no site tracks could be ranked, or no site is reachable. Only the limits and the prefix are planned. */
+        LOWERING_BORDERS,
+        /** Tracked keys overlap. A resolution that does not start from {@link #MONITORING} only narrows the rules, so that it ends. */
+        RESOLVING
+    }
+
+    /** What an allocation needs, from the latest update. */
+    private record Outlook(PlannerInput input, Map<Key, Trend> trends, List<Forecast> forecasts, Set<Key> exactKeys) {}
+
     /** How often the planner looks for savings. An allocation takes about as long as a verification. */
     private static final long REVIEW_INTERVAL_MS = 5000;
 
@@ -52,7 +68,11 @@ public final class Planner {
     private final TrendTracker trendTracker = new TrendTracker();
     private final BorderPolicy borderPolicy = new BorderPolicy();
     private Targets targets = Targets.NONE;
-    private boolean resolving;
+    private final ExpirySchedule expiries = new ExpirySchedule();
+    private State state = State.MONITORING;
+
+    /** Null unless the latest update has found the order proved and has kept the targets. */
+    private @Nullable Outlook unchangedOutlook;
 
     /** True while the capacity limits the watch list. More rounds would not help, so it changes only at reviews. */
     private boolean watchListFull;
@@ -61,26 +81,30 @@ public final class Planner {
     private long reviewedAtMs = Long.MIN_VALUE;
 
     public Decision update(PlannerInput input) {
+        unchangedOutlook = null;
+        expiries.update(input);
         Limits limits = borderPolicy.chooseLimits(input, targets.limits());
         boolean isSameTick = input.nowMs() - LATE_REPORT_INTERVAL_MS < updatedAtMs;
-        if (isSameTick && input.isProved() && !resolving && limits.equals(targets.limits())) {
+        if (isSameTick && input.isProved() && state == State.MONITORING && limits.equals(targets.limits())) {
             return new Decision(targets, false, Set.of());
         }
         updatedAtMs = input.nowMs();
         WireAccounting.getListener().setRoundCause(findRoundCause(input.reachableResult()));
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
         watchListFull &= limits.capacity() <= targets.limits().capacity();
-        boolean wasResolving = resolving;
-        resolving = !input.reachableResult().isProved();
+        boolean wasMonitoring = state == State.MONITORING;
+        boolean resolving = !input.reachableResult().isProved();
+        state = resolving ? State.RESOLVING : State.MONITORING;
         if (!input.reachableResult().borderProved()
                 || input.getReachableCertificates().isEmpty()) {
+            state = State.LOWERING_BORDERS;
             // Which keys matter at rank k shows only when the borders are down.
             targets = new Targets(limits, addPrefixKeys(input, limits), targets.quietKeys());
             return new Decision(targets, resolving, Set.of());
         }
         List<VerificationResult> results = selectResults(input);
         List<Forecast> forecasts = IntStream.range(0, results.size())
-                .mapToObj(index -> new Forecast(results.get(index), trends, /* includeLost= */ index > 0))
+                .mapToObj(index -> new Forecast(results.get(index), trends, expiries, /* includeLost= */ index > 0))
                 .toList();
         Set<Key> exactKeys = findExactKeys(results, input.exactCounts());
         if (input.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
@@ -90,27 +114,71 @@ public final class Planner {
         }
 
         boolean roundNeeded = !input.isProved() && !exactKeys.stream().allMatch(this::isExact);
+        if (resolving && !(wasMonitoring && roundNeeded)) {
+            limits = limits.withPrecision(0); // What remains unproved may be within the rounding.
+        }
+        Outlook outlook = new Outlook(input, trends, forecasts, exactKeys);
+        unchangedOutlook = resolving ? null : outlook;
         boolean planNeeded = !limits.equals(targets.limits())
                 || (!watchListFull && (roundNeeded || forecasts.stream().anyMatch(this::isSlackRunningOut)));
         if (!planNeeded && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
             return new Decision(targets, !input.isProved(), exactKeys);
         }
         reviewedAtMs = input.nowMs();
-
-        int k = input.result().k();
-        SlackAllocator allocator = new SlackAllocator(
-                forecasts,
-                targets.watchList(),
-                k,
-                input.getReachableCertificates().size());
-        Allocation allocation = allocator.allocate(
-                new Constraints(exactKeys, !(resolving && wasResolving), getWatchCapacity(limits, k)),
-                input.getAgeTicks());
-        double savedBytes = (allocator.estimateCurrentBytes(trends) - allocation.reportBytes())
-                * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
+        Limits nextLimits = resolving
+                ? limits
+                : limits.withPrecision(PrecisionPolicy.choosePrecisionBits(input, limits.precisionBits()));
+        Allocation allocation = allocateSlack(outlook, nextLimits, !resolving || wasMonitoring);
+        double savedBytes =
+                (createAllocator(outlook, targets.limits()).estimateCurrentBytes(trends) - allocation.reportBytes())
+                        * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
         if (!planNeeded && !roundNeeded && savedBytes < allocation.planBytes()) {
             return new Decision(targets, !input.isProved(), exactKeys);
         }
+        adoptAllocation(outlook, nextLimits, allocation);
+        return new Decision(targets, roundNeeded || resolving, exactKeys);
+    }
+
+    /**
+     * Returns the targets for a message that goes to the sites anyway, directly after {@link #update}. Slack that is divided
+     * anew now will not need a message of its own soon.
+     */
+    public Targets refreshTargets() {
+        Outlook outlook = unchangedOutlook;
+        if (outlook != null && !watchListFull) {
+            Limits limits = targets.limits()
+                    .withPrecision(PrecisionPolicy.choosePrecisionBits(
+                            outlook.input(), targets.limits().precisionBits()));
+            reviewedAtMs = outlook.input().nowMs();
+            adoptAllocation(outlook, limits, allocateSlack(outlook, limits, true));
+        }
+        return targets;
+    }
+
+    private SlackAllocator createAllocator(Outlook outlook, Limits limits) {
+        return new SlackAllocator(
+                outlook.forecasts(),
+                targets.watchList(),
+                outlook.input().result().k(),
+                outlook.input().getReachableCertificates().size(),
+                limits.precisionBits());
+    }
+
+    private Allocation allocateSlack(Outlook outlook, Limits limits, boolean mayWiden) {
+        return createAllocator(outlook, limits)
+                .allocate(
+                        new Constraints(
+                                outlook.exactKeys(),
+                                mayWiden,
+                                getWatchCapacity(
+                                        limits, outlook.input().result().k())),
+                        outlook.input().getAgeTicks());
+    }
+
+    private void adoptAllocation(Outlook outlook, Limits limits, Allocation allocation) {
+        PlannerInput input = outlook.input();
+        Map<Key, Trend> trends = outlook.trends();
+        unchangedOutlook = null;
         if (borderPolicy.prefersLowerBorder(input, limits, allocation.newKeysPerSite())) {
             targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList(), targets.quietKeys());
         } else {
@@ -120,7 +188,6 @@ public final class Planner {
                     && allocation.watchList().keySet().stream().noneMatch(key -> isDormant(key, trends));
             borderPolicy.recordPlan(allocation.newKeysPerSite(), input.nowMs());
         }
-        return new Decision(targets, roundNeeded || resolving, exactKeys);
     }
 
     private RoundCause findRoundCause(VerificationResult result) {
@@ -160,10 +227,10 @@ public final class Planner {
     /** While a site cannot lower its border, the ranks above the borders are resolved for the prefix. */
     private Map<Key, Target> addPrefixKeys(PlannerInput input, Limits limits) {
         VerificationResult result = input.reachableResult().aboveBorder();
-        boolean isBorderStuck = input.isFlooded()
+        boolean isBorderRaised = input.isFlooded()
                 || input.getReachableCertificates().stream()
                         .anyMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()));
-        if (result == null || !isBorderStuck) {
+        if (result == null || !isBorderRaised) {
             return targets.watchList();
         }
         Map<Key, Target> watchList = new LinkedHashMap<>(targets.watchList());

@@ -1,11 +1,13 @@
 package io.edgetopk.protocol.planner;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.IndexedCertificate;
 import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
@@ -14,6 +16,7 @@ import java.util.function.ToLongFunction;
  * @param result what the certificates of all sites prove
  * @param reachableResult what those of the reachable sites prove
  * @param hasDormantCapacity false if the coordinator may hold no more dormant keys
+ * @param sharedKeys the keys whose increments the sites report anyway, for another ranking
  */
 public record PlannerInput(
         List<Site> sites,
@@ -23,6 +26,8 @@ public record PlannerInput(
         boolean exactCounts,
         int maxSiteCapacity,
         boolean hasDormantCapacity,
+        Set<Key> sharedKeys,
+        int tickMs,
         long nowMs) {
     /** A site's latest certificate. */
     public record Site(IndexedCertificate indexed, boolean reachable) {
@@ -63,6 +68,10 @@ public record PlannerInput(
 
     boolean hasWindow() {
         return sites.stream().anyMatch(site -> site.certificate().coverage().hasWindow());
+    }
+
+    boolean isWeighted() {
+        return sites.stream().anyMatch(site -> site.certificate().coverage().weighted());
     }
 
     boolean isProved() {

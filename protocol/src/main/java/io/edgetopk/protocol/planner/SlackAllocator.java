@@ -78,8 +78,10 @@ final class SlackAllocator {
     private final Map<Key, Target> current;
     private final int k;
     private final int siteCount;
+    private final int precisionBits;
 
-    SlackAllocator(List<Forecast> forecasts, Map<Key, Target> current, int k, int siteCount) {
+    SlackAllocator(List<Forecast> forecasts, Map<Key, Target> current, int k, int siteCount, int precisionBits) {
+        this.precisionBits = precisionBits;
         this.forecasts = forecasts;
         this.current = current;
         this.k = k;
@@ -214,6 +216,6 @@ final class SlackAllocator {
     }
 
     private double estimateBytes(Trend trend, int guard) {
-        return CostModel.estimateBytesPerTick(trend, guard, siteCount);
+        return CostModel.estimateBytesPerTick(trend, guard, siteCount, precisionBits);
     }
 }

@@ -27,8 +27,11 @@ final class Trend {
 
     double variance;
 
-    /** The share of the total that leaves a window in a tick, on average. */
-    double decay;
+    /** What the key loses when the weight of one tick expires. */
+    double expiry;
+
+    /** True if the sites report its increments anyway. */
+    boolean isShared;
 
     /** The sum of the deviations: the slack that one unit of width takes at all reachable sites together. */
     double deviationSum;
@@ -46,8 +49,8 @@ final class Trend {
 
     double lostUpper;
 
-    /** The variance of the change of the growth in one tick. */
-    double accelerationVariance;
+    /** The variance of the relative change of the growth in one tick. */
+    double volatility;
 
     Trend(Key key) {
         this.key = key;
@@ -63,28 +66,32 @@ final class Trend {
         return growth == 0 ? 1 : Math.max(1, variance / growth);
     }
 
-    double getLower(double ticks, double deviations, boolean includeLost) {
-        return estimate
-                + (growth - decay * estimate) * ticks
-                - deviations * getUncertainty(ticks)
-                + (includeLost ? lostLower : 0);
+    /** Returns the variance of the change of the growth in one tick. */
+    double getAccelerationVariance() {
+        return volatility * growth * growth;
     }
 
-    double getUpper(double ticks, double deviations, boolean includeLost) {
-        double upper = estimate + untracked;
-        return upper
-                + (growth + untrackedVelocity - decay * upper) * ticks
-                + deviations * getUncertainty(ticks)
-                + (includeLost ? lostUpper : 0);
+    /** Returns the projected total at the reachable sites that track the key. */
+    double getEstimate(int ticks, double expiredTicks) {
+        return Math.max(0, estimate + growth * ticks - expiry * expiredTicks);
     }
 
-    /**
-     * Returns the standard deviation of the projection: noise, slope error, and a random walk of the growth. What leaves
-     * a window is as noisy as what enters it.
-     */
-    private double getUncertainty(double ticks) {
-        double walkTicks = ticks + SLOPE_LAG_TICKS;
-        return Math.sqrt(variance * ticks * ((decay > 0 ? 2 : 1) + SLOPE_ERROR * ticks)
-                + accelerationVariance * walkTicks * walkTicks * walkTicks / 3);
+    /** Returns the projected sum of the other reachable sites' borders. */
+    double getUntracked(int ticks, double expiredTicks) {
+        return Math.max(0, untracked + untrackedVelocity * (ticks - expiredTicks));
+    }
+
+    /** Returns the standard deviation of the projection. What leaves a window is as uncertain as what enters it. */
+    double getUncertainty(int ticks, double expiredTicks, double expiryLagTicks) {
+        double expiryVariance =
+                expiredTicks == 0 ? 0 : computeVariance(expiry, expiry * getDispersion(), expiredTicks, expiryLagTicks);
+        return Math.sqrt(computeVariance(growth, variance, ticks, SLOPE_LAG_TICKS) + expiryVariance);
+    }
+
+    /** Adds the noise, the error of the rate, and a random walk of the rate. */
+    private double computeVariance(double rate, double noiseVariance, double ticks, double lagTicks) {
+        double walkTicks = ticks + lagTicks;
+        return noiseVariance * ticks * (1 + SLOPE_ERROR * ticks)
+                + volatility * rate * rate * walkTicks * walkTicks * walkTicks / 3;
     }
 }

@@ -69,16 +69,15 @@ final class TrendTracker {
             sampledSiteCount = siteCount;
         }
         double borderSum = input.getReachableBorderSum();
-        double decay = input.hasWindow() ? 1 / Math.max(1, input.getAgeTicks()) : 0;
+
         for (Trend trend : trends.values()) {
             trend.untracked = Math.max(0, trend.untracked + borderSum);
             trend.untrackedVelocity = Math.max(0, trend.untrackedVelocity + borderVelocity);
             trend.lostUpper += lostBorderSum;
             trend.unwatchedSlack = allowsDormancy && trend.growth == 0 ? 0 : trend.unwatchedSlack;
-            trend.decay = trend.growth > 0 ? decay : 0;
+            trend.isShared = input.sharedKeys().contains(trend.key);
             History history = histories.get(trend.key);
-            double volatility = history == null ? medianVolatility : (history.volatility() + medianVolatility) / 2;
-            trend.accelerationVariance = volatility * trend.growth * trend.growth;
+            trend.volatility = history == null ? medianVolatility : (history.volatility() + medianVolatility) / 2;
         }
         input.reachableResult()
                 .candidates()
@@ -108,6 +107,9 @@ final class TrendTracker {
             trend.trackingSiteCount++;
             trend.growth += certificate.getGrowthPerTick(entry);
             trend.variance += deviation * deviation;
+            if (certificate.coverage().hasWindow()) {
+                trend.expiry += certificate.getExpiryShare(entry) * certificate.progressPerTick();
+            }
             trend.deviationSum += deviation;
             trend.untracked -= border;
             trend.untrackedVelocity -= borderVelocity;

@@ -13,6 +13,7 @@ import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.codec.Payload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,27 +40,19 @@ public final class CertificateBuilder {
     /**
      * The next certificate, and its encoded difference from the previous one.
      *
-     * @param hasWaitingKeys true if the byte budget left out keys that the site should send
+     * @param payload {@code step} by itself, without what other rankings could predict of it
+     * @param hasWaitingKeys true if the budget left out keys that the site should send
      */
-    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    public record Result(SiteCertificate certificate, byte[] diff, boolean hasWaitingKeys) {}
+    public record Result(SiteCertificate certificate, DiffCodec.Step step, Payload payload, boolean hasWaitingKeys) {}
+
+    /** How many bytes of new keys, before compression, the link can take in this report, and in a tick. */
+    public record KeyBudget(long reportBytes, long tickBytes) {}
 
     /** A key is rising if its share of the total has passed that of the border by this factor within one tick. */
     private static final double RISING_RATIO = 1.0625;
 
     /** Noise of this many events does not make a key rising. */
     private static final int RISING_MARGIN = 3;
-
-    /** The size of compressed keys relative to their bytes, before the first measurement and at best. */
-    private static final double INITIAL_COMPRESSION_RATIO = 0.6;
-
-    private static final double MIN_COMPRESSION_RATIO = 0.3;
-
-    /** Fewer key bytes than this in a report do not show how well keys compress. */
-    private static final int MIN_SAMPLE_BYTES = 4096;
-
-    /** The link carries about this many full byte budgets in a tick. */
-    private static final int BUDGETS_PER_TICK = 3;
 
     /**
      * A key that wakes by itself costs its bytes again. So each one lets this many more entries stay awake, and that
@@ -72,8 +65,7 @@ public final class CertificateBuilder {
     private final LoadMeter loadMeter = new LoadMeter();
     private final LargeKeyFinder finder = new LargeKeyFinder();
     private SiteCertificate latest;
-    private double compressionRatio = INITIAL_COMPRESSION_RATIO;
-    private long maxByteBudget;
+
     private double reservedUnits;
 
     /** The part of the total that the latest certificate has no entry or offset for, and its growth in the last tick. */
@@ -86,9 +78,9 @@ public final class CertificateBuilder {
     }
 
     /** Returns true if the site must keep its cut once it has adopted the encoded {@code pendingPlans}. */
-    static boolean holdsCut(SiteCertificate latest, List<byte[]> pendingPlans) {
+    static boolean holdsCut(SiteCertificate latest, List<Payload> pendingPlans) {
         Limits limits = latest.certificate().limits();
-        for (byte[] plan : pendingPlans) {
+        for (Payload plan : pendingPlans) {
             limits = PlanCodec.readLimits(plan, latest.certificate().formatVersion())
                     .orElse(limits);
         }
@@ -99,10 +91,10 @@ public final class CertificateBuilder {
      * Adopts the encoded {@code plans} and certifies {@code cut}.
      *
      * @param elapsedTicks the time between the previous cut and a {@link CutKind#NEW} one
-     * @param byteBudget how many bytes of new keys the link can take now
+     *
      * @throws MalformedDataException if a plan is invalid
      */
-    public Result build(List<byte[]> plans, Cut cut, CutKind kind, double elapsedTicks, long byteBudget) {
+    public Result build(List<Payload> plans, Cut cut, CutKind kind, double elapsedTicks, KeyBudget budget) {
         Certificate base = PlanCodec.adopt(latest.certificate(), plans, UnaryOperator.identity());
         Coverage coverage = cut.getCoverage();
         long progressPerTick = kind == CutKind.NEW
@@ -112,30 +104,26 @@ public final class CertificateBuilder {
                         elapsedTicks)
                 : base.progressPerTick();
         Certificate draft = base.advanceTo(coverage, progressPerTick);
-        maxByteBudget = Math.max(maxByteBudget, byteBudget);
+
         CertificateDiff diff = kind == CutKind.HELD && plans.isEmpty()
                 ? CertificateDiff.createEmpty(draft)
-                : computeDiff(draft, cut, kind == CutKind.NEW ? elapsedTicks : 0, byteBudget);
-        DiffCodec.Step step = new DiffCodec.Step(diff, draft.apply(diff));
-        byte[] encoded = DiffCodec.encode(base, draft, step);
-        long keyBytes = diff.addedKeys().stream()
-                .mapToLong(added -> added.key().getLength() + EntrySelection.BYTES_PER_ADDED_COUNT)
-                .sum();
-        if (keyBytes >= MIN_SAMPLE_BYTES) {
-            compressionRatio = Math.max(MIN_COMPRESSION_RATIO, Math.min(1, (double) encoded.length / keyBytes));
-        }
-        latest = latest.apply(draft, step);
-        boolean hasRoom = !step.certificate().isAtCapacity(draft.limits().capacity());
+                : computeDiff(draft, cut, kind == CutKind.NEW ? elapsedTicks : 0, budget);
+        DiffCodec.Step step = new DiffCodec.Step(base, draft, diff, draft.apply(diff));
+        latest = latest.apply(step);
+        boolean isBelowCapacity =
+                !step.certificate().isAtCapacity(draft.limits().capacity());
         // A bound that the store could not lower is no reason to report again before the next tick.
-        boolean isLinkBusy = byteBudget <= 0 || !diff.addedKeys().isEmpty();
-        return new Result(latest, encoded, !diff.backlog().isEmpty() && hasRoom && isLinkBusy);
+        boolean hasWaitingKeys = !diff.backlog().isEmpty()
+                && isBelowCapacity
+                && !diff.addedKeys().isEmpty();
+        return new Result(latest, step, DiffCodec.encode(List.of(step)), hasWaitingKeys);
     }
 
     /** Returns the changes that make {@code draft} true of {@code cut}. {@code elapsedTicks} is 0 unless that is new. */
-    private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, long byteBudget) {
+    private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, KeyBudget budget) {
         DormantOffsets offsets = latest.offsets();
-        EntrySelection selection = new EntrySelection(
-                draft, offsets, cut, finder, (long) (byteBudget / compressionRatio), (int) reservedUnits);
+        EntrySelection selection =
+                new EntrySelection(draft, offsets, cut, finder, budget.reportBytes(), (int) reservedUnits);
         long[] counts = selection.counts;
         BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
         List<Integer> evicted = new ArrayList<>();
@@ -148,8 +136,8 @@ public final class CertificateBuilder {
             } else if (!selection.retained.get(index)) {
                 evicted.add(index);
             } else if (violations.get(index)) {
-                exactCounts.add(new IndexedCount(index, counts[index]));
                 Entry entry = draft.entries().get(index);
+                exactCounts.add(new IndexedCount(index, draft.roundCount(entry, counts[index])));
                 if (!entry.isReported() && offsets.find(entry.key()) != DormantOffsets.NONE) {
                     wakes.add(new IndexedCount(index, offsets.find(entry.key())));
                 }
@@ -164,7 +152,7 @@ public final class CertificateBuilder {
                 reservedUnits += RESERVED_UNITS_PER_WAKE;
             }
             boolean rising = offset != DormantOffsets.NONE || added.count() >= minRisingCount;
-            addedKeys.add(new AddedKey(added.key(), added.count(), rising && draft.formatVersion() > 1));
+            addedKeys.add(new AddedKey(added.key(), added.count(), rising));
         }
         reservedUnits =
                 Math.min(Limits.MAX_CAPACITY, reservedUnits * Math.pow(RESERVE_RETENTION_PER_TICK, elapsedTicks));
@@ -173,7 +161,7 @@ public final class CertificateBuilder {
                 selection.raisedBorder,
                 selection.tieKey,
                 selection.dormantExcess,
-                isBacklogGrowing(draft, selection.raisedBorder));
+                isBacklogGrowing(draft, selection.raisedBorder, budget));
         return new CertificateDiff(
                 draft.coverage(), draft.progressPerTick(), backlog, evicted, exactCounts, addedKeys, sleeps, wakes);
     }
@@ -198,13 +186,12 @@ public final class CertificateBuilder {
     }
 
     /** With a planned border of 0 every key must be sent, and none that waits has more than {@code raisedBorder}. */
-    private boolean isBacklogGrowing(Certificate draft, long raisedBorder) {
-        if (raisedBorder == 0 || draft.getPlannedBorder() > 0 || draft.formatVersion() == 1) {
+    private boolean isBacklogGrowing(Certificate draft, long raisedBorder, KeyBudget budget) {
+        if (raisedBorder == 0 || draft.getPlannedBorder() > 0) {
             return false;
         }
         double keyLength =
                 draft.getKeys().stream().mapToInt(Key::getLength).average().orElse(0);
-        double bytesPerKey = compressionRatio * (keyLength + EntrySelection.BYTES_PER_ADDED_COUNT);
-        return untrackedGrowth / raisedBorder * bytesPerKey > (double) BUDGETS_PER_TICK * maxByteBudget;
+        return untrackedGrowth / raisedBorder * (keyLength + EntrySelection.BYTES_PER_ADDED_COUNT) > budget.tickBytes();
     }
 }

@@ -9,6 +9,7 @@ import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.Payload;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +54,10 @@ final class CertificateJournal {
 
     /** Records a report before it is sent. It extends {@code base}, which is certificate {@code baseSequence}. */
     @SuppressWarnings("ReferenceEquality") // After a rewind the base is an earlier instance.
-    void addReport(long baseSequence, SiteCertificate base, List<byte[]> plans, CertificateBuilder.Result result) {
+    void addReport(long baseSequence, SiteCertificate base, List<Payload> plans, CertificateBuilder.Result result) {
         BitWriter report = new BitWriter();
-        report.writeList(plans, report::writeBytes);
-        report.writeTrailingBytes(result.diff());
+        report.writeList(plans, plan -> plan.write(report, Certificate.FORMAT_VERSION, report::writeKey));
+        result.payload().write(report, Certificate.FORMAT_VERSION, report::writeKey);
         boolean isWritten = false;
         if (++reportCount > MAX_REPORT_COUNT || (latest != null && latest != base)) {
             reportCount = 0;
@@ -100,8 +101,13 @@ final class CertificateJournal {
     }
 
     private static SiteCertificate readReport(BitReader reader, SiteCertificate base) {
-        Certificate draft =
-                PlanCodec.adopt(base.certificate(), reader.readList(reader::readBytes), UnaryOperator.identity());
-        return base.apply(draft, DiffCodec.decode(draft, reader.readTrailingBytes(), UnaryOperator.identity()));
+        int version = base.certificate().formatVersion();
+        List<Payload> plans = reader.readList(() -> Payload.read(reader, version, reader::readKey));
+        Payload diff = version > 2
+                ? Payload.read(reader, version, reader::readKey)
+                : new Payload(reader.readTrailingBytes(), List.of());
+        Certificate adopted = PlanCodec.adopt(base.certificate(), plans, UnaryOperator.identity());
+        return base.apply(DiffCodec.decode(List.of(adopted), diff, index -> UnaryOperator.identity())
+                .get(0));
     }
 }

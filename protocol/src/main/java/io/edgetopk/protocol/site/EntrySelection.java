@@ -49,6 +49,7 @@ final class EntrySelection {
 
     private final Certificate draft;
     private final DormantOffsets offsets;
+    private final double minRetainedCount;
     private int remainingCapacity;
     private long remainingBytes;
 
@@ -68,6 +69,8 @@ final class EntrySelection {
             int reservedUnits) {
         this.draft = draft;
         this.offsets = offsets;
+        minRetainedCount = Math.min(EVICTION_FRACTION * draft.getPlannedBorder(), (double)
+                (draft.getPlannedBorder() - draft.getBorderNoise()));
         counts = draft.getKeys().stream().mapToLong(cut::getCount).toArray();
         remainingCapacity = draft.limits().capacity();
         remainingBytes = byteBudget;
@@ -144,7 +147,7 @@ final class EntrySelection {
             last = key;
         }
         raisedBorder = omittedCount > draft.getPlannedBorder() ? omittedCount : 0;
-        if (largest.tiesInKeyOrder() && last != null && last.count() == raisedBorder && draft.formatVersion() > 1) {
+        if (largest.tiesInKeyOrder() && last != null && last.count() == raisedBorder) {
             tieKey = last.key();
         }
     }
@@ -159,7 +162,7 @@ final class EntrySelection {
     }
 
     private boolean isNearBorder(int index) {
-        return counts[index] > EVICTION_FRACTION * draft.getPlannedBorder();
+        return counts[index] > minRetainedCount;
     }
 
     private boolean tryAdd(KeyCount key) {

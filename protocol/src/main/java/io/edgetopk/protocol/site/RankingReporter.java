@@ -1,29 +1,37 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.MalformedDataException;
-import io.edgetopk.protocol.codec.WireAccounting;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.link.LinkScheduler;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
+import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One ranking in one session: decides when it needs a certificate, and has the driver seal the cut and build it. One
  * certificate is in progress at a time. A tick or an urgent plan that arrives meanwhile is served by the next.
+ *
+ * <p>The next certificate starts only when the last is in a frame, so a ranking that waits for the link skips ticks.
  */
 final class RankingReporter {
-    /** Takes a finished certificate. {@code sealTick} is null unless its cut is new. */
-    interface Listener {
-        void handleCertificate(
-                RankingReporter source, @Nullable Tick sealTick, int adoptedPlanCount, byte[] diff, long nowMs);
-    }
+    /** The size of keys on the link relative to their bytes, before the first measurement and at best. */
+    private static final double INITIAL_COMPRESSION_RATIO = 0.5;
+
+    private static final double MIN_COMPRESSION_RATIO = 0.3;
+
+    /** Fewer key bytes than this in a report do not show how well keys compress. */
+    private static final int MIN_SAMPLE_BYTES = 4096;
 
     final int index;
     final RankingCatalog.Entry ranking;
@@ -32,9 +40,9 @@ final class RankingReporter {
     private final RankingStream stream;
     private final long minWindowStartMs;
     private final CertificateBuilder builder;
-    private final LinkPacer pacer;
-    private final Listener listener;
-    private final List<byte[]> pendingPlans = new ArrayList<>();
+    private final LinkScheduler<?> scheduler;
+    private final ObjLongConsumer<ReportPart> listener;
+    private final List<Payload> pendingPlans = new ArrayList<>();
 
     private @Nullable Tick pendingTick;
     private @Nullable Cut cut;
@@ -43,25 +51,27 @@ final class RankingReporter {
     private boolean hasWaitingKeys;
     private boolean isClosed;
 
-    /** When a certificate is due without a tick: for an urgent plan, or for keys that the last had no room for. */
-    private long replyAtMs = Long.MAX_VALUE;
+    private boolean hasUnsentPart;
+    private boolean hasUrgentPlan;
+    private long builtAtMs = Long.MIN_VALUE;
+    private double compressionRatio = INITIAL_COMPRESSION_RATIO;
 
+    /** {@code listener} takes each finished certificate, and the time. */
     RankingReporter(
             int index,
             RankingCatalog.Entry ranking,
             StreamStart start,
             RankingStream stream,
-            LinkPacer pacer,
-            Listener listener) {
+            LinkScheduler<?> scheduler,
+            ObjLongConsumer<ReportPart> listener) {
         this.index = index;
         this.stream = stream;
         counts = new CountResponder(stream);
-        this.pacer = pacer;
+        this.scheduler = scheduler;
         this.listener = listener;
         this.ranking = ranking;
         minWindowStartMs = start.minWindowStartMs();
         builder = new CertificateBuilder(stream.certificates.getLatest());
-        hasWaitingKeys = start.baseSequence() == 0;
     }
 
     void handleTick(Tick tick) {
@@ -69,13 +79,24 @@ final class RankingReporter {
     }
 
     /** Returns true if the plan is urgent. */
-    boolean handlePlan(byte[] encodedPlan, long nowMs) {
+    boolean handlePlan(Payload encodedPlan) {
         boolean isUrgent = PlanCodec.isUrgent(encodedPlan);
         pendingPlans.add(encodedPlan);
-        if (isUrgent) {
-            replyAtMs = nowMs;
-        }
+        hasUrgentPlan |= isUrgent;
         return isUrgent;
+    }
+
+    void handleSent() {
+        hasUnsentPart = false;
+    }
+
+    void measureCompression(List<Key> keys, int frameBytes) {
+        long keyBytes = keys.stream()
+                .mapToLong(key -> key.getLength() + EntrySelection.BYTES_PER_ADDED_COUNT)
+                .sum();
+        if (keyBytes >= MIN_SAMPLE_BYTES) {
+            compressionRatio = Math.max(MIN_COMPRESSION_RATIO, Math.min(1, (double) frameBytes / keyBytes));
+        }
     }
 
     /** Discards the certificate in progress, because the next session may have rewound the stream. */
@@ -92,8 +113,16 @@ final class RankingReporter {
         return startedAtMs;
     }
 
+    /** Returns when the next certificate is due: for a tick or an urgent plan at once, and for waiting keys when the link is idle. */
     long getNextDeadlineMs() {
-        return stream.isBusy || cut == null ? Long.MAX_VALUE : replyAtMs;
+        if (stream.isBusy || hasUnsentPart) {
+            return Long.MAX_VALUE;
+        } else if (pendingTick != null || (hasUrgentPlan && cut != null)) {
+            return builtAtMs;
+        }
+        return hasWaitingKeys
+                ? Math.max(scheduler.getIdleAtMs(), builtAtMs + Reporter.MAX_FRAME_DELAY_MS)
+                : Long.MAX_VALUE;
     }
 
     /** Returns the latest cut. While the stream is busy, only its coverage and its event counts may be read. */
@@ -101,33 +130,29 @@ final class RankingReporter {
         return Optional.ofNullable(cut);
     }
 
-    /** {@code shareCount} rankings divide the link's rate, or the leader's limit if that is lower. */
-    void startIfDue(int rateLimit, int shareCount, long nowMs, Output output) {
-        if (stream.isBusy || (pendingTick == null && nowMs < getNextDeadlineMs())) {
+    /** {@code tickBytes} is the ranking's share of what the link carries in a tick. */
+    void startIfDue(double tickBytes, long nowMs, Output output) {
+        if (nowMs < getNextDeadlineMs()) {
             return;
         }
         Tick tick = pendingTick;
-        List<byte[]> plans = List.copyOf(pendingPlans);
-        long byteBudget = pacer.refillBudget(rateLimit, shareCount, nowMs);
+        List<Payload> plans = List.copyOf(pendingPlans);
+        KeyBudget budget = new KeyBudget(
+                (long) (scheduler.getPartBytes() / compressionRatio), (long) (tickBytes / compressionRatio));
+        CutKind sameCutKind = hasUrgentPlan || hasWaitingKeys ? CutKind.SAME : CutKind.HELD;
         pendingTick = null;
         pendingPlans.clear();
+        hasUrgentPlan = false;
         stream.isBusy = true;
         startedAtMs = nowMs;
-        if (tick != null
-                && (cut == null
-                        || (byteBudget > 0 && !CertificateBuilder.holdsCut(stream.certificates.getLatest(), plans)))) {
-            replyAtMs = Long.MAX_VALUE;
-            sealCut(tick, plans, byteBudget, output);
+        if (tick != null && (cut == null || !CertificateBuilder.holdsCut(stream.certificates.getLatest(), plans))) {
+            sealCut(tick, plans, budget, output);
         } else {
-            CutKind kind = tick == null || nowMs >= replyAtMs ? CutKind.SAME : CutKind.HELD;
-            if (kind == CutKind.SAME || !plans.isEmpty()) {
-                replyAtMs = Long.MAX_VALUE;
-            }
-            buildCertificate(kind, null, 0, plans, byteBudget, output);
+            buildCertificate(sameCutKind, null, 0, plans, budget, output);
         }
     }
 
-    private void sealCut(Tick tick, List<byte[]> plans, long byteBudget, Output output) {
+    private void sealCut(Tick tick, List<Payload> plans, KeyBudget budget, Output output) {
         long windowStartMs = Math.max(
                 minWindowStartMs, tick.getWindowStartMs(ranking.definition().window()));
         output.tasks().add(StoreTask.createWrite(log -> {
@@ -137,7 +162,7 @@ final class RankingReporter {
                 double elapsedTicks = (double) (startedAtMs - sealedAtMs) / tick.lengthMs();
                 cut = sealed;
                 sealedAtMs = startedAtMs;
-                buildCertificate(kind, tick, elapsedTicks, plans, byteBudget, nextOutput);
+                buildCertificate(kind, tick, elapsedTicks, plans, budget, nextOutput);
             };
         }));
     }
@@ -146,16 +171,16 @@ final class RankingReporter {
             CutKind kind,
             @Nullable Tick sealTick,
             double elapsedTicks,
-            List<byte[]> plans,
-            long byteBudget,
+            List<Payload> plans,
+            KeyBudget budget,
             Output output) {
         Cut source = Objects.requireNonNull(cut);
         long baseSequence = stream.certificates.getSequence();
         SiteCertificate base = stream.certificates.getLatest();
         output.tasks().add(StoreTask.createRead(() -> {
             try {
-                WireAccounting.getListener().selectRanking(ranking.id());
-                CertificateBuilder.Result result = builder.build(plans, source, kind, elapsedTicks, byteBudget);
+
+                CertificateBuilder.Result result = builder.build(plans, source, kind, elapsedTicks, budget);
                 stream.journal.addReport(baseSequence, base, plans, result);
                 return (nowMs, unused) -> handleBuilt(result, sealTick, plans.size(), nowMs);
             } catch (RuntimeException exception) {
@@ -176,11 +201,15 @@ final class RankingReporter {
             return;
         }
         stream.certificates.append(result.certificate());
-        pacer.consume(result.diff().length);
         hasWaitingKeys = result.hasWaitingKeys();
-        if (hasWaitingKeys && replyAtMs == Long.MAX_VALUE) {
-            replyAtMs = Math.max(pacer.getRefilledAtMs(), nowMs + Reporter.MAX_FRAME_DELAY_MS);
-        }
-        listener.handleCertificate(this, sealTick, planCount, result.diff(), nowMs);
+        hasUnsentPart = true;
+        builtAtMs = nowMs;
+        Cut source = Objects.requireNonNull(cut);
+        boolean isAligned = sealTick == null
+                || (!source.isMistimed()
+                        && sealTick.isAligned(
+                                ranking.definition().window(),
+                                source.getCoverage().windowStartMs()));
+        listener.accept(new ReportPart(this, sealTick, isAligned, planCount, result), nowMs);
     }
 }

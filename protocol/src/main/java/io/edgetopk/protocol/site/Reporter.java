@@ -2,52 +2,58 @@ package io.edgetopk.protocol.site;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.KeyNames;
+import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.link.LinkScheduler;
+import io.edgetopk.protocol.link.MessageSender;
+import io.edgetopk.protocol.message.Message.Bulk;
+import io.edgetopk.protocol.message.Message.BulkReceived;
 import io.edgetopk.protocol.message.Message.CountQuery;
-import io.edgetopk.protocol.message.Message.CountReply;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RankingPlan;
-import io.edgetopk.protocol.message.Message.RankingReport;
-import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.SiteStatus;
-import io.edgetopk.protocol.message.TickTimeCoder;
+import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The site's end of one session: starts the rankings' certificates on the leader's schedule, and collects them into one
- * frame a tick. A ranking that is slow or has many keys to send gets frames of its own, so that it delays no other.
+ * frame a tick. A ranking that is slow follows in a later frame, and one with many keys in the bulk lane.
  */
 final class Reporter {
     /** A frame waits this long for a certificate in progress: half of what the leader allows beyond the round trip. */
     static final long MAX_FRAME_DELAY_MS = 50;
 
-    /** A certificate above this size does not fit in one packet. */
-    private static final int MAX_SHARED_DIFF_BYTES = 1000;
-
     /** Event counts are for operators, and are sent at most this often. */
     private static final long STATUS_INTERVAL_MS = 5000;
 
-    /** A certificate that waits for its frame. {@code sealTick} is null unless its cut is new. */
-    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    private record Finished(int index, @Nullable Tick sealTick, boolean isAligned, int adoptedPlanCount, byte[] diff) {}
+    /** By index, in order. */
+    private final Map<Integer, RankingReporter> rankings = new LinkedHashMap<>();
 
-    private final List<RankingReporter> rankings = new ArrayList<>();
     private final IntSupplier laggingSenders;
     private final LeaderClock clock;
-    private final TickTimeCoder timeCoder;
-    private final List<Finished> finished = new ArrayList<>();
-    private int rateLimit = Integer.MAX_VALUE;
+    private final long sessionNumber;
+    private final LinkScheduler<ReportPart> scheduler;
+    private final KeyNames names = new KeyNames(UnaryOperator.identity());
+    private final ReportSender sender;
+    private int nextIndex;
 
     private @Nullable Tick latestTick;
     private boolean isTickUnsent;
@@ -58,23 +64,32 @@ final class Reporter {
 
     private long nextStatusMs = Long.MIN_VALUE;
 
-    /** {@code streams} has one element for each stream of {@code resume}. */
-    Reporter(
-            SiteSettings settings,
-            Resume resume,
-            List<RankingStream> streams,
-            EventClock eventClock,
-            IntSupplier laggingSenders,
-            long nowMs) {
+    Reporter(SiteSettings settings, Resume resume, EventClock eventClock, IntSupplier laggingSenders, long nowMs) {
         this.laggingSenders = laggingSenders;
         clock = new LeaderClock(resume.schedule(), eventClock, nowMs);
-        timeCoder = new TickTimeCoder(resume.schedule().leaderTimeMs());
-        for (RankingCatalog.Entry entry :
-                resume.catalog().selectForSite(settings.labels()).entries()) {
-            int index = rankings.size();
-            LinkPacer pacer = new LinkPacer(settings.linkBytesPerSecond(), nowMs);
-            rankings.add(new RankingReporter(
-                    index, entry, resume.streams().get(index), streams.get(index), pacer, this::handleCertificate));
+        sessionNumber = resume.sessionNumber();
+        scheduler = new LinkScheduler<>(settings.linkBytesPerSecond());
+        sender = new ReportSender(sessionNumber, resume.schedule().leaderTimeMs(), scheduler, names);
+    }
+
+    boolean hasRanking(int rankingId) {
+        return rankings.values().stream().anyMatch(reporter -> reporter.ranking.id() == rankingId);
+    }
+
+    /** The ranking's first report is that of the next tick. */
+    void addRanking(RankingCatalog.Entry entry, StreamStart start, RankingStream stream) {
+        rankings.put(
+                nextIndex, new RankingReporter(nextIndex, entry, start, stream, scheduler, this::handleCertificate));
+        nextIndex++;
+    }
+
+    /** Ends the rankings that are not in {@code catalog}. */
+    void retainRankings(RankingCatalog catalog) {
+        for (RankingReporter reporter : List.copyOf(rankings.values())) {
+            if (!catalog.containsId(reporter.ranking.id())) {
+                reporter.close();
+                rankings.remove(reporter.index);
+            }
         }
     }
 
@@ -83,116 +98,98 @@ final class Reporter {
     }
 
     void handleRateLimit(int bytesPerSecond) {
-        rateLimit = bytesPerSecond;
+        scheduler.setRateLimit(bytesPerSecond);
     }
 
-    void handlePlans(List<RankingPlan> plans, long nowMs) {
-        for (RankingPlan plan : plans) {
-            checkRange("rankingIndex", plan.rankingIndex(), 0, rankings.size() - 1);
-            if (rankings.get(plan.rankingIndex()).handlePlan(plan.plan(), nowMs) && latestTick == null) {
+    void handleBulk(Bulk bulk, long nowMs, MessageSender link) {
+        if (!(bulk.message() instanceof PlanUpdate update)) {
+            throw new MalformedDataException("a bulk frame of the leader must have plans");
+        } else if (bulk.sessionNumber() == sessionNumber) {
+            handlePlans(update, Lane.BULK, nowMs);
+            link.sendMessage(new BulkReceived(), Delivery.ROUTINE);
+        }
+    }
+
+    void handleBulkReceived() {
+        scheduler.handleBulkReceived();
+    }
+
+    /** A plan in the bulk lane can arrive after its ranking has ended. */
+    void handlePlans(PlanUpdate update, Lane lane, long nowMs) {
+        List<Key> keys = names.decodeKeys(update.keyNames(), lane);
+        int keyIndex = 0;
+        for (RankingPlan plan : update.plans()) {
+            checkRange("rankingIndex", plan.rankingIndex(), 0, nextIndex - 1);
+            checkRange("keyCount", plan.keyCount(), 0, keys.size() - keyIndex);
+            Payload payload = new Payload(plan.plan(), keys.subList(keyIndex, keyIndex + plan.keyCount()));
+            keyIndex += plan.keyCount();
+            RankingReporter ranking = rankings.get(plan.rankingIndex());
+            if (ranking != null && ranking.handlePlan(payload) && latestTick == null) {
                 startTick(clock.createImmediateTick(nowMs), nowMs);
             }
         }
     }
 
     void handleCountQuery(CountQuery query) {
-        rankings.stream()
+        rankings.values().stream()
                 .filter(reporter -> reporter.ranking.id() == query.rankingId())
                 .forEach(reporter -> reporter.counts.addQuery(query));
     }
 
-    List<CountReply> takeCountReplies() {
-        return rankings.stream()
-                .flatMap(reporter -> reporter.counts.takeReplies().stream())
-                .toList();
-    }
-
     void close() {
-        rankings.forEach(RankingReporter::close);
+        rankings.values().forEach(RankingReporter::close);
     }
 
     long getNextDeadlineMs() {
-        long deadlineMs = Math.min(clock.getNextTickMs(), frameDeadlineMs);
-        for (RankingReporter ranking : rankings) {
+        long deadlineMs = Math.min(
+                Math.min(clock.getNextTickMs(), frameDeadlineMs),
+                isTickUnsent ? Long.MAX_VALUE : scheduler.getNextDeadlineMs());
+        for (RankingReporter ranking : rankings.values()) {
             deadlineMs = Math.min(deadlineMs, ranking.getNextDeadlineMs());
         }
         return deadlineMs;
     }
 
-    /** Adds the tasks that are due to {@code output}, and returns the frames that are. */
-    List<Report> runDueWork(long nowMs, Output output) {
+    /** Adds the tasks that are due to {@code output}, and sends the frames that are. */
+    void runDueWork(long nowMs, Output output, MessageSender link) {
         if (!isTickUnsent && nowMs >= clock.getNextTickMs()) {
             startTick(clock.takeDueTick(nowMs), nowMs);
         }
-        int waitingCount =
-                (int) rankings.stream().filter(RankingReporter::hasWaitingKeys).count();
-        boolean isComplete = true;
-        for (RankingReporter ranking : rankings) {
-            ranking.startIfDue(rateLimit, waitingCount + (ranking.hasWaitingKeys() ? 0 : 1), nowMs, output);
-            ranking.getCut().ifPresent(cut -> ranking.counts.startIfIdle(cut, output));
-            isComplete &= ranking.getStartedAtMs() <= nowMs - MAX_FRAME_DELAY_MS;
+        boolean isComplete = rankings.values().stream()
+                .allMatch(ranking ->
+                        ranking.getStartedAtMs() <= nowMs - MAX_FRAME_DELAY_MS && nowMs < ranking.getNextDeadlineMs());
+        if (frameDeadlineMs != Long.MAX_VALUE
+                && (isComplete || nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs()))) {
+            Tick tick = Objects.requireNonNull(latestTick);
+            sender.sendRoutineParts(
+                    tick, isTickUnsent, isTickUnsent ? takeChangedStatus(tick, nowMs) : null, nowMs, link);
+            isTickUnsent = false;
+            frameDeadlineMs = Long.MAX_VALUE;
         }
-        boolean isDue = isComplete || nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs());
-        return frameDeadlineMs != Long.MAX_VALUE && isDue ? takeFrames(nowMs) : List.of();
+        if (latestTick != null && !isTickUnsent) {
+            sender.sendBulkParts(latestTick, nowMs, link);
+        }
+        long waitingCount = rankings.values().stream()
+                .filter(RankingReporter::hasWaitingKeys)
+                .count();
+        double tickBytes = latestTick == null ? 0 : scheduler.getBytesPerSecond() * latestTick.lengthMs() / 1000;
+        for (RankingReporter ranking : rankings.values()) {
+            ranking.startIfDue(tickBytes / Math.max(1, waitingCount), nowMs, output);
+            ranking.getCut().ifPresent(cut -> ranking.counts.startIfIdle(cut, output));
+            ranking.counts.takeReplies().forEach(reply -> link.sendMessage(reply, Delivery.URGENT));
+        }
     }
 
     private void startTick(Tick tick, long nowMs) {
         latestTick = tick;
         isTickUnsent = true;
         frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
-        rankings.forEach(ranking -> ranking.handleTick(tick));
+        rankings.values().forEach(ranking -> ranking.handleTick(tick));
     }
 
-    private void handleCertificate(
-            RankingReporter source, @Nullable Tick sealTick, int adoptedPlanCount, byte[] diff, long nowMs) {
-        Cut cut = source.getCut().orElseThrow();
-        boolean isAligned = sealTick == null
-                || (!cut.isMistimed()
-                        && sealTick.isAligned(
-                                source.ranking.definition().window(),
-                                cut.getCoverage().windowStartMs()));
-        finished.add(new Finished(source.index, sealTick, isAligned, adoptedPlanCount, diff));
+    private void handleCertificate(ReportPart part, long nowMs) {
+        sender.addPart(part);
         frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
-    }
-
-    private List<Report> takeFrames(long nowMs) {
-        Tick tick = Objects.requireNonNull(latestTick);
-        List<RankingReport> shared = new ArrayList<>();
-        List<Report> frames = new ArrayList<>();
-        BitSet largeRankings = new BitSet();
-        for (Finished certificate : finished) {
-            RankingReport report = new RankingReport(
-                    certificate.index(),
-                    getSealAgeMs(certificate, tick),
-                    certificate.adoptedPlanCount(),
-                    certificate.diff());
-            if (finished.size() > 1
-                    && (certificate.diff().length > MAX_SHARED_DIFF_BYTES || largeRankings.get(certificate.index()))) {
-                largeRankings.set(certificate.index());
-                frames.add(new Report(false, 0, List.of(report), null));
-            } else {
-                shared.add(report);
-            }
-        }
-        if (isTickUnsent) {
-            frames.add(0, new Report(true, timeCoder.encode(tick.timeMs()), shared, takeChangedStatus(tick, nowMs)));
-        } else if (!shared.isEmpty()) {
-            frames.add(0, new Report(false, 0, shared, null));
-        }
-        finished.clear();
-        isTickUnsent = false;
-        frameDeadlineMs = Long.MAX_VALUE;
-        return frames;
-    }
-
-    private static long getSealAgeMs(Finished certificate, Tick latest) {
-        Tick sealTick = certificate.sealTick();
-        if (sealTick == null) {
-            return RankingReport.SAME_CUT;
-        }
-        return certificate.isAligned()
-                ? Math.max(0, latest.timeMs() - sealTick.timeMs())
-                : RankingReport.MISALIGNED_CUT;
     }
 
     /** The clock offset is rounded to seconds, so that its jitter sends nothing. */
@@ -206,7 +203,7 @@ final class Reporter {
             return null;
         }
         SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
-        for (RankingReporter ranking : rankings) {
+        for (RankingReporter ranking : rankings.values()) {
             ranking.getCut()
                     .filter(cut -> cut.getCoverage().weighted()
                             || !cut.getEventCounts().equals(EventCounts.createComplete(cut.getCoverage())))

@@ -22,7 +22,8 @@ final class RuleChecker {
         BitSet violations = new BitSet();
         IntConsumer repair = index -> {
             violations.set(index);
-            entries.set(index, draft.anchorEntry(entries.get(index), counts[index]));
+            entries.set(
+                    index, draft.anchorEntry(entries.get(index), draft.roundCount(entries.get(index), counts[index])));
         };
         List<OrderedPair> pairs = new ArrayList<>();
         for (int index = retained.nextSetBit(0); index >= 0; index = retained.nextSetBit(index + 1)) {
@@ -36,7 +37,8 @@ final class RuleChecker {
                 pairs.add(new OrderedPair(predecessor, index));
             }
         }
-        // A repair can break the rule of a neighbor. Each one zeroes a residual, so this ends.
+        // A repair can break the rule of a neighbor. Each one leaves only a rounding error, which the slack
+        // includes, so this ends.
         for (boolean repaired = true; repaired; ) {
             repaired = false;
             for (OrderedPair pair : pairs) {
@@ -45,7 +47,10 @@ final class RuleChecker {
                 long deficit = draft.getEstimate(first) - counts[pair.first()];
                 long excess = counts[pair.second()] - draft.getEstimate(second);
                 if (deficit + excess > draft.getSlack(first, second)) {
-                    repair.accept(deficit > excess ? pair.first() : pair.second());
+                    repair.accept(
+                            deficit - draft.getAnchorError(first) > excess - draft.getAnchorError(second)
+                                    ? pair.first()
+                                    : pair.second());
                     repaired = true;
                 }
             }

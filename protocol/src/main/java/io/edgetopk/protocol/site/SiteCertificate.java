@@ -14,10 +14,11 @@ public record SiteCertificate(Certificate certificate, DormantOffsets offsets) {
         return new SiteCertificate(certificate.upgradeTo(Certificate.FORMAT_VERSION), offsets);
     }
 
-    /** Returns the result of {@code step}, which was applied to {@code draft}. */
-    SiteCertificate apply(Certificate draft, DiffCodec.Step step) {
+    /** Returns the result of {@code step}. */
+    SiteCertificate apply(DiffCodec.Step step) {
         return new SiteCertificate(
                 step.certificate(),
-                offsets.update(step.diff().getWakingKeys(draft), step.diff().getSleepingKeys(draft)));
+                offsets.update(
+                        step.diff().getWakingKeys(step.draft()), step.diff().getSleepingKeys(step.draft())));
     }
 }

@@ -7,7 +7,12 @@ import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.link.MessageSender;
 import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.Bulk;
+import io.edgetopk.protocol.message.Message.BulkReceived;
+import io.edgetopk.protocol.message.Message.CatalogUpdate;
 import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.ForkCheck;
@@ -17,7 +22,6 @@ import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.RateLimit;
 import io.edgetopk.protocol.message.Message.Refusal;
-import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
@@ -178,15 +182,7 @@ public final class SiteProtocol implements LinkProtocol {
             closeReporter();
         }
         if (reporter != null) {
-            for (Report report : reporter.runDueWork(nowMs, output)) {
-                send(
-                        getLeaderLinkId().orElseThrow(),
-                        report,
-                        report.isTick() ? Delivery.ROUTINE : Delivery.URGENT,
-                        output);
-            }
-            reporter.takeCountReplies()
-                    .forEach(reply -> send(getLeaderLinkId().orElseThrow(), reply, Delivery.URGENT, output));
+            reporter.runDueWork(nowMs, output, createSender(getLeaderLinkId().orElseThrow(), output));
         }
         eventClock
                 .takeCorrection()
@@ -213,11 +209,20 @@ public final class SiteProtocol implements LinkProtocol {
         } else if (!(message instanceof PlanUpdate
                 || message instanceof Schedule
                 || message instanceof RateLimit
-                || message instanceof CountQuery)) {
+                || message instanceof CountQuery
+                || message instanceof CatalogUpdate
+                || message instanceof Bulk
+                || message instanceof BulkReceived)) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
         } else if (reporter != null && locator.isLeaderLink(linkId)) {
             if (message instanceof PlanUpdate update) {
-                reporter.handlePlans(update.plans(), nowMs);
+                reporter.handlePlans(update, Lane.ROUTINE, nowMs);
+            } else if (message instanceof Bulk bulk) {
+                reporter.handleBulk(bulk, nowMs, createSender(linkId, output));
+            } else if (message instanceof BulkReceived) {
+                reporter.handleBulkReceived();
+            } else if (message instanceof CatalogUpdate update) {
+                handleCatalogUpdate(linkId, reporter, update, output);
             } else if (message instanceof Schedule schedule) {
                 reporter.handleSchedule(schedule, nowMs);
             } else if (message instanceof CountQuery query) {
@@ -231,7 +236,7 @@ public final class SiteProtocol implements LinkProtocol {
     private void handleResume(long linkId, Resume resume, long nowMs, Output output) {
         Registration saved = log.getRegistration().orElse(new Registration(resume.clusterId(), 0, false));
         RankingCatalog counted = resume.catalog().selectForSite(settings.labels());
-        if (locator.isSuperseded(resume) || !answersLatestHello(resume, counted)) {
+        if (locator.isSuperseded(resume) || !answersLatestHello(resume.streams(), counted.entries())) {
             return;
         } else if (saved.clusterId() != resume.clusterId()) {
             handleRefusal(linkId, new Refusal(Refusal.Reason.OTHER_CLUSTER, 0), nowMs, output);
@@ -248,21 +253,17 @@ public final class SiteProtocol implements LinkProtocol {
                 resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog(), settings.labels());
         closeReporter();
         if (!received.equals(saved)) {
-            output.tasks().add(StoreTask.createWrite(store -> {
-                store.saveRegistrationAndSync(received);
-                return log.getRegistration().equals(Optional.of(received))
-                        ? (savedAtMs, next) -> handleResume(linkId, resume, savedAtMs, next)
-                        : (failedAtMs, next) -> closeLink(linkId, "cannot save the registration", failedAtMs, next);
-            }));
+            saveRegistration(
+                    linkId, received, output, (savedAtMs, next) -> handleResume(linkId, resume, savedAtMs, next));
             return;
         }
         gate.handleAnswer(null);
-        List<RankingStream> sessionStreams = adoptCatalog(counted, output);
+        dropDeletedStreams(counted, output);
         boolean offersDirectLinks = locator.isRelayed(linkId) && locator.isNewLeader(linkId, resume.term());
-        if (diverged || rewindStreams(sessionStreams, resume)) {
+        Reporter started = diverged ? null : new Reporter(settings, resume, eventClock, laggingSenders, nowMs);
+        if (started == null || startStreams(started, counted.entries(), resume.streams())) {
             send(linkId, new Resumed(resume.term(), resume.sessionNumber(), diverged), Delivery.STREAM, output);
-            reporter =
-                    diverged ? null : new Reporter(settings, resume, sessionStreams, eventClock, laggingSenders, nowMs);
+            reporter = started;
         } else {
             sendHellos(locator.getLinkIds(), output);
         }
@@ -273,22 +274,54 @@ public final class SiteProtocol implements LinkProtocol {
         }
     }
 
-    private boolean answersLatestHello(Resume resume, RankingCatalog counted) {
-        checkRange(
-                "stream count",
-                resume.streams().size(),
-                counted.entries().size(),
-                counted.entries().size());
-        Hello hello = createHello();
-        return IntStream.range(0, resume.streams().size())
-                .allMatch(index -> resume.streams()
-                        .get(index)
-                        .streamId()
-                        .equals(hello.getStreamId(counted.entries().get(index).id())));
+    /** The session continues, so the other rankings lose no tick. A site that cannot follow asks for a new one. */
+    private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, Output output) {
+        Registration saved = log.getRegistration().orElseThrow();
+        RankingCatalog counted = update.catalog().selectForSite(settings.labels());
+        List<RankingCatalog.Entry> added = counted.entries().stream()
+                .filter(entry -> !session.hasRanking(entry.id()))
+                .toList();
+        if (saved.catalog().isNewerThan(update.catalog()) || !answersLatestHello(update.streams(), added)) {
+            closeReporter();
+            sendHellos(List.of(linkId), output);
+            return;
+        }
+        session.retainRankings(counted);
+        Registration received = new Registration(
+                saved.clusterId(),
+                saved.generation(),
+                saved.diverged(),
+                saved.versionEra(),
+                update.catalog(),
+                saved.labels());
+        saveRegistration(linkId, received, output, (savedAtMs, next) -> {
+            dropDeletedStreams(counted, next);
+            if (!startStreams(session, added, update.streams())) {
+                closeReporter();
+                sendHellos(locator.getLinkIds(), next);
+            }
+        });
     }
 
-    /** Returns the stream of each of the catalog's rankings, and drops the others. */
-    private List<RankingStream> adoptCatalog(RankingCatalog catalog, Output output) {
+    private void saveRegistration(long linkId, Registration registration, Output output, StoreTask.Continuation next) {
+        output.tasks().add(StoreTask.createWrite(store -> {
+            store.saveRegistrationAndSync(registration);
+            return log.getRegistration().equals(Optional.of(registration))
+                    ? next
+                    : (failedAtMs, failed) -> closeLink(linkId, "cannot save the registration", failedAtMs, failed);
+        }));
+    }
+
+    private boolean answersLatestHello(List<StreamStart> starts, List<RankingCatalog.Entry> entries) {
+        checkRange("stream count", starts.size(), entries.size(), entries.size());
+        Hello hello = createHello();
+        return IntStream.range(0, starts.size())
+                .allMatch(index -> starts.get(index)
+                        .streamId()
+                        .equals(hello.getStreamId(entries.get(index).id())));
+    }
+
+    private void dropDeletedStreams(RankingCatalog catalog, Output output) {
         streams.forEach((id, stream) -> stream.isDeleted = !catalog.containsId(id));
         streams.values().stream()
                 .filter(stream -> stream.isDeleted)
@@ -297,7 +330,6 @@ public final class SiteProtocol implements LinkProtocol {
                     return (nowMs, nextOutput) -> {};
                 })));
         streams.values().removeIf(stream -> stream.isDeleted);
-        return catalog.entries().stream().map(entry -> getStream(entry.id())).toList();
     }
 
     private RankingStream getStream(int rankingId) {
@@ -305,12 +337,14 @@ public final class SiteProtocol implements LinkProtocol {
                 rankingId, id -> new RankingStream(log.getIncarnationId(), new CertificateJournal(journalStore, id)));
     }
 
-    /** Returns false if a ranking has had to start a new stream. */
-    private static boolean rewindStreams(List<RankingStream> sessionStreams, Resume resume) {
+    /** Rewinds each ranking to its start and adds it to {@code session}. Returns false if one has had to start a new stream. */
+    private boolean startStreams(Reporter session, List<RankingCatalog.Entry> entries, List<StreamStart> starts) {
         boolean continuesAll = true;
-        for (int index = 0; index < sessionStreams.size(); index++) {
-            StreamStart start = resume.streams().get(index);
-            continuesAll &= sessionStreams.get(index).certificates.rewindTo(start.baseSequence(), start.baseDigest());
+        for (int index = 0; index < entries.size(); index++) {
+            RankingStream stream = getStream(entries.get(index).id());
+            StreamStart start = starts.get(index);
+            continuesAll &= stream.certificates.rewindTo(start.baseSequence(), start.baseDigest());
+            session.addRanking(entries.get(index), start, stream);
         }
         return continuesAll;
     }
@@ -374,8 +408,14 @@ public final class SiteProtocol implements LinkProtocol {
                 settings.labels());
     }
 
-    private void send(long linkId, Message message, Delivery delivery, Output output) {
-        output.sends()
-                .add(new Output.Send(linkId, MessageCodec.encode(message), settings.linkBytesPerSecond(), delivery));
+    private MessageSender createSender(long linkId, Output output) {
+        return (message, delivery) -> send(linkId, message, delivery, output);
+    }
+
+    /** Returns the length of the frame. */
+    private int send(long linkId, Message message, Delivery delivery, Output output) {
+        byte[] frame = MessageCodec.encode(message);
+        output.sends().add(new Output.Send(linkId, frame, settings.linkBytesPerSecond(), delivery));
+        return frame.length;
     }
 }

@@ -6,8 +6,10 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.site.CertificateBuilder;
 import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
+import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
 import io.edgetopk.protocol.site.DormantOffsets;
 import io.edgetopk.protocol.site.SiteCertificate;
 import java.util.ArrayDeque;
@@ -24,7 +26,7 @@ import java.util.Set;
 final class CertifiedSite {
     /** Which events a ranking counts. */
     enum Kind {
-        VERSION_1,
+        VERSION_2,
         ALL_TIME,
         WINDOW,
         WEIGHTED_WINDOW,
@@ -48,6 +50,7 @@ final class CertifiedSite {
     private CertificateBuilder builder;
     private SiteCertificate latest;
     private boolean startsStream;
+    private DiffCodec.Step lastStep;
 
     CertifiedSite(String id, List<Key> keys, Kind kind, DormantKeys dormantKeys) {
         this.id = id;
@@ -61,13 +64,17 @@ final class CertifiedSite {
         return latest.certificate();
     }
 
+    DiffCodec.Step getLastStep() {
+        return lastStep;
+    }
+
     MapCut getCut() {
         return cut;
     }
 
     /** Discards the entries and the offsets. A report must follow before the next verification. */
     void startStream() {
-        latest = SiteCertificate.createEmpty(kind == Kind.VERSION_1 ? 1 : Certificate.FORMAT_VERSION);
+        latest = SiteCertificate.createEmpty(kind == Kind.VERSION_2 ? 2 : Certificate.FORMAT_VERSION);
         startsStream = true;
         startSession();
     }
@@ -105,19 +112,23 @@ final class CertifiedSite {
             int guard = random.nextInt(random.nextBoolean() ? 3 : SlackLevel.LOCAL);
             int predecessor = random.nextBoolean() ? reference + 1 : random.nextInt(-newKeys.size(), 5);
             Rule watch = new Rule(guard, predecessor, predecessor == 0 ? 0 : random.nextInt(4));
-            Rule release = kind != Kind.VERSION_1 && random.nextBoolean() ? Rule.DORMANT : Rule.LOCAL;
+            Rule release = random.nextBoolean() ? Rule.DORMANT : Rule.LOCAL;
             assignments.add(new Plan.Assignment(reference, random.nextInt(100) < unwatchedPercent ? release : watch));
         }
         long borderShare = random.nextBoolean() ? 0 : FixedPointRatio.ONE >> random.nextInt(8);
-        Limits limits =
-                new Limits(borderShare, random.nextInt(random.nextInt(3) == 0 ? 8 : 20), false, random.nextInt(4));
+        Limits limits = new Limits(
+                borderShare,
+                random.nextInt(random.nextInt(3) == 0 ? 8 : 20),
+                false,
+                random.nextInt(4),
+                kind == Kind.WEIGHTED_WINDOW ? random.nextInt(5) : 0);
         return new Plan(false, limits.restrictTo(getCertificate().formatVersion()), newKeys, assignments);
     }
 
     /** Seals a cut and reports it. Returns the encoded diff. */
-    byte[] report(List<Plan> plans, long byteBudget) {
+    Payload report(List<Plan> plans, long byteBudget) {
         Certificate draft = getCertificate();
-        List<byte[]> encodedPlans = new ArrayList<>();
+        List<Payload> encodedPlans = new ArrayList<>();
         for (Plan plan : plans) {
             encodedPlans.add(PlanCodec.encode(plan, draft));
             assertThat(PlanCodec.decode(encodedPlans.get(encodedPlans.size() - 1), draft, key -> key))
@@ -126,15 +137,21 @@ final class CertifiedSite {
         }
         cut = new MapCut(counts, createCoverage(), null).follow(cut);
         CutKind cutKind = !plans.isEmpty() && cut.coverage().equals(draft.coverage()) ? CutKind.SAME : CutKind.NEW;
-        CertificateBuilder.Result result = builder.build(encodedPlans, cut, cutKind, 1, byteBudget);
+        CertificateBuilder.Result result =
+                builder.build(encodedPlans, cut, cutKind, 1, new KeyBudget(byteBudget, 3 * byteBudget));
         latest = result.certificate();
-        DiffCodec.Step step = DiffCodec.decode(draft, result.diff(), key -> key);
+        // Only a release of its own could encode an earlier version. The golden streams cover its decoder.
+        DiffCodec.Step step = kind == Kind.VERSION_2
+                ? result.step()
+                : DiffCodec.decode(List.of(draft), result.payload(), index -> key -> key)
+                        .get(0);
+        lastStep = result.step();
         assertThat(step.certificate()).isEqualTo(getCertificate()).isEqualTo(copyThroughCodec(getCertificate()));
         dormantKeys.applyReport(
                 id, startsStream, step.diff().getWakingKeys(draft), step.diff().getSleepingKeys(draft), true);
         startsStream = false;
         checkCertificateIsTrue();
-        return result.diff();
+        return result.payload();
     }
 
     private boolean hasWindow() {

@@ -6,6 +6,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.Payload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -59,9 +60,9 @@ class GoldenCertificateTest {
             site.report(List.of(new Plan(true, new Limits(0, 10, false), List.of(), List.of())), 1000);
             Certificate base = site.getCertificate();
             site.addRandomEvents(random, 100_000, 1);
-            byte[] diff = site.report(List.of(), 1000);
+            Payload diff = site.report(List.of(), 1000);
             try {
-                DiffCodec.decode(withChangedSlope(base), diff, key -> key);
+                DiffCodec.decode(List.of(withChangedSlope(base)), diff, index -> key -> key);
             } catch (MalformedDataException expected) {
                 rejectedCount++;
             }
@@ -105,20 +106,27 @@ class GoldenCertificateTest {
 
     /** Compressed bytes depend on the JDK's zlib, so only what has no keys must be encoded to the same bytes again. */
     private static Certificate adoptPlan(Certificate draft, byte[] bytes) {
-        Plan plan = PlanCodec.decode(bytes, draft, key -> key);
+        Plan plan = PlanCodec.decode(readPayload(bytes, draft), draft, key -> key);
         assertThat(PlanCodec.decode(PlanCodec.encode(plan, draft), draft, key -> key))
                 .isEqualTo(plan);
         return draft.adopt(plan);
     }
 
     private static Certificate applyDiff(Certificate base, byte[] bytes) {
-        DiffCodec.Step step = DiffCodec.decode(base, bytes, key -> key);
-        CertificateDiff diff = step.diff();
-        if (diff.addedKeys().isEmpty() && diff.backlog().tieKey() == null) {
-            assertThat(DiffCodec.encode(base, base.advanceTo(diff.coverage(), diff.progressPerTick()), step))
-                    .isEqualTo(bytes);
+        Payload payload = readPayload(bytes, base);
+        List<DiffCodec.Step> steps = DiffCodec.decode(List.of(base), payload, index -> key -> key);
+        if (base.formatVersion() == Certificate.FORMAT_VERSION
+                && steps.get(0).diff().backlog().tieKey() == null) {
+            assertThat(DiffCodec.encode(steps).bytes()).isEqualTo(payload.bytes());
         }
-        return step.certificate();
+        return steps.get(0).certificate();
+    }
+
+    private static Payload readPayload(byte[] bytes, Certificate base) {
+        BitReader reader = new BitReader(bytes);
+        return base.formatVersion() < 3
+                ? new Payload(bytes, List.of())
+                : Payload.read(reader, base.formatVersion(), reader::readKey);
     }
 
     private static void checkEncoding(Certificate certificate, byte[] bytes) {

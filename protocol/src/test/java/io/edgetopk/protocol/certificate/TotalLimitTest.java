@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.MapCut;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.site.CertificateBuilder;
 import io.edgetopk.protocol.site.SiteCertificate;
 import java.util.HashMap;
@@ -47,15 +48,16 @@ class TotalLimitTest {
         SiteCertificate empty = SiteCertificate.createEmpty(Certificate.FORMAT_VERSION);
         Plan plan = new Plan(true, new Limits(0, 10, false), List.of(), List.of());
         MapCut cut = new MapCut(Map.of(FIRST, firstCount, SECOND, secondCount), coverage, null);
-        byte[] diff = new CertificateBuilder(empty)
+        Payload diff = new CertificateBuilder(empty)
                 .build(
                         List.of(PlanCodec.encode(plan, empty.certificate())),
                         cut,
                         CertificateBuilder.CutKind.NEW,
                         1,
-                        1000)
-                .diff();
-        return DiffCodec.decode(empty.certificate().adopt(plan), diff, key -> key)
+                        new CertificateBuilder.KeyBudget(1000, 1000))
+                .payload();
+        return DiffCodec.decode(List.of(empty.certificate().adopt(plan)), diff, index -> key -> key)
+                .get(0)
                 .certificate();
     }
 

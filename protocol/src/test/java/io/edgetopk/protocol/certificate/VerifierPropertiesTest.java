@@ -126,7 +126,7 @@ class VerifierPropertiesTest {
         List<CertifiedSite> sites = createSites(3, 1500, Kind.ALL_TIME, dormantKeys);
         for (CertifiedSite site : sites) {
             site.addRandomEvents(random, 9, 1);
-            site.report(List.of(createLimitsPlan(new Limits(0, 2000, false, 8))), UNLIMITED_BYTES);
+            site.report(List.of(createLimitsPlan(new Limits(0, 2000, false, 8, 0))), UNLIMITED_BYTES);
             site.report(List.of(), UNLIMITED_BYTES);
             assertThat(site.getCertificate().entries()).hasSizeLessThan(9);
         }
@@ -194,7 +194,7 @@ class VerifierPropertiesTest {
         List<CertifiedSite> sites = new ArrayList<>();
         while (sites.size() < siteCount) {
             // During an upgrade, one ranking has sites of both versions.
-            Kind siteKind = kind == Kind.VERSION_1 && sites.size() % 2 == 1 ? Kind.ALL_TIME : kind;
+            Kind siteKind = kind == Kind.VERSION_2 && sites.size() % 2 == 1 ? Kind.ALL_TIME : kind;
             sites.add(new CertifiedSite("s" + sites.size(), keys, siteKind, dormantKeys));
         }
         return sites;

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.protocol.GoldenFile;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.Command.Batch;
 import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.coordinator.Command.DeleteRanking;
 import io.edgetopk.protocol.coordinator.Command.Initialize;
 import io.edgetopk.protocol.coordinator.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.Command.MarkLogLost;
+import io.edgetopk.protocol.coordinator.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.PutRanking;
 import io.edgetopk.protocol.coordinator.Command.SetReachable;
@@ -57,6 +59,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GoldenFormatTest {
     private static final StreamId STREAM = new StreamId(0x1122334455667788L, 3);
     private static final byte[] PAYLOAD = {1, 2, 3};
+    private static final byte[] NO_NAMES = {};
     private static final RankingDefinition DEFINITION = RankingDefinition.fromFields(
             Map.of("key", List.of("host", "path"), "where", List.of("status>=500"), "weight", "bytes", "window", "5m"));
     private static final RankingCatalog CATALOG = RankingCatalog.INITIAL.withRanking(1, "errors", DEFINITION);
@@ -80,9 +83,13 @@ class GoldenFormatTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void commandsAndRegistrationKeepTheirBytes(int version) throws IOException {
+        Payload payload = new Payload(PAYLOAD, version > 2 ? List.of(Key.of("/a"), Key.of("/b")) : List.of());
+        List<NextCertificate> certificates = List.of(
+                new NextCertificate(5, STREAM, 18, 5000, List.of(payload)),
+                new NextCertificate(9, STREAM, 3, 4000, List.of()));
         List<Update> updates = List.of(
                 new Open("s1", 77, 2, 99, version, 1, createCatalog(version), getLabels(version)),
-                new Certify("s1", 2, 5, version, STREAM, 18, 5000, List.of(PAYLOAD), PAYLOAD),
+                new Certify("s1", 2, version, certificates.subList(0, version - 1), payload),
                 new MarkLogLost("s1", 2),
                 new SetReachable("s1", true),
                 new MarkForked("s1", 2),
@@ -159,24 +166,53 @@ class GoldenFormatTest {
                 new Refusal(Refusal.Reason.OTHER_CLUSTER, 4),
                 schedule,
                 new RateLimit(8192),
-                new PlanUpdate(List.of(new RankingPlan(0, PAYLOAD))),
-                new Report(true, -7, List.of(new RankingReport(0, 0, 1, PAYLOAD)), null),
-                new Report(false, 0, List.of(new RankingReport(0, RankingReport.SAME_CUT, 1, PAYLOAD)), null),
-                new Report(true, 0, List.of(new RankingReport(0, RankingReport.SAME_CUT, 0, PAYLOAD)), null),
+                new PlanUpdate(List.of(new RankingPlan(0, 0, PAYLOAD)), NO_NAMES),
+                new Report(true, -7, List.of(new RankingReport(0, 0, 1)), null, NO_NAMES, List.of(PAYLOAD)),
+                new Report(
+                        false,
+                        0,
+                        List.of(new RankingReport(0, RankingReport.SAME_CUT, 1)),
+                        null,
+                        NO_NAMES,
+                        List.of(PAYLOAD)),
+                new Report(
+                        true,
+                        0,
+                        List.of(new RankingReport(0, RankingReport.SAME_CUT, 0)),
+                        null,
+                        NO_NAMES,
+                        List.of(PAYLOAD)),
                 new FollowerNotice(4, "c2"),
                 new Probe()));
 
-        List<RankingReport> reports = List.of(
-                new RankingReport(3, 1500, 0, PAYLOAD), new RankingReport(1, RankingReport.MISALIGNED_CUT, 2, PAYLOAD));
+        List<RankingReport> reports =
+                List.of(new RankingReport(3, 1500, 0), new RankingReport(1, RankingReport.MISALIGNED_CUT, 2));
         messages.addAll(List.of(
-                new Report(true, 0, List.of(new RankingReport(0, 0, 0, PAYLOAD)), null),
-                new Report(true, 0, reports, createStatus(version)),
-                new PlanUpdate(List.of(new RankingPlan(2, PAYLOAD), new RankingPlan(0, PAYLOAD))),
+                new Report(true, 0, List.of(new RankingReport(0, 0, 0)), null, NO_NAMES, List.of(PAYLOAD)),
+                new Report(
+                        true,
+                        0,
+                        reports,
+                        createStatus(version),
+                        NO_NAMES,
+                        Collections.nCopies(version > 2 ? 1 : 2, PAYLOAD)),
+                new PlanUpdate(List.of(new RankingPlan(2, 0, PAYLOAD), new RankingPlan(0, 0, PAYLOAD)), NO_NAMES),
                 new Refusal(Refusal.Reason.OLD_REPLICAS, 4),
                 new ForkCheck(STREAM.incarnationId(), 1234),
                 new ForkFound(),
                 new Message.CountQuery(7, 5, Key.of("/a")),
                 new Message.CountReply(7, 300, 9000, 1, version > 2 ? 8000 : Coverage.UNKNOWN_TOTAL)));
+        if (version > 2) {
+            messages.addAll(List.of(
+                    new Message.CatalogUpdate(catalog, streams),
+                    new Message.Bulk(
+                            9,
+                            5000,
+                            new Report(
+                                    false, 0, List.of(new RankingReport(200, 0, 0)), null, PAYLOAD, List.of(PAYLOAD))),
+                    new Message.Bulk(9, 0, new PlanUpdate(List.of(new RankingPlan(1, 2, PAYLOAD)), PAYLOAD)),
+                    new Message.BulkReceived()));
+        }
         return messages;
     }
 }

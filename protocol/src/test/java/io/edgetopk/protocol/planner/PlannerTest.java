@@ -12,15 +12,18 @@ import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.planner.Targets.Target;
 import io.edgetopk.protocol.site.CertificateBuilder;
 import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
+import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
 import io.edgetopk.protocol.site.SiteCertificate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -139,8 +142,8 @@ class PlannerTest {
         List<PlannerInput.Site> inputSites = sites.stream()
                 .map(site -> new PlannerInput.Site(verifier.getCertificate(site.id), true))
                 .toList();
-        Planner.Decision decision = planner.update(
-                new PlannerInput(inputSites, verifier.getKeyTable(), result, result, false, MAX_CAPACITY, true, nowMs));
+        Planner.Decision decision = planner.update(new PlannerInput(
+                inputSites, verifier.getKeyTable(), result, result, false, MAX_CAPACITY, true, Set.of(), 1500, nowMs));
         boolean isChanged = !decision.targets().equals(targets);
         targets = decision.targets();
         PlanBuilder builder = new PlanBuilder(targets);
@@ -172,7 +175,7 @@ class PlannerTest {
         final Map<Key, Long> counts = new HashMap<>();
         final CertificateBuilder builder =
                 new CertificateBuilder(SiteCertificate.createEmpty(Certificate.FORMAT_VERSION));
-        final List<byte[]> plans = new ArrayList<>();
+        final List<Payload> plans = new ArrayList<>();
         Certificate certificate = Certificate.createEmpty(Certificate.FORMAT_VERSION);
         int planCount;
 
@@ -189,7 +192,7 @@ class PlannerTest {
         }
 
         void report(CutKind kind) {
-            certificate = builder.build(plans, new MapCut(counts), kind, 1, 1 << 20)
+            certificate = builder.build(plans, new MapCut(counts), kind, 1, new KeyBudget(1 << 20, 1 << 20))
                     .certificate()
                     .certificate();
             plans.clear();

@@ -1,0 +1,175 @@
+package io.edgetopk.protocol.link;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.KeyListCodec;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * One end's memory of the keys that a session has carried, for all rankings and both directions. A key's bytes cross
+ * the link once, and after that its number does. A number is exact: one that the receiver lacks ends the session.
+ *
+ * <p>Only the frames of one direction and one {@link Lane} are in order, so each of those four has its own table.
+ */
+public final class KeyNames {
+    /** No frame is in flight for longer, because its session would time out. A table gains one window in this time. */
+    private static final long PERIOD_MS = 10_000;
+
+    /** Longer keys are not remembered, which bounds a session's memory. */
+    private static final int MAX_KEY_LENGTH = 256;
+
+    /** For estimates: what a number takes, and a new URL relative to its length. */
+    private static final int NUMBER_BYTES = 2;
+
+    private static final double COMPRESSION_RATIO = 0.6;
+
+    /** The typical width of the difference between two numbers. */
+    private static final int NUMBER_ORDER = 7;
+
+    /** The bits of a table's index. The peer's index of the same table differs in the first. */
+    private static final int RECEIVED = 2;
+
+    private static final int BULK = 1;
+    private static final int TABLE_BITS = 2;
+    private static final int TABLE_MASK = (1 << TABLE_BITS) - 1;
+    private static final long NO_REFERENCE = -1;
+
+    private final List<NameTable> tables =
+            Stream.generate(NameTable::new).limit(1 << TABLE_BITS).toList();
+
+    /** The number and table of each key that is in a window. */
+    private final Object2LongOpenHashMap<Key> references = new Object2LongOpenHashMap<>();
+
+    private final UnaryOperator<Key> interner;
+    private final int[] addedCounts = new int[BULK + 1];
+    private long periodEndMs = Long.MIN_VALUE;
+
+    /** {@code interner} returns the instance to keep of each received key. */
+    public KeyNames(UnaryOperator<Key> interner) {
+        this.interner = interner;
+        references.defaultReturnValue(NO_REFERENCE);
+    }
+
+    /** Returns about how many bytes {@code keys} would take in a routine frame. See {@link #encodeKeys}. */
+    public int estimateByteCount(List<Key> keys, boolean hasAllBulkArrived) {
+        return (int) keys.stream()
+                .distinct()
+                .mapToDouble(key -> NUMBER_BYTES
+                        + (findReference(key, hasAllBulkArrived) == NO_REFERENCE
+                                ? COMPRESSION_RATIO * key.getLength()
+                                : 0))
+                .sum();
+    }
+
+    /**
+     * Encodes the keys of the next frame of {@code lane}. No key takes no bytes.
+     *
+     * @param hasAllBulkArrived false if a routine frame could overtake a bulk frame, so that it must not refer to one
+     */
+    public byte[] encodeKeys(List<Key> keys, Lane lane, boolean hasAllBulkArrived, long nowMs) {
+        if (keys.isEmpty()) {
+            return new byte[0];
+        } else if (nowMs >= periodEndMs) {
+            periodEndMs = nowMs + PERIOD_MS;
+            Arrays.fill(addedCounts, 0);
+        }
+        int tableIndex = lane == Lane.BULK ? BULK : 0;
+        List<Key> context = tables.get(tableIndex).getLatestKeys();
+        List<Key> newKeys = new ArrayList<>();
+        long[] previousNumbers = new long[tables.size()];
+        BitWriter writer = new BitWriter();
+        writer.writeUnsigned(keys.size());
+        int rememberedCount = 0;
+        for (Key key : keys) {
+            long reference = findReference(key, lane == Lane.BULK || hasAllBulkArrived);
+            writer.writeBoolean(reference != NO_REFERENCE);
+            if (reference != NO_REFERENCE) {
+                int index = (int) reference & TABLE_MASK;
+                writer.writeBits(index, TABLE_BITS);
+                writer.writeSigned((reference >> TABLE_BITS) - previousNumbers[index], NUMBER_ORDER);
+                previousNumbers[index] = reference >> TABLE_BITS;
+            } else {
+                newKeys.add(key);
+                if (addedCounts[tableIndex] < NameTable.WINDOW_SIZE) {
+                    addedCounts[tableIndex]++;
+                    rememberedCount++;
+                    rememberKey(tableIndex, key);
+                }
+            }
+        }
+        if (!newKeys.isEmpty()) {
+            writer.writeUnsigned(newKeys.size() - rememberedCount);
+            KeyListCodec.writeShortest(writer, newKeys, context);
+        }
+        return writer.toByteArray();
+    }
+
+    /** Decodes the keys of the next frame that has arrived in {@code lane}. */
+    public List<Key> decodeKeys(byte[] bytes, Lane lane) {
+        if (bytes.length == 0) {
+            return List.of();
+        }
+        BitReader reader = new BitReader(bytes);
+        long[] previousNumbers = new long[tables.size()];
+        LongArrayList received = new LongArrayList();
+        for (int remaining = reader.readInt("key count"); remaining > 0; remaining--) {
+            if (reader.readBoolean()) {
+                int index = (int) reader.readBits(TABLE_BITS) ^ RECEIVED;
+                previousNumbers[index] += reader.readSigned(NUMBER_ORDER);
+                received.add(
+                        checkRange("key number", previousNumbers[index], 0, Long.MAX_VALUE >> TABLE_BITS) << TABLE_BITS
+                                | index);
+            } else {
+                received.add(NO_REFERENCE);
+            }
+        }
+        int newCount = (int) received.longStream()
+                .filter(reference -> reference == NO_REFERENCE)
+                .count();
+        int tableIndex = RECEIVED | (lane == Lane.BULK ? BULK : 0);
+        int rememberedCount = newCount == 0 ? 0 : newCount - reader.readInt("unremembered key count", 0, newCount);
+        Iterator<Key> newKeys = (newCount == 0
+                        ? List.<Key>of()
+                        : KeyListCodec.readShortest(
+                                reader, newCount, tables.get(tableIndex).getLatestKeys()))
+                .iterator();
+        List<Key> keys = new ArrayList<>();
+        for (long reference : received) {
+            Key key = reference == NO_REFERENCE
+                    ? interner.apply(newKeys.next())
+                    : tables.get((int) reference & TABLE_MASK).getKey(reference >> TABLE_BITS);
+            if (reference == NO_REFERENCE && rememberedCount-- > 0) {
+                rememberKey(tableIndex, key);
+            }
+            keys.add(key);
+        }
+        return keys;
+    }
+
+    private long findReference(Key key, boolean mayFollowBulk) {
+        long reference = references.getLong(key);
+        return (reference & TABLE_MASK) == BULK && !mayFollowBulk ? NO_REFERENCE : reference;
+    }
+
+    private void rememberKey(int tableIndex, Key key) {
+        if (key.getLength() <= MAX_KEY_LENGTH) {
+            NameTable table = tables.get(tableIndex);
+            long reference = table.getKeyCount() << TABLE_BITS | tableIndex;
+            Key leaving = table.addKey(key);
+            references.put(key, reference);
+            if (leaving != null) {
+                references.remove(leaving, reference - ((long) NameTable.WINDOW_SIZE << TABLE_BITS));
+            }
+        }
+    }
+}

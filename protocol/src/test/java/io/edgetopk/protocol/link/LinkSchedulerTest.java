@@ -1,0 +1,92 @@
+package io.edgetopk.protocol.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A part is its length in bytes. The bulk lane carries 8,500 bytes a second. */
+class LinkSchedulerTest {
+    private final LinkScheduler<Integer> scheduler = new LinkScheduler<>(10_000);
+
+    @Test
+    void smallPartGoesAtOnceWhileBulkWaits() {
+        addPart(1, 8500);
+        addPart(2, 8501);
+        assertThat(sendBulk(0)).containsExactly(8500);
+        addPart(3, 100);
+        assertThat(scheduler.takeRoutineParts()).containsExactly(100);
+        assertThat(sendBulk(999)).isEmpty();
+        assertThat(sendBulk(1000)).containsExactly(8501);
+    }
+
+    @Test
+    void routineFramesTakeTheirPartOfTheLink() {
+        scheduler.recordRoutineFrame(850, 0);
+        addPart(1, 2000);
+        assertThat(scheduler.getNextDeadlineMs()).isEqualTo(100);
+    }
+
+    @Test
+    void rankingStaysInTheBulkLaneUntilItsFramesHaveArrived() {
+        addPart(1, 1700);
+        sendBulk(0);
+        addPart(1, 10);
+        assertThat(scheduler.takeRoutineParts()).isEmpty();
+        assertThat(sendBulk(200)).containsExactly(10);
+        scheduler.handleBulkReceived();
+        assertThat(scheduler.hasAllBulkArrived()).isFalse();
+        scheduler.handleBulkReceived();
+        addPart(1, 11);
+        assertThat(scheduler.takeRoutineParts()).containsExactly(11);
+    }
+
+    @Test
+    void occasionalPartPassesThoseOfFloodedRankings() {
+        for (int channel = 1; channel <= 8; channel++) {
+            addPart(channel, 3400);
+        }
+        sendBulk(0);
+        addPart(9, 1700);
+        assertThat(sendBulk(400)).containsExactly(1700);
+    }
+
+    @Test
+    void largestPartsBecomeBulkIfTheSmallOnesFillTheirShare() {
+        List.of(900, 200, 700, 300).forEach(byteCount -> addPart(byteCount, byteCount));
+        assertThat(scheduler.takeRoutineParts()).containsExactly(200, 700, 300);
+        assertThat(sendBulk(0)).containsExactly(900);
+    }
+
+    @Test
+    void bulkLaneStopsUntilThePeerAcknowledges() {
+        List.of(1, 2, 3, 4).forEach(channel -> addPart(channel, 8500));
+        List.of(0, 1000, 2000).forEach(nowMs -> assertThat(sendBulk(nowMs)).hasSize(1));
+        assertThat(sendBulk(60_000)).isEmpty();
+        scheduler.handleBulkReceived();
+        assertThat(sendBulk(60_000)).hasSize(1);
+    }
+
+    @Test
+    void rateLimitSlowsTheBulkLane() {
+        scheduler.setRateLimit(1000);
+        addPart(1, 2000);
+        addPart(2, 2000);
+        sendBulk(0);
+        assertThat(scheduler.getNextDeadlineMs()).isEqualTo(2000);
+    }
+
+    private void addPart(int channel, int byteCount) {
+        scheduler.addPart(channel, byteCount, byteCount, false);
+    }
+
+    private List<Integer> sendBulk(long nowMs) {
+        List<Integer> sent = new ArrayList<>();
+        scheduler.sendBulkParts(nowMs, byteCount -> {
+            sent.add(byteCount);
+            return byteCount;
+        });
+        return sent;
+    }
+}
