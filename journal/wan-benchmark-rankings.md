@@ -30,7 +30,7 @@ The protocol of 15f7ca6, 400 sites, modelled computation. The real figures are o
 |---|---|---|---|
 | Six rankings, last four minutes: IP bytes/s by half-minute | 750 to 930 | 720 to 895 | Yes |
 | Messages/s | 1.6 to 2.1 | 1.6 to 1.9 | Yes |
-| Rounds/s | 0.42 | 0.43 | Yes |
+| Rounds/s | 0.42 | 0.45 | Yes |
 | Entries | 690,000 | 711,000 | Yes |
 | The first two minutes of five new rankings | 460 kB | 436 and 443 kB | Yes |
 | Their delay: `default`; `errors` | 4.8; 13.9 s | 3.0 and 3.6; 17.7 s | **No** |
@@ -40,7 +40,7 @@ The protocol of 15f7ca6, 400 sites, modelled computation. The real figures are o
 | From empty: bytes; delay | 30 kB; 3.1 to 3.5 s | 30 kB; 1.9 to 2.0 s | Yes; **no** |
 | The leader is killed (100 sites) | 2.18 s | 2.33 s | Yes |
 | A replica is down: more IP bytes/s | 60 to 80 | 122 | **No** |
-| `default` beside 4 and 8 floods (2 sites) | 5.1; 10.3 s | 4.2 and 5.2; 16 and 24 s | Yes; **no** |
+| `default` beside 4 and 8 floods (2 sites) | 5.1; 10.3 s | 4.2 and 5.2; 16 and 24 s | One of two; **no** |
 
 So bytes, messages and rounds carry over, and **delays are 0.1 to 0.5 s too short**, or more than a second from empty. The model has no
 cold JVM, disk, Raft or garbage collection. The leader's protocol class took 0.23 core here, and the real process 0.75. Raising the
