@@ -1,5 +1,6 @@
 package io.edgetopk.benchmarks.wan;
 
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,11 @@ final class ScenarioOptions {
         override("--warm-up", warmUpSeconds, 0, value -> scenario.warmUpSeconds = value);
         override("--seconds", durationSeconds, 10, value -> scenario.durationSeconds = value);
         override("--entry-nanos", nanosPerEntry, 0, value -> scenario.nanosPerEntry = value);
+        if (kind == WorkloadKind.TIES) {
+            throw new IllegalArgumentException("--workload=" + kind + " cannot be sampled by interval");
+        } else if (lossRate != null && !(lossRate >= 0 && lossRate < 1)) {
+            throw new IllegalArgumentException("--loss=" + lossRate + " must be at least 0 and below 1");
+        }
         Optional.ofNullable(kind).ifPresent(value -> scenario.traffic.kind = value);
         Optional.ofNullable(lossRate).ifPresent(value -> scenario.lossRate = value);
         Optional.ofNullable(roundTripsMs).ifPresent(values -> {
@@ -107,6 +113,10 @@ final class ScenarioOptions {
     private static Scenario.Ranking parseRanking(String text) {
         String[] parts = text.split(":", 2);
         String[] nameAndSecond = parts[0].split("@", 2);
+        RankingDefinition.checkName(nameAndSecond[0]);
+        if (nameAndSecond.length > 1 && !nameAndSecond[1].matches("\\d{1,9}")) {
+            throw new IllegalArgumentException("--ranking='" + text + "' must have a whole second after @");
+        }
         return new Scenario.Ranking(
                 nameAndSecond[0],
                 parts.length > 1 ? parts[1] : "",

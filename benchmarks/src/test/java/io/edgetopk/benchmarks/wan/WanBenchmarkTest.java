@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -90,6 +91,20 @@ final class WanBenchmarkTest {
     void unknownScenarioIsNamed() {
         assertThat(execute("regoinal")).isEqualTo(CommandLine.ExitCode.USAGE);
         assertThat(output.toString()).contains("unknown scenario=regoinal", "regional");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--workload=TIES, --workload=ties",
+        "--loss=2, --loss=2",
+        "--ranking=x@y, a whole second",
+        "--ranking=x:key=host, key=host",
+        "--ranking=hot, already has ranking=hot",
+        "--only=cold, --only=[cold]"
+    })
+    void invalidOptionIsNamedBeforeTheRun(String option, String expectedMessage) {
+        assertThat(execute("six", option)).isEqualTo(CommandLine.ExitCode.USAGE);
+        assertThat(output.toString()).contains(expectedMessage);
     }
 
     @Test
