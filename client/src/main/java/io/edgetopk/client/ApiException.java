@@ -4,13 +4,17 @@ import io.edgetopk.client.api.ApiError;
 import io.edgetopk.client.api.Json;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpHeaders;
 import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP response whose status is not 2xx. */
 public final class ApiException extends IOException {
     private static final long serialVersionUID = 1;
     private static final ApiError FOREIGN_ERROR = new ApiError("unknown", "the response is not an edgetopk error");
+
+    /** {@code HttpURLConnection} discards the body of a 401 to a streamed request. */
+    private static final ApiError TOKEN_ERROR = new ApiError("unauthorized", "the token is missing or not valid");
 
     private final int statusCode;
     private final String errorCode;
@@ -25,12 +29,13 @@ public final class ApiException extends IOException {
         this.body = body;
     }
 
-    static ApiException fromResponse(URI uri, int statusCode, HttpHeaders headers, byte[] body) {
-        long retryAfterSeconds = headers.firstValue("Retry-After")
+    static ApiException fromResponse(URI uri, int statusCode, @Nullable String retryAfter, byte[] body) {
+        long retryAfterSeconds = Optional.ofNullable(retryAfter)
                 .filter(value -> value.matches("[0-9]{1,6}"))
                 .map(Long::parseLong)
                 .orElse(0L);
-        return new ApiException(uri, statusCode, parseError(body), Duration.ofSeconds(retryAfterSeconds), body);
+        ApiError error = statusCode == 401 && body.length == 0 ? TOKEN_ERROR : parseError(body);
+        return new ApiException(uri, statusCode, error, Duration.ofSeconds(retryAfterSeconds), body);
     }
 
     private static ApiError parseError(byte[] body) {

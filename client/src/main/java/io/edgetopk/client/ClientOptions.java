@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -21,25 +22,35 @@ public final class ClientOptions {
     /** A retry timeout that never expires. */
     public static final Duration UNLIMITED = ChronoUnit.CENTURIES.getDuration();
 
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
-    final HttpClient httpClient;
+    /** Connections are reused only among requests with the same factory. */
+    final @Nullable SSLSocketFactory socketFactory;
+
     final @Nullable String token;
     final @Nullable Duration requestTimeout;
     final Duration retryTimeout;
     final Consumer<IOException> retryListener;
+    private final @Nullable SSLContext sslContext;
+    private @Nullable HttpClient httpClient;
 
     private ClientOptions(Builder builder) {
-        HttpClient.Builder http =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        if (builder.sslContext != null) {
-            http.sslContext(builder.sslContext);
-        }
-        httpClient = http.build();
+        sslContext = builder.sslContext;
+        socketFactory = sslContext == null ? null : sslContext.getSocketFactory();
         token = builder.token;
         requestTimeout = builder.requestTimeout;
         retryTimeout = builder.retryTimeout;
         retryListener = builder.retryListener;
+    }
+
+    /** Creating it loads the default trust store, which the clients of a site do not need for plain HTTP. */
+    synchronized HttpClient getHttpClient() {
+        if (httpClient == null) {
+            HttpClient.Builder http =
+                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+            httpClient = (sslContext == null ? http : http.sslContext(sslContext)).build();
+        }
+        return httpClient;
     }
 
     /** Returns options with no token, the JVM's trust store and the default timeouts. */

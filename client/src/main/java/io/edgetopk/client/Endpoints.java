@@ -8,17 +8,21 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.channels.UnresolvedAddressException;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -28,6 +32,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** The base URLs of equivalent servers, with failover between them and retries. Thread-safe. */
 final class Endpoints {
@@ -149,12 +154,24 @@ final class Endpoints {
 
     /** Sends {@code request} once, and parses the response body. */
     <T> T exchange(HttpRequest request, Class<T> type) throws IOException {
-        HttpResponse<byte[]> response =
-                await(request, options.httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()));
-        try (InputStream body = openBody(response, new ByteArrayInputStream(response.body()))) {
+        HttpResponse<byte[]> response = await(
+                request.uri(), options.getHttpClient().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()));
+        return parseBody(request.uri(), openBody(response, new ByteArrayInputStream(response.body())), type);
+    }
+
+    /** Like {@link #exchange}, at less CPU time for a large {@code body}, and without compression. */
+    <T> T exchangeBulk(String method, String url, Map<String, String> headers, @Nullable ByteBuffer body, Class<T> type)
+            throws IOException {
+        URI uri = URI.create(url);
+        byte[] response = await(uri, BlockingExchange.start(options, method, uri, headers, body));
+        return parseBody(uri, new ByteArrayInputStream(response), type);
+    }
+
+    private static <T> T parseBody(URI uri, InputStream body, Class<T> type) throws IOException {
+        try (body) {
             return Json.MAPPER.readValue(body, type);
         } catch (JacksonException e) {
-            throw new IOException(request.uri() + ": the response is not a valid " + type.getSimpleName(), e);
+            throw new IOException(uri + ": the response is not a valid " + type.getSimpleName(), e);
         }
     }
 
@@ -177,19 +194,24 @@ final class Endpoints {
                 };
         if (response.statusCode() / 100 != 2) {
             throw ApiException.fromResponse(
-                    response.uri(), response.statusCode(), response.headers(), body.readAllBytes());
+                    response.uri(),
+                    response.statusCode(),
+                    response.headers().firstValue("Retry-After").orElse(null),
+                    body.readAllBytes());
         }
         return body;
     }
 
     /** Unlike {@link HttpRequest#timeout()}, this timeout also covers a response body that stalls. */
-    private <T> T await(HttpRequest request, CompletableFuture<T> response) throws IOException {
+    private <T> T await(URI uri, CompletableFuture<T> response) throws IOException {
         try {
             return response.get(requestTimeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException e) {
-            throw describeFailure(request.uri(), Objects.requireNonNullElse(e.getCause(), e));
+            throw e.getCause() instanceof ApiException refusal
+                    ? refusal
+                    : describeFailure(uri, Objects.requireNonNullElse(e.getCause(), e));
         } catch (TimeoutException e) {
-            throw new HttpTimeoutException(request.uri() + ": no response within " + requestTimeout.toMillis() + " ms");
+            throw new HttpTimeoutException(uri + ": no response within " + requestTimeout.toMillis() + " ms");
         } catch (InterruptedException e) {
             throw convertInterrupt();
         } finally {
@@ -200,13 +222,14 @@ final class Endpoints {
     /** Adds the URL to a failure of the JDK's client, whose exceptions often have no message. */
     static IOException describeFailure(URI uri, Throwable failure) {
         String description;
-        if (hasCause(failure, UnresolvedAddressException.class)) {
+        if (hasCause(failure, UnresolvedAddressException.class) || failure instanceof UnknownHostException) {
             description = "unknown host";
         } else if (hasCause(failure, CertificateException.class)) {
             description = "the server's certificate is not trusted; check the CA file (--ca-file) and the host name";
         } else if (failure instanceof ConnectException) {
             description = "cannot connect";
-        } else if (hasCause(failure, EOFException.class) && "http".equalsIgnoreCase(uri.getScheme())) {
+        } else if ((hasCause(failure, EOFException.class) || failure instanceof SocketException)
+                && "http".equalsIgnoreCase(uri.getScheme())) {
             description = "the server closed the connection without a response; it has stopped, or it expects https://";
         } else {
             description = Objects.requireNonNullElse(failure.getMessage(), failure.toString());

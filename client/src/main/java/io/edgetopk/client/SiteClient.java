@@ -7,7 +7,7 @@ import io.edgetopk.client.api.SenderReport;
 import io.edgetopk.client.api.SiteStatus;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +31,9 @@ public final class SiteClient {
     }
 
     public SiteStatus getStatus() throws IOException {
-        SiteStatus status = endpoints.get("/v1/status", SiteStatus.class);
+        SiteStatus status = endpoints.retry(
+                Endpoints::isTransient,
+                baseUrl -> endpoints.exchangeBulk("GET", baseUrl + "/v1/status", Map.of(), null, SiteStatus.class));
         if (status.logId() == null) {
             throw new IOException(url + " is not a site: its status has no log_id");
         }
@@ -69,40 +71,34 @@ public final class SiteClient {
 
     private IngestAck postLines(String query, Map<String, String> headers, byte[] bytes, int start, int end)
             throws IOException {
-        return endpoints.retry(Endpoints::isTransient, baseUrl -> {
-            HttpRequest.Builder request = endpoints
-                    .createRequest(baseUrl + "/v1/events?" + query)
-                    .header("Content-Type", "text/plain; charset=utf-8")
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(bytes, start, end - start));
-            headers.forEach(request::header);
-            return endpoints.exchange(request.build(), IngestAck.class);
-        });
+        headers.put("Content-Type", "text/plain; charset=utf-8");
+        ByteBuffer body = ByteBuffer.wrap(bytes, start, end - start);
+        return endpoints.retry(
+                Endpoints::isTransient,
+                baseUrl -> endpoints.exchangeBulk(
+                        "POST", baseUrl + "/v1/events?" + query, headers, body, IngestAck.class));
     }
 
     /** Returns what {@link #sendLines} would do with the lines, by ranking. Nothing is saved. */
     public Map<String, RankingOutcome> checkLines(String query, byte[] bytes, int start, int end) throws IOException {
-        return postLines(query + "&dry_run=true", Map.of(), bytes, start, end).rankings();
+        return postLines(query + "&dry_run=true", new HashMap<>(), bytes, start, end)
+                .rankings();
     }
 
     /** Tells the site how current a followed log is. It makes one attempt, as a later report replaces this one. */
     public void reportSender(String id, SenderReport report) throws IOException {
-        exchangeSender(id, "PUT", HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(report)));
+        exchangeSender(id, "PUT", ByteBuffer.wrap(Json.toBytes(report)));
     }
 
     /** Makes the site stop expecting reports for a log. It makes one attempt. */
     public void forgetSender(String id) throws IOException {
-        exchangeSender(id, "DELETE", HttpRequest.BodyPublishers.noBody());
+        exchangeSender(id, "DELETE", null);
     }
 
-    private void exchangeSender(String id, String method, HttpRequest.BodyPublisher body) throws IOException {
+    private void exchangeSender(String id, String method, @Nullable ByteBuffer body) throws IOException {
         endpoints.retry(
                 failure -> false,
-                baseUrl -> endpoints.exchange(
-                        endpoints
-                                .createRequest(baseUrl + "/v1/senders/" + id)
-                                .method(method, body)
-                                .build(),
-                        Object.class));
+                baseUrl -> endpoints.exchangeBulk(method, baseUrl + "/v1/senders/" + id, Map.of(), body, Object.class));
     }
 
     /**

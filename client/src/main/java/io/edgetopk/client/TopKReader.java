@@ -156,7 +156,7 @@ public final class TopKReader {
                 .createRequest(url)
                 .header("Accept", "text/event-stream")
                 .build();
-        return EventStream.open(options.httpClient, request, endpoints.getRequestTimeout());
+        return EventStream.open(options.getHttpClient(), request, endpoints.getRequestTimeout());
     }
 
     private TopK getNewest(String path, AtomicLong newest) throws IOException {
