@@ -232,13 +232,8 @@ public final class RecordReader {
     }
 
     private void finishText(RecordHandler handler) {
-        parser.releaseBuffers();
-        if (envelopeParser != null) {
-            envelopeParser.releaseBuffers();
-        }
         if (unwrapper != null) {
             unwrapper.splitLines.rejectOpenLines(handler);
-            unwrapper.releaseBuffers();
         }
     }
 
