@@ -16,6 +16,8 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -78,6 +80,12 @@ public final class EdgeBenchmark implements Callable<Integer> {
             names = "--cdn",
             description = "Add rankings over 5 minutes and 1 hour, by bytes, of clients and of errors.")
     private boolean hasCdnRankings;
+
+    @Option(
+            names = "--shippers",
+            defaultValue = "1",
+            description = "Logs that share the lines, each with its own shipper.")
+    private int shipperCount;
 
     @Option(names = "--seed", defaultValue = "1", description = "Seed of the keys and the stream.")
     private long seed;
@@ -143,15 +151,23 @@ public final class EdgeBenchmark implements Callable<Integer> {
     /** Returns the number of lines that the site has then. */
     private long measureFollowing(SiteProcess site, SiteClient client, BodyEncoder encoder, Path directory)
             throws Exception {
-        Path file = Files.createFile(directory.resolve("access.log"));
-        Process ship = launch.startShip(site, directory, "--format=combined", "--follow", file.toString());
+        List<Path> files = new ArrayList<>();
+        List<Process> shippers = new ArrayList<>();
+        for (int index = 0; index < shipperCount; index++) {
+            files.add(Files.createFile(directory.resolve("access" + index + ".log")));
+            shippers.add(launch.startShip(
+                    site,
+                    directory,
+                    "--format=combined",
+                    "--follow",
+                    files.get(index).toString()));
+        }
         long startNanos = System.nanoTime();
-        var writer = new FutureTask<>(() -> appendLines(encoder, file, startNanos));
+        var writer = new FutureTask<>(() -> appendLines(encoder, files, startNanos));
         new Thread(writer).start();
         Thread.sleep(warmUpSeconds * 1000L);
 
-        var shipUsage = new ProcessUsage(ship.pid());
-        double shipStartSeconds = shipUsage.getCpuSeconds();
+        double shipStartSeconds = sumCpuSeconds(shippers);
         double siteStartSeconds = site.getUsage().getCpuSeconds();
         long startWatermark = client.getStatus().watermark();
         long watermark = startWatermark;
@@ -162,7 +178,7 @@ public final class EdgeBenchmark implements Callable<Integer> {
             delayMs.recordValue(Math.max(0, System.nanoTime() - getWriteNanos(startNanos, watermark)) / 1_000_000);
         }
         double trafficSeconds = (double) (watermark - startWatermark) / linesPerSecond;
-        double shipCores = (shipUsage.getCpuSeconds() - shipStartSeconds) / trafficSeconds;
+        double shipCores = (sumCpuSeconds(shippers) - shipStartSeconds) / trafficSeconds;
         double siteCores = (site.getUsage().getCpuSeconds() - siteStartSeconds) / trafficSeconds;
         System.out.printf(
                 Locale.ROOT,
@@ -170,27 +186,37 @@ public final class EdgeBenchmark implements Callable<Integer> {
                 shipCores + siteCores,
                 shipCores,
                 siteCores,
-                shipUsage.getPeakResidentBytes() / 1_000_000,
+                new ProcessUsage(shippers.get(0).pid()).getPeakResidentBytes() / 1_000_000,
                 site.getUsage().getPeakResidentBytes() / 1_000_000,
                 delayMs.getValueAtPercentile(50),
                 delayMs.getMaxValue());
         site.waitForAnswer("default", writer.get());
-        ship.destroy();
-        ship.waitFor();
+        for (Process ship : shippers) {
+            ship.destroy();
+            ship.waitFor();
+        }
         return writer.get();
     }
 
-    private long appendLines(BodyEncoder encoder, Path file, long startNanos) throws IOException {
-        int linesPerWrite = Math.max(1, linesPerSecond / WRITES_PER_SECOND);
+    private static double sumCpuSeconds(List<Process> processes) throws IOException {
+        double sum = 0;
+        for (Process process : processes) {
+            sum += new ProcessUsage(process.pid()).getCpuSeconds();
+        }
+        return sum;
+    }
+
+    private long appendLines(BodyEncoder encoder, List<Path> files, long startNanos) throws IOException {
+        int linesPerWrite = Math.max(1, linesPerSecond / WRITES_PER_SECOND / files.size());
         long position = preloadCount;
-        try (OutputStream output = Files.newOutputStream(file)) {
-            for (;
-                    position < preloadCount + (long) linesPerSecond * (warmUpSeconds + seconds);
-                    position += linesPerWrite) {
-                ByteBuffer lines = encoder.encodeEvents(position, linesPerWrite, System.currentTimeMillis());
-                LockSupport.parkNanos(getWriteNanos(startNanos, position) - System.nanoTime());
+        for (int index = 0; position < preloadCount + (long) linesPerSecond * (warmUpSeconds + seconds); index++) {
+            ByteBuffer lines = encoder.encodeEvents(position, linesPerWrite, System.currentTimeMillis());
+            LockSupport.parkNanos(getWriteNanos(startNanos, position) - System.nanoTime());
+            try (OutputStream output =
+                    Files.newOutputStream(files.get(index % files.size()), StandardOpenOption.APPEND)) {
                 output.write(lines.array(), 0, lines.limit());
             }
+            position += linesPerWrite;
         }
         return position;
     }
