@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class Shipper {
     private static final long POLL_INTERVAL_MS = 50;
 
+    /** A batch costs two syncs and a request whatever its size, so the next waits this long unless it is large. */
+    private static final long MIN_BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long LARGE_BATCH_SIZE = LineReader.MAX_BATCH_SIZE / 2;
+
     private final SenderFactory factory;
     private final OneShotShipper oneShotShipper;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
@@ -187,14 +192,21 @@ public final class Shipper {
             boolean isStopped = false;
             while (!isStopped) {
                 long pollStartNs = System.nanoTime();
-                // Pausing even while lines arrive makes them share the syncs and the request of one batch.
-                boolean isBehind = follower.poll() && follower.hasBacklog();
+                boolean hasRead = follower.poll();
+                boolean isBehind = hasRead && follower.hasBacklog();
                 backlogSizes.put(path, follower.getBacklogSize());
                 if (!isBehind) {
                     lagReporter.markComplete(pollStartNs);
                 }
                 lagReporter.reportIfDue(sender.getProducerId());
                 isStopped = stopSignal.await(isBehind ? 0 : POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                while (!isStopped
+                        && hasRead
+                        && !isBehind
+                        && System.nanoTime() - pollStartNs < MIN_BATCH_INTERVAL_NS
+                        && follower.getBacklogSize() < LARGE_BATCH_SIZE) {
+                    isStopped = stopSignal.await(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                }
             }
         } catch (InterruptedException e) {
             throw convertInterrupt();
