@@ -14,7 +14,7 @@ healthy site. `/reachable` and `/prefix` advanced, but had no stream, and each c
 | On each replica, with the source's version | The three series are independent, so the version falls at a change of scope |
 | On each replica, with the highest of the three versions | Needs no state, but cannot keep a watermark from going back, which depends on what was shown before |
 | On each replica, with the log index | Versions would fall after a rebuild |
-| **In the replicated state** | Chosen. A snapshot gains a scope, a version and a deadline |
+| **In the replicated state** | Chosen. A snapshot gains a scope and a version |
 
 Below feature level 3 the view is the main answer, with its versions, because a replica that installs an older snapshot must agree.
 
@@ -34,7 +34,11 @@ new check in the simulator, that the view has every event of the healthy sites a
 |---|---|
 | Block the main answer earlier | Changes a released resource |
 | Leave as soon as the reachable ranking is newer | Every resolution round with a lost site would change the scope twice, and counts would jump by that site's share |
-| **Leave when a site's cut in the main answer is 1.85 s old and the reachable ranking has a newer one** | Chosen. A round that ends in time changes nothing |
+| Leave when a site's cut in the main answer is 1.85 s old and the reachable ranking has a newer one | Built first, and it passed both seeds. But at every change of scope, the view said `reachable` for 150 ms while the main answer was not blocked. My own API test, which read the one after the other, failed on that, and so would a user's |
+| **Leave when a site is stale in the main answer and fresh in the reachable ranking** | Chosen. It differs from "blocked" only in the case of seed 110, and needs no deadline of its own |
+
+A request at 2 s waits for the entry that changes the scope, so it never gets the old view. A stream gets the new one a commit later, and
+the simulator, which looks at committed entries, allows the view that time.
 
 The view can then be ahead of a main answer that is not blocked yet, so it returns only when that moves no watermark or window back.
 

@@ -3,10 +3,9 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Answer.Scope;
-import io.edgetopk.protocol.coordinator.Publication.Position;
-import io.edgetopk.protocol.coordinator.Publication.Proof;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +14,11 @@ import org.jspecify.annotations.Nullable;
  * same content on every replica (journal/current-view.md).
  */
 final class CurrentView {
-    /** The rest of the 2 s is for the commit of the log entry that changes the scope, and for its delivery. */
-    private static final long MAX_AGE_MS = Publication.MAX_FRESH_AGE_MS - 150;
-
     private final Map<Scope, Publication> publications;
     private @Nullable Answer answer;
 
     /** The version that {@link #answer} has in its publication. */
     private long sourceVersion;
-
-    private long nextSwitchMs = Long.MAX_VALUE;
 
     CurrentView(Publication all, Publication reachable, Publication prefix) {
         publications = Map.of(Scope.ALL, all, Scope.REACHABLE, reachable, Scope.PREFIX, prefix);
@@ -35,16 +29,9 @@ final class CurrentView {
         return answer;
     }
 
-    /** Returns when the view must leave the main answer, unless that is proved again first. */
-    long getNextSwitchMs() {
-        return nextSwitchMs;
-    }
-
     /** A snapshot below feature level 3 has no view, so until then it is the main answer, with that one's versions. */
-    void update(int featureLevel, long nowMs, long minVersion) {
-        long switchTimeMs = featureLevel < 3 ? Long.MAX_VALUE : findSwitchTimeMs();
-        Scope scope = featureLevel < 3 ? Scope.ALL : selectScope(nowMs >= switchTimeMs);
-        nextSwitchMs = scope == Scope.ALL && nowMs < switchTimeMs ? switchTimeMs : Long.MAX_VALUE;
+    void update(int featureLevel, long minVersion) {
+        Scope scope = featureLevel < 3 ? Scope.ALL : selectScope();
         Answer source = findSource(scope);
         if (source != null && (answer == null || answer.scope() != scope || source.version() != sourceVersion)) {
             long nextVersion = Math.max(answer == null ? 0 : answer.version() + 1, minVersion);
@@ -57,7 +44,6 @@ final class CurrentView {
         if (answer != null) {
             writer.writeEnum(Objects.requireNonNull(answer.scope()));
             writer.writeLong(answer.version());
-            writer.writeLong(nextSwitchMs);
         }
     }
 
@@ -66,29 +52,22 @@ final class CurrentView {
         if (reader.readBoolean()) {
             Scope scope = reader.readEnum(Scope.class);
             setAnswer(Objects.requireNonNull(findSource(scope)), scope, reader.readLong());
-            nextSwitchMs = reader.readLong();
         }
     }
 
     /**
-     * Returns when the main answer gets too old at a site of which the reachable ranking has a later cut. It is blocked
+     * Returns true if a site is stale in {@code all} and fresh in a later {@code reachable}. The main answer is blocked
      * only once all of its sites are stale, which can be a tick later.
      */
-    private long findSwitchTimeMs() {
-        Proof all = getPublication(Scope.ALL).getProof();
-        Proof reachable = getPublication(Scope.REACHABLE).getProof();
-        if (all == null || reachable == null || all.provedAtEpochMs() >= reachable.provedAtEpochMs()) {
-            return Long.MAX_VALUE;
+    private static boolean hasFresherSite(@Nullable Answer reachable, Answer all) {
+        if (reachable == null || reachable.asOfEpochMs() <= all.asOfEpochMs()) {
+            return false;
         }
-        long switchTimeMs = Long.MAX_VALUE;
-        for (Map.Entry<String, Position> newer : reachable.positions().entrySet()) {
-            Position older = all.positions().get(newer.getKey());
-            long sealedAtMs = older == null ? RankedSite.UNKNOWN_TIME : older.sealedAtMs();
-            if (newer.getValue().sealedAtMs() > sealedAtMs) {
-                switchTimeMs = Math.min(switchTimeMs, sealedAtMs + MAX_AGE_MS);
-            }
-        }
-        return switchTimeMs;
+        Set<String> staleIds = all.sites().stream()
+                .filter(Answer.Site::stale)
+                .map(Answer.Site::id)
+                .collect(Collectors.toSet());
+        return reachable.sites().stream().anyMatch(site -> !site.stale() && staleIds.contains(site.id()));
     }
 
     /** Returns true if a return to {@code all} would move a site's watermark or window back. */
@@ -107,10 +86,13 @@ final class CurrentView {
     }
 
     /** The ranking over no site at all is proved too, but says less than any prefix. */
-    private Scope selectScope(boolean isMainTooOld) {
+    private Scope selectScope() {
         Answer all = findSource(Scope.ALL);
         Answer reachable = findSource(Scope.REACHABLE);
-        if (all != null && all.status() != Answer.Status.BLOCKED && !isMainTooOld && !isAheadOf(all)) {
+        if (all != null
+                && all.status() != Answer.Status.BLOCKED
+                && !hasFresherSite(reachable, all)
+                && !isAheadOf(all)) {
             return Scope.ALL;
         } else if (reachable != null
                 && reachable.status() != Answer.Status.BLOCKED
@@ -124,11 +106,7 @@ final class CurrentView {
     }
 
     private @Nullable Answer findSource(Scope scope) {
-        return getPublication(scope).getAnswer();
-    }
-
-    private Publication getPublication(Scope scope) {
-        return Objects.requireNonNull(publications.get(scope));
+        return Objects.requireNonNull(publications.get(scope)).getAnswer();
     }
 
     private void setAnswer(Answer source, Scope scope, long version) {

@@ -69,7 +69,7 @@ final class RankingSnapshotCodec {
         if (formatVersion > 2) {
             ranking.currentView.readSnapshot(reader);
         } else {
-            ranking.currentView.update(formatVersion, 0, 0);
+            ranking.currentView.update(formatVersion, 0);
         }
         if (formatVersion > 1) {
             ranking.dormantKeys = DormantKeys.readSnapshot(reader, formatVersion);

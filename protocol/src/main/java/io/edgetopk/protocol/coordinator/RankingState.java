@@ -146,10 +146,10 @@ final class RankingState {
                 .sum();
     }
 
-    /** Returns when a stale flag or the current view's scope is next due to change. */
+    /** Returns when a stale flag is next due to change. */
     long getNextExpiryMs() {
         return Math.min(
-                Math.min(currentView.getNextSwitchMs(), prefixPublication.getNextExpiryMs()),
+                prefixPublication.getNextExpiryMs(),
                 Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs()));
     }
 
@@ -330,7 +330,7 @@ final class RankingState {
             prefixPublication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
             reachablePublication.refresh(sites.values(), reachableScope, context.monotonicMs(), context.minVersion());
         }
-        currentView.update(context.featureLevel(), context.monotonicMs(), context.minVersion());
+        currentView.update(context.featureLevel(), context.minVersion());
     }
 
     /** Publishes the flags that have changed, without verifying. The scopes are not used, since a snapshot has none. */
@@ -338,7 +338,7 @@ final class RankingState {
         for (Publication each : List.of(publication, prefixPublication, reachablePublication)) {
             each.refresh(sites.values(), null, context.monotonicMs(), context.minVersion());
         }
-        currentView.update(context.featureLevel(), context.monotonicMs(), context.minVersion());
+        currentView.update(context.featureLevel(), context.minVersion());
     }
 
     void verifyScopes(CoordinatorSettings settings) {
