@@ -36,6 +36,13 @@
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone.options>
     <!-- JUnit tags that surefire and failsafe skip. The profile "system" runs them. -->
     <excludedGroups>system</excludedGroups>
+    <!-- For the tests and the nodes that they start. These run so briefly that the optimizing compiler takes more time than it saves. -->
+    <test.jvm.options>-XX:TieredStopAtLevel=1</test.jvm.options>
+    <argLine>${test.jvm.options} -XX:+UseParallelGC</argLine>
+    <!-- Two test classes run at once, because many spend their time waiting for timeouts. -->
+    <forkCount>2</forkCount>
+    <cluster.fork.count>2</cluster.fork.count>
+    <model.seed.count>40</model.seed.count>
   </properties>
 
   <dependencyManagement>
@@ -212,6 +219,12 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <systemPropertyVariables>
+              <mirror.seedCount>${model.seed.count}</mirror.seedCount>
+              <storage.seedCount>${model.seed.count}</storage.seedCount>
+            </systemPropertyVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
@@ -320,11 +333,15 @@
         </plugins>
       </build>
     </profile>
-    <!-- Also runs the tests tagged "system": those that need programs from .ci/run, and the long fault suites. -->
+    <!-- Also runs the tests tagged "system": those that need programs from .ci/run, and the long fault suites. The nodes then have their production options. -->
     <profile>
       <id>system</id>
       <properties>
         <excludedGroups/>
+        <test.jvm.options/>
+        <!-- One class of tests on real processes for every 8 cores, and at least one. Each starts up to 7 processes. -->
+        <cluster.fork.count>0.125C</cluster.fork.count>
+        <model.seed.count>200</model.seed.count>
       </properties>
     </profile>
   </profiles>

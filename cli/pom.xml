@@ -127,8 +127,10 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- One test class for every 8 cores, and at least one. Each starts a cluster of 7 processes. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${cluster.fork.count}</forkCount>
+          <environmentVariables>
+            <EDGETOPK_JAVA_OPTS>${test.jvm.options}</EDGETOPK_JAVA_OPTS>
+          </environmentVariables>
           <systemPropertyVariables>
             <edgetopk.home>${project.basedir}/..</edgetopk.home>
             <edgetopk.jar>${project.build.directory}/edgetopk.jar</edgetopk.jar>

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** SIGKILL and SIGSTOP during a flash crowd, in which the ranking changes in every tick. */
@@ -14,6 +15,7 @@ class CrashIT extends FaultTestBase {
     }
 
     @Test
+    @Tag("system")
     void killedSiteIsStaleAndLosesNoEvent() throws Exception {
         cluster.killNodes(List.of("s2"));
 
@@ -25,6 +27,7 @@ class CrashIT extends FaultTestBase {
     }
 
     @Test
+    @Tag("system")
     void pausedSiteIsStaleAndCatchesUp() throws Exception {
         cluster.pauseNode("s3");
 
@@ -35,6 +38,7 @@ class CrashIT extends FaultTestBase {
     }
 
     @Test
+    @Tag("system")
     void killedLeaderIsReplaced() throws Exception {
         for (int round = 0; round < 2; round++) {
             killAndRestartLeader();
@@ -43,6 +47,7 @@ class CrashIT extends FaultTestBase {
 
     /** The pollers' requests wait in the paused leader's sockets, and are the first that it handles on resuming. */
     @Test
+    @Tag("system")
     void pausedLeaderServesNoOldAnswer() throws Exception {
         for (int round = 0; round < 2; round++) {
             String leader = cluster.waitForLeader();

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +37,7 @@ class ClusterCommandIT {
     private Path directory;
 
     @Test
+    @Tag("system")
     void servesAtOnceStopsOnSigtermAndReopensOnOtherPortsWithMoreSites() throws Exception {
         long lastVersion;
         try (ProgramRun cluster = startCluster("--sites", 2, "--coordinators", 3, "--k", 2, "--base-port", 0)) {

@@ -13,6 +13,7 @@ import io.edgetopk.client.api.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,6 +48,7 @@ class LoadCommandIT {
     }
 
     @Test
+    @Tag("system")
     void demoShowsTheRankingAndItsCheckedResult() throws Exception {
         assertThat(runEdgetopk(directory, "demo", "--duration=5s", "--sites=2", "--rate=5000"))
                 .contains(

@@ -17,6 +17,9 @@ public final class ProgramRun implements AutoCloseable {
     /** Only bounds a hang: a busy machine with two cores must stay far below it. */
     public static final Duration TIMEOUT = Duration.ofMinutes(3);
 
+    /** The build sets this variable, which the launcher script and the local cluster read too. */
+    private static final String JAVA_OPTIONS = "EDGETOPK_JAVA_OPTS";
+
     private final Process process;
     private final Path stdoutFile;
     private final Path stderrFile;
@@ -25,7 +28,7 @@ public final class ProgramRun implements AutoCloseable {
     public ProgramRun(ProcessBuilder builder, Path directory) throws IOException {
         stdoutFile = Files.createTempFile(directory, "stdout", ".txt");
         stderrFile = Files.createTempFile(directory, "stderr", ".txt");
-        builder.environment().keySet().removeIf(name -> name.startsWith("EDGETOPK_"));
+        builder.environment().keySet().removeIf(name -> name.startsWith("EDGETOPK_") && !name.equals(JAVA_OPTIONS));
         process = builder.directory(directory.toFile())
                 .redirectOutput(stdoutFile.toFile())
                 .redirectError(stderrFile.toFile())
@@ -40,7 +43,11 @@ public final class ProgramRun implements AutoCloseable {
 
     static ProcessBuilder createEdgetopkCommand(Object... arguments) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        var command = new ArrayList<>(List.of(java, "-jar", System.getProperty("edgetopk.jar")));
+        var command = new ArrayList<>(List.of(java));
+        Arrays.stream(System.getenv().getOrDefault(JAVA_OPTIONS, "").split(" "))
+                .filter(option -> !option.isEmpty())
+                .forEach(command::add);
+        command.addAll(List.of("-jar", System.getProperty("edgetopk.jar")));
         Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
         return new ProcessBuilder(command);
     }

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +58,7 @@ class ReleaseArchiveIT {
     }
 
     @Test
+    @Tag("system")
     void nodesLoadTheirClassesFromTheArchiveOnceItIsCreated() throws Exception {
         assertThat(runCommand("cds")).contains("edgetopk.jar.site.jsa");
 
@@ -68,6 +70,7 @@ class ReleaseArchiveIT {
     }
 
     @Test
+    @Tag("system")
     void ranksAnAccessLogSecurelyAndChangesKAndCertificatesByRollingRestart() throws Exception {
         basePort = Ports.reserveFreeRange(101);
         runCommand("certs --dir pki --coordinator c1,c2,c3 --site s1");
