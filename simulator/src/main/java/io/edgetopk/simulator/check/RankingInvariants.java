@@ -3,22 +3,27 @@ package io.edgetopk.simulator.check;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.Verification;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.simulator.cluster.SimulatedRaftLog;
 import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.workload.check.Oracle;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Checks the answers and certificates of one ranking, from its creation until its deletion. */
@@ -33,6 +38,7 @@ public final class RankingInvariants {
     private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
     private final AnswerSeries currentSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
     private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
+    private Set<VerificationResult> checkedResults = Set.of();
     private boolean hasAnswer;
     private boolean hasHadDormantKeys;
 
@@ -148,6 +154,20 @@ public final class RankingInvariants {
         Optional.ofNullable(ranking.currentAnswer()).ifPresent(currentSeries::checkNext);
         checkCurrentView(ranking);
         checkCertificates(protocol, name);
+        checkVerifications(
+                protocol.listVerifications(name), ranking.definition().exactCounts());
+    }
+
+    private void checkVerifications(List<Verification> verifications, boolean requiresExactCounts) {
+        Set<VerificationResult> results = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Verification verification : verifications) {
+            if (results.add(verification.result())
+                    && !checkedResults.contains(verification.result())
+                    && !verification.certificates().isEmpty()) {
+                ReferenceVerifier.checkResult(verification, requiresExactCounts);
+            }
+        }
+        checkedResults = results;
     }
 
     /** The view is the first of the three answers that is not blocked. It may leave a main answer that is no longer proved earlier. */

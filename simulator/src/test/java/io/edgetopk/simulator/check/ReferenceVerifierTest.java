@@ -1,0 +1,111 @@
+package io.edgetopk.simulator.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.Backlog;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.DormantKeys;
+import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.Rule;
+import io.edgetopk.protocol.certificate.SlackLevel;
+import io.edgetopk.protocol.certificate.VerificationResult;
+import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.coordinator.Verification;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Compares one verifier with the reference while arbitrary certificates replace each other and sites come and go. */
+final class ReferenceVerifierTest {
+    private static final int STEP_COUNT = 20_000;
+    private static final int SITE_COUNT = 4;
+    private static final int KEY_COUNT = 12;
+    private static final long TOTAL = 100_000;
+
+    private final Random random = new Random(1);
+    private final DormantKeys dormantKeys = new DormantKeys();
+
+    @Test
+    void verifierAgreesWithTheReference() {
+        var verifier = new Verifier(dormantKeys);
+        Map<String, Certificate> certificates = new HashMap<>();
+        int provedCount = 0;
+        for (int step = 0; step < STEP_COUNT; step++) {
+            String siteId = "s" + random.nextInt(SITE_COUNT);
+            if (random.nextInt(4) == 0) {
+                certificates.remove(siteId);
+            } else {
+                certificates.put(siteId, drawCertificate(siteId));
+            }
+            if (random.nextInt(50) == 0) {
+                dormantKeys.trimSiteOffsets(random.nextInt(KEY_COUNT * SITE_COUNT));
+            }
+            boolean requiresExactCounts = random.nextInt(10) == 0;
+            verifier.replaceAll(Map.copyOf(certificates));
+            VerificationResult result = verifier.verify(random.nextInt(1, 5), requiresExactCounts);
+            ReferenceVerifier.checkResult(new Verification(certificates, dormantKeys, result), requiresExactCounts);
+            provedCount += result.isProved() ? 1 : 0;
+        }
+        assertThat(provedCount).as("both verdicts are common").isBetween(STEP_COUNT / 10, STEP_COUNT * 9 / 10);
+    }
+
+    /** Counts are multiples of a few steps, so that ties with each other and with the borders are common. */
+    private Certificate drawCertificate(String siteId) {
+        List<Entry> entries = new ArrayList<>();
+        List<KeyCount> offsets = new ArrayList<>();
+        for (int index = 0; index < KEY_COUNT; index++) {
+            Key key = createKey(index);
+            long count = 100L * random.nextInt(1, 4) * (KEY_COUNT / (index + 1));
+            switch (random.nextInt(index < 4 ? 20 : 4)) {
+                case 0 -> offsets.add(new KeyCount(key, count));
+                case 1 -> {}
+                default -> entries.add(drawEntry(entries.size(), key, count));
+            }
+        }
+        dormantKeys.applyReport(siteId, /* startsStream= */ true, List.of(), offsets, /* keepsSiteOffsets= */ true);
+        long border = 100L * random.nextInt(4);
+        Key tieKey = border > 0 && random.nextBoolean() ? createKey(random.nextInt(KEY_COUNT)) : null;
+        return new Certificate(
+                Certificate.FORMAT_VERSION,
+                Coverage.createAllTime(TOTAL),
+                random.nextInt(2) * TOTAL / 10,
+                0,
+                1,
+                new Limits(0, KEY_COUNT, /* holdCut= */ false),
+                new Backlog(border, tieKey, random.nextInt(2) * 100L, /* growing= */ false),
+                entries.size(),
+                entries,
+                List.of(),
+                0);
+    }
+
+    private Entry drawEntry(int handle, Key key, long count) {
+        int predecessor = handle > 0 && random.nextBoolean() ? handle - 1 : Rule.NO_PREDECESSOR;
+        int guard = random.nextBoolean() ? SlackLevel.EXACT : random.nextInt(SlackLevel.MAX + 1);
+        return new Entry(
+                handle,
+                key,
+                TOTAL,
+                count,
+                random.nextLong(1L << 28),
+                0,
+                1,
+                0,
+                /* expiryShare= */ 0,
+                /* errorWidth= */ random.nextInt(4) == 0 ? random.nextInt(7) : 0,
+                guard,
+                predecessor,
+                random.nextInt(SlackLevel.MAX + 1));
+    }
+
+    private static Key createKey(int index) {
+        return Key.of("key-" + index * 5 % KEY_COUNT);
+    }
+}
