@@ -46,8 +46,8 @@ public final class AnswerChecker {
                 builtIn.id(), new RankingInvariants(expectedLogs, keys, clocks, builtIn.id(), builtIn.definition()));
     }
 
-    /** Checks {@code protocol} after it has applied {@code entry}, which is at {@code index}. */
-    public void checkEntry(CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry) {
+    /** Checks {@code protocol} after it has applied {@code entry}, which is at {@code index}. Returns true for the first replica that does. */
+    public boolean checkEntry(CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry) {
         Map<String, RankingStatus> rankings = protocol.getRankings();
         if (index < rankingsByIndex.size()) {
             Map<String, RankingStatus> expected = rankingsByIndex.get(Math.toIntExact(index));
@@ -55,7 +55,7 @@ public final class AnswerChecker {
                 throw new PromiseViolation(
                         "P3: replicas differ after index=" + index + ":\n" + rankings + "\n" + expected);
             }
-            return;
+            return false;
         }
         if (index > 0 && entry.stamp().term() == term && entry.stamp().monotonicMs() < expiryMs) {
             // Until they expire, the previous answers are served without a new entry.
@@ -69,6 +69,7 @@ public final class AnswerChecker {
             getChecker(ranking).checkFreshSites(ranking, entry);
             checkVersion(name, ranking.answer());
         });
+        return true;
     }
 
     /** Starts again at index 0, after the loss of every coordinator disk. Versions must still increase. */

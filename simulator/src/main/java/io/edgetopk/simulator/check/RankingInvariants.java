@@ -170,6 +170,24 @@ public final class RankingInvariants {
         checkedResults = results;
     }
 
+    /**
+     * An offset is an earlier count. So a sum above the true counts has the offsets of a site that has left, which block
+     * every near-tie of the key. The coordinator can subtract those while it has room for single offsets, up to 2^24.
+     */
+    public void checkOffsetSums(Verification verification) {
+        Set<String> siteIds = verification.certificates().keySet();
+        verification.dormantKeys().sumOffsets(siteIds).forEach((key, offsetSum) -> {
+            long trueCount = siteIds.stream()
+                    .mapToLong(siteId ->
+                            Objects.requireNonNull(certificates.get(siteId)).getTrueCount(key))
+                    .sum();
+            if (offsetSum > trueCount) {
+                throw new PromiseViolation("liveness: key=" + key + " has offsetSum=" + offsetSum + " at " + siteIds
+                        + ", above its true count=" + trueCount);
+            }
+        });
+    }
+
     /** The view is the first of the three answers that is not blocked. It may leave a main answer that is no longer proved earlier. */
     private static void checkCurrentView(RankingStatus ranking) {
         Answer current = ranking.currentAnswer();

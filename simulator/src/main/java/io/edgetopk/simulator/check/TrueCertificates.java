@@ -24,6 +24,7 @@ final class TrueCertificates {
     private final Map<Key, Integer> keyIds;
     private Certificate checked = Certificate.EMPTY;
     private boolean hasDormantKeys;
+    private long[] counts;
 
     TrueCertificates(
             String siteId,
@@ -36,11 +37,17 @@ final class TrueCertificates {
         this.projection = projection;
         this.keys = keys;
         this.keyIds = keyIds;
+        counts = new long[keys.size()];
     }
 
     /** Returns whether the latest certificate is true only by the offset of a dormant key. */
     boolean hasDormantKeys() {
         return hasDormantKeys;
+    }
+
+    /** Returns the true count of {@code key} at the latest certificate's cut. */
+    long getTrueCount(Key key) {
+        return counts[Objects.requireNonNull(keyIds.get(key))];
     }
 
     @SuppressWarnings("ReferenceEquality") // It only saves the work of checking an immutable value twice.
@@ -50,11 +57,11 @@ final class TrueCertificates {
         }
         checked = certificate;
         hasDormantKeys = false;
-        long[] counts = computeCounts(certificate.coverage());
+        counts = computeCounts(certificate.coverage());
         var tracked = new boolean[keys.size()];
         for (Entry entry : certificate.entries()) {
             tracked[getKeyId(entry)] = true;
-            checkEntry(certificate, entry, counts);
+            checkEntry(certificate, entry);
         }
         for (int keyId = 0; keyId < counts.length; keyId++) {
             if (tracked[keyId] || counts[keyId] == 0) {
@@ -69,21 +76,21 @@ final class TrueCertificates {
     }
 
     private long[] computeCounts(Coverage coverage) {
-        var counts = new long[keys.size()];
+        var sums = new long[keys.size()];
         long startMs = coverage.windowStartMs();
         Objects.requireNonNull(expectedLogs.get(siteId))
-                .addCounts(counts, projection, coverage.first(), coverage.watermark(), startMs);
+                .addCounts(sums, projection, coverage.first(), coverage.watermark(), startMs);
         for (Coverage.MergedLog merged : coverage.mergedLogs()) {
             expectedLogs.values().stream()
                     .filter(log -> log.hasLogId(merged.logId()))
                     .findFirst()
                     .orElseThrow(() -> createViolation(merged + " is the log of no site"))
-                    .addCounts(counts, projection, merged.first(), merged.watermark(), startMs);
+                    .addCounts(sums, projection, merged.first(), merged.watermark(), startMs);
         }
-        return counts;
+        return sums;
     }
 
-    private void checkEntry(Certificate certificate, Entry entry, long[] counts) {
+    private void checkEntry(Certificate certificate, Entry entry) {
         long count = counts[getKeyId(entry)];
         if (count < certificate.getLowerBound(entry) || count > certificate.getUpperBound(entry)) {
             throw createViolation(entry + " has count=" + count + ", outside its guard");

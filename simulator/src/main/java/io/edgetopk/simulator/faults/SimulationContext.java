@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.ExpectedLog;
@@ -208,7 +209,9 @@ final class SimulationContext implements ClusterObserver {
                     + entry.stamp().term() + ": "
                     + protocol.getAnswer().map(SimulationContext::summarize).orElse("no answer"));
         }
-        checker.checkEntry(protocol, index, entry);
+        if (checker.checkEntry(protocol, index, entry) && isCombined) {
+            protocol.listVerifications(RankingDefinition.DEFAULT_NAME).forEach(checker.getDefault()::checkOffsetSums);
+        }
         protocol.getAnswer().ifPresent(answer -> answer.sites().forEach(this::recordFeatures));
         if (checker.getRankings().values().stream()
                 .anyMatch(ranking -> !ranking.definition().window().isAllTime())) {
