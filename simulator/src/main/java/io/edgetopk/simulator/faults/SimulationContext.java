@@ -5,11 +5,13 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
 import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
 import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.check.AnswerChecker;
@@ -21,12 +23,14 @@ import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.cluster.SimulatedRaftLog;
 import io.edgetopk.simulator.cluster.SiteNode;
+import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.network.DatagramFaults;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.LinkProfile;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -70,6 +74,7 @@ final class SimulationContext implements ClusterObserver {
 
     private final long maxEntryCount;
     private final @Nullable Consumer<String> traceWriter;
+    private final Map<String, Answer> tracedAnswers = new HashMap<>();
     private CoordinatorSettings settings;
     private int commitStallCount;
     private BiConsumer<Host, byte[]> frameListener = (sender, frame) -> {};
@@ -206,8 +211,8 @@ final class SimulationContext implements ClusterObserver {
             CoordinatorNode replica, CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry) {
         if (replica == cluster.getLog().getLeader()) {
             trace(() -> replica.getId() + " applies index=" + index + " term="
-                    + entry.stamp().term() + ": "
-                    + protocol.getAnswer().map(SimulationContext::summarize).orElse("no answer"));
+                    + entry.stamp().term());
+            protocol.getRankings().forEach(this::traceChangedAnswers);
         }
         if (checker.checkEntry(protocol, index, entry) && isCombined) {
             protocol.listVerifications(RankingDefinition.DEFAULT_NAME).forEach(checker.getDefault()::checkOffsetSums);
@@ -216,6 +221,19 @@ final class SimulationContext implements ClusterObserver {
         if (checker.getRankings().values().stream()
                 .anyMatch(ranking -> !ranking.definition().window().isAllTime())) {
             features.add(Feature.WINDOW);
+        }
+    }
+
+    private void traceChangedAnswers(String name, RankingStatus ranking) {
+        traceChangedAnswer(name, ranking.answer());
+        traceChangedAnswer(name + "/reachable", ranking.reachableAnswer());
+        traceChangedAnswer(name + "/prefix", ranking.prefixAnswer());
+        traceChangedAnswer(name + "/current", ranking.currentAnswer());
+    }
+
+    private void traceChangedAnswer(String name, @Nullable Answer answer) {
+        if (traceWriter != null && answer != null && !answer.equals(tracedAnswers.put(name, answer))) {
+            trace(() -> "ANSWER " + name + ": " + summarize(answer));
         }
     }
 
@@ -251,6 +269,10 @@ final class SimulationContext implements ClusterObserver {
         }
         for (Answer.Site site : answer.sites()) {
             text.append(" " + site.id() + "@" + site.generation() + ":" + site.watermark())
+                    .append(
+                            site.windowStartMs() == Coverage.NO_WINDOW
+                                    ? ""
+                                    : ",since " + (site.windowStartMs() - Clock.toTrueEpochMs(0)) / 1000)
                     .append(site.stale() ? ",stale" : "")
                     .append(site.reachable() ? "" : ",unreachable")
                     .append(site.state() == Answer.SiteState.ACTIVE ? "" : "," + site.state())
