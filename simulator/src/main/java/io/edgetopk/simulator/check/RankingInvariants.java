@@ -104,7 +104,7 @@ public final class RankingInvariants {
 
     /**
      * Returns whether the main answer has every saved event of a stopped site through another site. In a window, it is
-     * enough that the events which it lacks have expired.
+     * enough that all of them have expired.
      */
     public boolean isMerged(String siteId) {
         Optional<Answer.Site> site = getLatest().flatMap(answer -> findSite(answer, siteId));
@@ -115,7 +115,9 @@ public final class RankingInvariants {
                 .orElse(Coverage.NO_WINDOW);
         return site.isPresent()
                 && (site.get().mergedInto() != null || !getWindow().isAllTime())
-                && !getExpectedLog(siteId).hasSavedEventAfter(site.get().watermark(), windowStartMs);
+                && !getExpectedLog(siteId)
+                        .hasSavedEventAfter(
+                                site.get().mergedInto() == null ? 0 : site.get().watermark(), windowStartMs);
     }
 
     /** Returns whether wrong clocks have moved the window of a site ahead of where it should be. */
