@@ -33,28 +33,6 @@ public final class ByteArrays {
         return findMatch(bytes, start, end, 0, '\r' + 1, includesNonAscii ? HIGH_BITS : 0);
     }
 
-    /** Finds the first quote, backslash or control byte, each of which ends the plain text of a JSON string. */
-    static int findStringStop(byte[] bytes, int start, int end) {
-        int index = start;
-        for (int wordEnd = Math.min(end, bytes.length - Long.BYTES + 1); index < wordEnd; index += Long.BYTES) {
-            long word = (long) WORDS.get(bytes, index);
-            // The XOR with 2 permutes the control bytes, and moves the quote to their end.
-            long matches = markBelow(word ^ (2 * LOW_BITS), ' ' + 1) | markBelow(word ^ ('\\' * LOW_BITS), 1);
-            if (matches != 0) {
-                return Math.min(end, index + Long.numberOfTrailingZeros(matches) / Byte.SIZE);
-            }
-        }
-        while (index < end && bytes[index] != '"' && bytes[index] != '\\' && (bytes[index] & 0xFF) >= ' ') {
-            index++;
-        }
-        return Math.min(end, index);
-    }
-
-    /** Sets the high bit of the first byte below {@code limit}. The borrow can also mark later bytes. */
-    private static long markBelow(long word, int limit) {
-        return (word - limit * LOW_BITS) & ~word & HIGH_BITS;
-    }
-
     /** Returns how often {@code value} occurs. */
     public static int count(byte[] bytes, int start, int end, char value) {
         int count = 0;
@@ -146,12 +124,14 @@ public final class ByteArrays {
     /** Finds the first byte that has a bit of {@code highBits}, or whose XOR with {@code value} is below {@code limit}. */
     private static int findMatch(byte[] bytes, int start, int end, int value, int limit, long highBits) {
         long pattern = value * LOW_BITS;
-
+        long limits = limit * LOW_BITS;
         int index = start;
         // A word may extend past end, which is cheaper than a loop over the remaining bytes.
         for (int wordEnd = Math.min(end, bytes.length - Long.BYTES + 1); index < wordEnd; index += Long.BYTES) {
             long word = (long) WORDS.get(bytes, index);
-            long matches = markBelow(word ^ pattern, limit) | (word & highBits);
+            long difference = word ^ pattern;
+            // The borrow can also mark bytes above a match, but never one below the first.
+            long matches = ((difference - limits) & ~difference & HIGH_BITS) | (word & highBits);
             if (matches != 0) {
                 return Math.min(end, index + Long.numberOfTrailingZeros(matches) / Byte.SIZE);
             }

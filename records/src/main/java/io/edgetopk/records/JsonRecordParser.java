@@ -1,11 +1,16 @@
 package io.edgetopk.records;
 
-import static io.edgetopk.records.ByteArrays.isAt;
-import static io.edgetopk.records.JsonTokens.isWhitespace;
-import static io.edgetopk.records.JsonTokens.skipWhitespace;
-
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +20,29 @@ import org.jspecify.annotations.Nullable;
  * Takes the requested fields from JSON objects. The name {@code a.b} matches the field {@code b} of the object {@code a},
  * and also a field named {@code a.b}. A value is a string, or a number or a boolean as written.
  *
- * <p>It checks the syntax and slices the values in one pass over the bytes. Jackson took three times as long, and
- * refuses the invalid UTF-8 that nginx's {@code escape=json} copies from any client's headers into its log. Such bytes
- * invalidate a record only if they are part of a key. JsonSyntaxTest compares the two.
- *
- * <p>The private methods return the index after what they have read, or an error as {@link JsonTokens} does.
+ * <p>Jackson checks the syntax and locates the values, which are then sliced from the input. It reads one character a
+ * byte, because nginx's {@code escape=json} copies invalid UTF-8 from any client's headers into its log. Such bytes
+ * invalidate a record only if they are part of a key.
  */
 final class JsonRecordParser implements LineParser {
     private static final int MAX_NESTING_DEPTH = 64;
 
-    /** The node of every value that is not requested. */
-    private static final PathNode UNUSED = new PathNode();
+    /** Jackson caches thousands of field names across inputs. */
+    private static final int MAX_FIELD_NAME_LENGTH = 1024;
+
+    /** Each costs an exception and a new parser, about 15 microseconds. */
+    private static final int MAX_SYNTAX_ERRORS = 50_000;
+
+    private static final Writer DISCARDED_TEXT = Writer.nullWriter();
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS) // Python writes NaN and Infinity.
+            .enable(JsonReadFeature.ALLOW_BACKSLASH_ESCAPING_ANY_CHARACTER) // JsonStrings checks requested values.
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(MAX_NESTING_DEPTH)
+                    .maxNameLength(MAX_FIELD_NAME_LENGTH)
+                    .build())
+            .build();
 
     /** Receives each element of a document, after the record is filled from it. */
     interface ElementHandler {
@@ -34,33 +51,21 @@ final class JsonRecordParser implements LineParser {
 
     /** A requested path, or the start of one. */
     private static final class PathNode {
-        byte[][] names = {};
-        PathNode[] children = {};
+        final Map<String, PathNode> children = new HashMap<>();
         int fieldIndex = -1;
         boolean isKeyField;
-
-        void addChild(String name, PathNode child) {
-            names = Arrays.copyOf(names, names.length + 1);
-            children = Arrays.copyOf(children, names.length);
-            names[names.length - 1] = name.getBytes(StandardCharsets.UTF_8);
-            children[names.length - 1] = child;
-        }
-
-        PathNode findChild(byte[] text, int start, int end) {
-            for (int index = 0; index < names.length; index++) {
-                byte[] name = names[index];
-                if (name.length == end - start && ByteArrays.startsWith(text, start, end, name)) {
-                    return children[index];
-                }
-            }
-            return UNUSED;
-        }
     }
 
     private final ParsedRecord record;
     private final PathNode root = new PathNode();
-    private @Nullable ParsedRecord decodedName;
-    private boolean isTooDeep;
+    private final Latin1Reader reader = new Latin1Reader();
+    private @Nullable JsonParser lineParser;
+    private int syntaxErrorCount;
+
+    // The text that is being read.
+    private byte[] text = {};
+    private int textEnd;
+    private long offsetToIndex;
 
     /** A boolean is not a value of the fields {@code keyFieldNames}. */
     JsonRecordParser(ParsedRecord record, List<String> keyFieldNames) {
@@ -85,137 +90,118 @@ final class JsonRecordParser implements LineParser {
     public @Nullable Rejection parseLine(byte[] line, int start, int end) {
         int objectStart = skipFraming(line, start, end);
         int objectEnd = trimFraming(line, objectStart, end);
-        boolean isObject = objectEnd > objectStart && line[objectStart] == '{';
-        return isObject && readObject(line, objectStart, objectEnd, root, 1) == objectEnd
-                ? null
-                : Rejection.INVALID_JSON;
+        if (objectEnd == objectStart || line[objectStart] != '{' || line[objectEnd - 1] != '}') {
+            return Rejection.INVALID_JSON;
+        }
+        setText(line, objectStart, objectEnd, false);
+        String detail = "text follows the object";
+        try {
+            if (lineParser == null) {
+                lineParser = FACTORY.createParser(reader);
+            }
+            lineParser.nextToken();
+            readObject(lineParser, root);
+            if (!reader.hasRemaining() && lineParser.releaseBuffered(DISCARDED_TEXT) == 0) {
+                return null;
+            }
+        } catch (IOException e) {
+            detail = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
+        }
+        releaseBuffers(); // The parser is inside the invalid record, so the next line needs a new one.
+        if (++syntaxErrorCount > MAX_SYNTAX_ERRORS) {
+            throw new InvalidInputException(
+                    "more than " + MAX_SYNTAX_ERRORS + " objects have syntax errors; the last: " + detail, true);
+        }
+        return Rejection.INVALID_JSON;
     }
 
     /** Reads arrays of objects and objects back to back. A syntax error throws, as the next object cannot be found. */
-    void parseDocument(byte[] text, int start, int end, ElementHandler handler) {
+    void parseDocument(byte[] bytes, int start, int end, ElementHandler handler) {
+        releaseBuffers();
+        setText(bytes, start, end, true);
         int number = 0;
-        for (int index = skipWhitespace(text, start, end); index < end; index = skipWhitespace(text, index, end)) {
-            boolean isArray = text[index] == '[';
-            index = isArray ? skipWhitespace(text, index + 1, end) : index;
-            for (boolean hasElement = !(isArray && isAt(text, index, end, ']')); hasElement; ) {
-                record.clear(false);
-                boolean isObject = isAt(text, index, end, '{');
-                index = readValue(text, index, end, isObject ? root : UNUSED, isArray ? 1 : 0);
-                if (index < 0) {
-                    throw createSyntaxError(text, start, ~index, end);
+        try (JsonParser json = FACTORY.createParser(reader)) {
+            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+                if (token != JsonToken.START_ARRAY) {
+                    handler.handleElement(++number, readElement(json));
+                    continue;
                 }
-                handler.handleElement(++number, isObject ? null : Rejection.INVALID_JSON);
-                index = skipWhitespace(text, index, end);
-                hasElement = isArray && isAt(text, index, end, ',');
-                index = hasElement ? skipWhitespace(text, index + 1, end) : index;
+                while (json.nextToken() != JsonToken.END_ARRAY) {
+                    handler.handleElement(++number, readElement(json));
+                }
             }
-            if (isArray && !isAt(text, index++, end, ']')) {
-                throw createSyntaxError(text, start, index - 1, end);
+        } catch (JsonProcessingException e) {
+            JsonLocation location = e.getLocation();
+            String position =
+                    location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+            throw new InvalidInputException("invalid JSON" + position + ": " + e.getOriginalMessage(), true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the line parser's buffers to Jackson's pool. */
+    @Override
+    public void releaseBuffers() {
+        try {
+            if (lineParser != null) {
+                lineParser.close();
+                lineParser = null;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void setText(byte[] bytes, int start, int end, boolean isLast) {
+        text = bytes;
+        textEnd = end;
+        offsetToIndex = reader.setRange(bytes, start, end, isLast);
+    }
+
+    private @Nullable Rejection readElement(JsonParser json) throws IOException {
+        record.clear(false);
+        if (json.hasToken(JsonToken.START_OBJECT)) {
+            readObject(json, root);
+            return null;
+        }
+        json.skipChildren();
+        return Rejection.INVALID_JSON;
+    }
+
+    /** Reads the object whose opening brace is the current token. */
+    private void readObject(JsonParser json, PathNode parent) throws IOException {
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            JsonToken token = json.nextToken();
+            if (token == JsonToken.VALUE_STRING) {
+                // Jackson's loop for skipping a string mispredicts a branch at each change between digits and letters.
+                json.finishToken();
+            }
+            PathNode node = parent.children.get(name);
+            if (node != null && token == JsonToken.START_OBJECT) {
+                readObject(json, node);
+            } else if (node == null || node.fieldIndex < 0 || token == JsonToken.START_ARRAY) {
+                json.skipChildren();
+            } else {
+                int start = (int) (json.currentTokenLocation().getCharOffset() + offsetToIndex);
+                if (token == JsonToken.VALUE_STRING) {
+                    setStringField(node.fieldIndex, start + 1, json.getTextLength());
+                } else if (token.isNumeric() || (token.isBoolean() && !node.isKeyField)) {
+                    record.setField(node.fieldIndex, text, start, start + json.getTextLength());
+                }
             }
         }
     }
 
-    private InvalidInputException createSyntaxError(byte[] text, int start, int index, int end) {
-        int line = 1 + ByteArrays.count(text, start, index, '\n');
-        int column = index - Math.max(start - 1, ByteArrays.findLast(text, start, index, '\n'));
-        String cause = isTooDeep
-                ? "the nesting depth exceeds " + MAX_NESTING_DEPTH
-                : index == end
-                        ? "the text ends inside a value"
-                        : "unexpected text '"
-                                + new String(text, index, Math.min(16, end - index), StandardCharsets.UTF_8) + "'";
-        return new InvalidInputException("invalid JSON at line " + line + ", column " + column + ": " + cause, true);
-    }
-
-    /** {@code depth} is the number of arrays and objects around the value. */
-    private int readValue(byte[] text, int start, int end, PathNode node, int depth) {
-        if (start >= end) {
-            return ~end;
+    /** An escape is longer than its character, so a string that ends after {@code decodedLength} bytes has none. */
+    private void setStringField(int fieldIndex, int start, int decodedLength) {
+        int end = start + decodedLength;
+        if (text[end] == '"' && text[end - 1] != '\\') {
+            record.setField(fieldIndex, text, start, end);
+        } else {
+            JsonStrings.setStringField(
+                    record, fieldIndex, text, start, ByteArrays.findUnescapedQuote(text, start, textEnd));
         }
-        byte first = text[start];
-        if (first == '"') {
-            return readString(text, start + 1, end, record, node.fieldIndex);
-        } else if (first == '{' || first == '[') {
-            isTooDeep = depth == MAX_NESTING_DEPTH;
-            if (isTooDeep) {
-                return ~start;
-            }
-            return first == '{'
-                    ? readObject(text, start, end, node, depth + 1)
-                    : skipArray(text, start, end, depth + 1);
-        }
-        int valueEnd = JsonTokens.skipLiteral(text, start, end);
-        if (valueEnd >= 0 && first != 'n' && !(node.isKeyField && (first == 't' || first == 'f'))) {
-            record.setField(node.fieldIndex, text, start, valueEnd);
-        }
-        return valueEnd;
-    }
-
-    /** {@code start} follows the opening quote. */
-    private static int readString(byte[] text, int start, int end, ParsedRecord target, int fieldIndex) {
-        int stop = ByteArrays.findStringStop(text, start, end);
-        if (isAt(text, stop, end, '"')) {
-            target.setField(fieldIndex, text, start, stop);
-            return stop + 1;
-        }
-        int quote = JsonTokens.findClosingQuote(text, stop, end);
-        if (quote >= 0 && fieldIndex >= 0) {
-            JsonStrings.setStringField(target, fieldIndex, text, start, quote);
-        }
-        return quote < 0 ? quote : quote + 1;
-    }
-
-    private int readObject(byte[] text, int start, int end, PathNode parent, int depth) {
-        int index = skipWhitespace(text, start + 1, end);
-        if (isAt(text, index, end, '}')) {
-            return index + 1;
-        }
-        while (isAt(text, index, end, '"')) {
-            int stop = ByteArrays.findStringStop(text, index + 1, end);
-            int quote = JsonTokens.findClosingQuote(text, stop, end);
-            if (quote < 0) {
-                return quote;
-            }
-            PathNode node = stop == quote
-                    ? parent.findChild(text, index + 1, quote)
-                    : findEscapedChild(parent, text, index + 1, end);
-            index = skipWhitespace(text, quote + 1, end);
-            if (!isAt(text, index, end, ':')) {
-                return ~index;
-            }
-            index = readValue(text, skipWhitespace(text, index + 1, end), end, node, depth);
-            if (index < 0) {
-                return index;
-            }
-            index = skipWhitespace(text, index, end);
-            if (!isAt(text, index, end, ',')) {
-                return isAt(text, index, end, '}') ? index + 1 : ~index;
-            }
-            index = skipWhitespace(text, index + 1, end);
-        }
-        return ~index;
-    }
-
-    private PathNode findEscapedChild(PathNode parent, byte[] text, int start, int end) {
-        ParsedRecord name = decodedName == null ? new ParsedRecord(List.of("name")) : decodedName;
-        decodedName = name;
-        name.clear(false);
-        readString(text, start, end, name, 0);
-        return name.has(0) ? parent.findChild(name.getBytes(0), name.getStart(0), name.getEnd(0)) : UNUSED;
-    }
-
-    private int skipArray(byte[] text, int start, int end, int depth) {
-        int index = skipWhitespace(text, start + 1, end);
-        for (boolean hasElement = !isAt(text, index, end, ']'); hasElement; ) {
-            index = readValue(text, index, end, UNUSED, depth);
-            if (index < 0) {
-                return index;
-            }
-            index = skipWhitespace(text, index, end);
-            hasElement = isAt(text, index, end, ',');
-            index = hasElement ? skipWhitespace(text, index + 1, end) : index;
-        }
-        return isAt(text, index, end, ']') ? index + 1 : ~index;
     }
 
     /** Links every prefix of {@code path} that ends at a dot to every longer one. Returns the node of the whole path. */
@@ -224,13 +210,19 @@ final class JsonRecordParser implements LineParser {
         for (int end = 0; end <= path.length(); end++) {
             if (end == path.length() || path.charAt(end) == '.') {
                 node = nodes.computeIfAbsent(path.substring(0, end), unused -> new PathNode());
-                root.addChild(path.substring(0, end), node);
+                addChild(root, path.substring(0, end), node);
                 for (int dot = path.indexOf('.'); dot >= 0 && dot < end; dot = path.indexOf('.', dot + 1)) {
-                    nodes.getOrDefault(path.substring(0, dot), root).addChild(path.substring(dot + 1, end), node);
+                    addChild(nodes.getOrDefault(path.substring(0, dot), root), path.substring(dot + 1, end), node);
                 }
             }
         }
         return node;
+    }
+
+    /** A name that is not ASCII reaches the parser as its UTF-8 bytes, or as escapes that Jackson decodes. */
+    private static void addChild(PathNode parent, String name, PathNode child) {
+        parent.children.put(name, child);
+        parent.children.put(new String(name.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1), child);
     }
 
     private static int skipFraming(byte[] line, int start, int end) {
@@ -247,5 +239,9 @@ final class JsonRecordParser implements LineParser {
             index--;
         }
         return index;
+    }
+
+    private static boolean isWhitespace(byte value) {
+        return value == ' ' || value == '\t' || value == '\r';
     }
 }

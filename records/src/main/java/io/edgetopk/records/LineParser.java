@@ -13,4 +13,7 @@ interface LineParser {
     default boolean readDirective(byte[] line, int start, int end) {
         return false;
     }
+
+    /** Is called at the end of each input. The parser stays usable. */
+    default void releaseBuffers() {}
 }

@@ -96,6 +96,12 @@ final class LineUnwrapper {
         return isFromRuntime;
     }
 
+    void releaseBuffers() {
+        if (dockerParser != null) {
+            dockerParser.releaseBuffers();
+        }
+    }
+
     private @Nullable Rejection unwrapDocker(int number, JsonRecordParser parser) {
         dockerRecord.clear(false);
         if (parser.parseLine(bytes, start, end) != null || !dockerRecord.has(0)) {

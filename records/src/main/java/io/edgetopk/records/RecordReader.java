@@ -232,8 +232,13 @@ public final class RecordReader {
     }
 
     private void finishText(RecordHandler handler) {
+        parser.releaseBuffers();
+        if (envelopeParser != null) {
+            envelopeParser.releaseBuffers();
+        }
         if (unwrapper != null) {
             unwrapper.splitLines.rejectOpenLines(handler);
+            unwrapper.releaseBuffers();
         }
     }
 

@@ -152,9 +152,9 @@ class BatchBuilderTest {
     }
 
     @Test
-    void rejectsAnyNumberOfSyntaxErrorsOneByOne() {
-        assertThat(parseText(NDJSON, "{x}\n".repeat(1_000_000)).getRejections().getCount())
-                .isEqualTo(1_000_000);
+    void limitsSyntaxErrors() {
+        assertThatThrownBy(() -> parseText(NDJSON, "{x}\n".repeat(1_000_000)))
+                .hasMessageContaining("more than 50000 objects have syntax errors");
     }
 
     @Test
