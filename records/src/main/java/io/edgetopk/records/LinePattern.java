@@ -68,12 +68,15 @@ record LinePattern(List<String> variables, List<String> literals) {
     /** Returns the index of a decoded URI that a space follows, or -1. */
     int findSpacedUriColumn() {
         for (int column = 0; column < variables.size(); column++) {
-            if (DECODED_URI_VARIABLES.contains(variables.get(column))
-                    && literals.get(column + 1).startsWith(" ")) {
+            if (isDecodedUri(column) && literals.get(column + 1).startsWith(" ")) {
                 return column;
             }
         }
         return -1;
+    }
+
+    boolean isDecodedUri(int column) {
+        return DECODED_URI_VARIABLES.contains(variables.get(column));
     }
 
     boolean isQuoted(int column) {

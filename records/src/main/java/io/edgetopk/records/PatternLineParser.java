@@ -28,6 +28,9 @@ final class PatternLineParser implements LineParser {
     private final int timeLocalColumn;
     private final boolean hasPadding;
 
+    /** Only a decoded URI can end with a space. After any other last value, spaces were added to the line. */
+    private final boolean keepsTrailingSpaces;
+
     /** The column of the decoded URI if a space follows it, which it can also contain, and otherwise -1. */
     private final int spacedUriColumn;
 
@@ -46,6 +49,7 @@ final class PatternLineParser implements LineParser {
             isListColumn[column] = name.startsWith("upstream_") || name.endsWith("forwarded_for");
         }
         timeLocalColumn = pattern.variables().indexOf("time_local");
+        keepsTrailingSpaces = pattern.isDecodedUri(isListColumn.length - 1);
         spacedUriColumn = pattern.findSpacedUriColumn();
         maxSpaceCounts = new int[isListColumn.length];
         int lastWordColumn = maxSpaceCounts.length;
@@ -107,8 +111,10 @@ final class PatternLineParser implements LineParser {
             }
             byte[] literal = literals[column + 1];
             int valueEnd;
-            if (literal.length == 0) {
-                valueEnd = column == columns.getColumnCount() - 1 ? end : find(line, valueStart, end, '/');
+            if (literal.length == 0 && column == columns.getColumnCount() - 1) {
+                valueEnd = keepsTrailingSpaces ? end : RequestFields.trimEnd(line, valueStart, end);
+            } else if (literal.length == 0) {
+                valueEnd = find(line, valueStart, end, '/');
             } else {
                 boolean skipsSpace = column == timeLocalColumn && literal[0] == ' ';
                 valueEnd = findLiteral(

@@ -9,7 +9,7 @@ public enum Rejection {
     MISSING_HOST(
             "the line has neither a virtual-host prefix nor an absolute request target; use --key path, or log $host"),
     MISSING_PATH("the request target has no path, as in OPTIONS * and CONNECT"),
-    INVALID_JSON("not a single valid JSON object"),
+    INVALID_JSON("not a single valid JSON object on one line"),
     INVALID_COLUMNS("the line does not have the columns of the header, or has an unclosed quote"),
     MISSING_HEADER("no #Fields line precedes the line"),
     MISSING_WRAPPER("the line lacks the syslog, CRI or Docker wrapper that was named"),

@@ -175,7 +175,7 @@ final class RequestFields {
         return index;
     }
 
-    private static int trimEnd(byte[] line, int start, int end) {
+    static int trimEnd(byte[] line, int start, int end) {
         int index = end;
         while (index > start && line[index - 1] == ' ') {
             index--;

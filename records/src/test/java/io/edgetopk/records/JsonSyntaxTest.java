@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Compares the record parser with Jackson on mutated texts. */
+/** Compares the record parser's slices with the values that Jackson decodes, on mutated texts. */
 class JsonSyntaxTest {
     private static final JsonFactory JACKSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)

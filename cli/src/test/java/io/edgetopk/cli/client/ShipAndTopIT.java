@@ -98,7 +98,8 @@ class ShipAndTopIT {
             ship.getProcess().destroy();
             ship.waitForExit();
             assertThat(ship.readStdout())
-                    .isEqualTo("2 lines read: 1 counted, 1 rejected\n  1 rejected: not a single valid JSON object\n");
+                    .isEqualTo(
+                            "2 lines read: 1 counted, 1 rejected\n  1 rejected: not a single valid JSON object on one line\n");
             assertThat(ship.readStderr()).contains("log:2: rejected");
         }
         var site = new AdminClient(List.of(cluster.getUrl("s1")), ClientOptions.createDefault());
