@@ -2,9 +2,11 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.transport.Metrics;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -13,6 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The content of {@code /metrics/rankings}: the keys of each ranking's current view, and what that view covers. */
 final class KeyMetrics {
+    /**
+     * 100,000 keys of 64 characters, unless the heap is small. Each character is in four series, and each of four I/O threads
+     * can build one scrape while another is pending, so scrapes take at most 40% of the heap.
+     */
+    private static final long MAX_CHARACTER_COUNT =
+            Math.min(16_400_000, Runtime.getRuntime().maxMemory() / 80);
+
+    /** What a series costs beside its key. */
+    private static final int OVERHEAD_CHARACTER_COUNT = 100;
+
     private final Metrics metrics = new Metrics();
 
     /** By ranking name. */
@@ -34,6 +46,7 @@ final class KeyMetrics {
                 instance.answers.put(name, ranking.currentAnswer().getTopK().limitRanking(limit));
             }
         });
+        checkSize(instance.answers.values());
         instance.addKeyGauges();
         instance.addRankingGauges();
         if (names != null) {
@@ -47,6 +60,18 @@ final class KeyMetrics {
                                     name -> name, name -> state.rankings().containsKey(name) ? 1 : 0)));
         }
         return instance.metrics;
+    }
+
+    private static void checkSize(Collection<TopK> answers) {
+        LongSummaryStatistics sizes = answers.stream()
+                .flatMap(answer -> answer.ranking().stream())
+                .mapToLong(entry -> entry.key().length() + OVERHEAD_CHARACTER_COUNT)
+                .summaryStatistics();
+        if (sizes.getSum() > MAX_CHARACTER_COUNT) {
+            throw QueryParameters.createBadRequest("the scrape has " + sizes.getCount() + " keys, and about "
+                    + (long) (MAX_CHARACTER_COUNT / sizes.getAverage())
+                    + " of their length fit: set limit=N or ranking=NAME");
+        }
     }
 
     private void addKeyGauges() {

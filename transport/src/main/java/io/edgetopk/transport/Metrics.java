@@ -1,5 +1,7 @@
 package io.edgetopk.transport;
 
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -8,8 +10,9 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
@@ -87,19 +90,23 @@ public final class Metrics {
         return histogram::observe;
     }
 
-    /** Returns all metrics in the Prometheus text format. */
+    /**
+     * Returns all metrics in the Prometheus text format. A first pass measures the text, which can have tens of megabytes: a
+     * growing buffer would peak at 3.5 times that.
+     */
     public byte[] scrape() {
-        var output = new ByteArrayOutputStream();
+        var snapshots =
+                new MetricSnapshots(collectors.stream().map(Supplier::get).toList());
+        PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
         try {
-            PrometheusTextFormatWriter.create()
-                    .write(
-                            output,
-                            new MetricSnapshots(
-                                    collectors.stream().map(Supplier::get).toList()));
+            var counter = new DataOutputStream(OutputStream.nullOutputStream());
+            writer.write(counter, snapshots);
+            var text = new byte[counter.size()];
+            writer.write(new ByteBufOutputStream(Unpooled.wrappedBuffer(text).clear()), snapshots);
+            return text;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return output.toByteArray();
     }
 
     private void addCounterFamily(String name, String help, Supplier<Map<Labels, Double>> values) {

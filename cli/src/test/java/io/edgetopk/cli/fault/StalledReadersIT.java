@@ -15,10 +15,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -82,6 +86,26 @@ class StalledReadersIT {
         assertThat(reader.countKey(key, "region").countMin()).isEqualTo(2);
         assertThat(reader.getKeyHistory(key, Instant.EPOCH, Instant.now()).key())
                 .isEqualTo(key);
+    }
+
+    @Test
+    void oversizedScrapeIsRefused() throws Exception {
+        for (String name : List.of("second", "third")) {
+            cluster.runAdminCommand("c1", "rankings", "create", name, "--k=" + K);
+        }
+        countKeys(IntStream.range(0, K).mapToObj(index -> KEY_PREFIX + index).toList());
+
+        HttpClient client = HttpClient.newHttpClient();
+        Function<String, HttpRequest> createScrape =
+                query -> HttpRequest.newBuilder(cluster.getSpec("c1").url().resolve("/metrics/rankings" + query))
+                        .build();
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(client.send(createScrape.apply(""), BodyHandlers.discarding())
+                                .statusCode())
+                        .isEqualTo(400));
+        assertThat(client.send(createScrape.apply("?limit=3000"), BodyHandlers.discarding())
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     private void checkServiceBesideStalledReaders(int readerCount, IntFunction<String> getTarget) throws IOException {
