@@ -2,7 +2,6 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.SiteList;
-import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
@@ -113,14 +112,7 @@ final class ReadApi {
 
     private static PublishedAnswer requireAnswer(AppliedState state, @Nullable PublishedAnswer answer) {
         if (answer == null) {
-            boolean isUpgrading = state.featureLevel() == FormatVersion.FIRST
-                    && state.findNotReadyReason().isEmpty();
-            throw new HttpException(
-                    503,
-                    "no_answer",
-                    isUpgrading
-                            ? "this resource exists once every coordinator is upgraded"
-                            : state.unavailableReason());
+            throw new HttpException(503, "no_answer", state.unavailableReason());
         }
         return answer;
     }

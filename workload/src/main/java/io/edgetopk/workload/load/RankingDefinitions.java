@@ -1,12 +1,9 @@
 package io.edgetopk.workload.load;
 
-import io.edgetopk.client.ApiException;
 import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.workload.check.RankingModel;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -17,17 +14,9 @@ final class RankingDefinitions {
     /** Returns the definitions by name, without k and {@code exact_counts}, which change no count. */
     static NavigableMap<String, RankingSpec> fetchDefinitions(TopKReader reader) throws IOException {
         NavigableMap<String, RankingSpec> definitions = new TreeMap<>();
-        try {
-            reader.listRankings()
-                    .rankings()
-                    .forEach(ranking -> definitions.put(ranking.name(), normalizeSpec(ranking.definition())));
-        } catch (ApiException e) {
-            if (e.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
-                throw e;
-            }
-            definitions.putAll(
-                    Map.of(RankingModel.DEFAULT_NAME, RankingModel.DEFAULT_SPEC)); // A coordinator of release 0.1.
-        }
+        reader.listRankings()
+                .rankings()
+                .forEach(ranking -> definitions.put(ranking.name(), normalizeSpec(ranking.definition())));
         return definitions;
     }
 
