@@ -1,6 +1,7 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.coordinator.history.AnswerHistory;
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.ranking.Window;
 import java.time.Duration;
 import java.util.Optional;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the answers to store. The choice depends on the log alone, so that all replicas store the same ones. */
 final class HistorySampler {
-    private static final long INTERVAL_MS = Duration.ofMinutes(1).toMillis();
+    static final long INTERVAL_MS = Duration.ofMinutes(1).toMillis();
 
     interface SampleConsumer {
         void acceptSample(PublishedRanking ranking, long timeMs, PublishedAnswer answer);
@@ -34,7 +35,7 @@ final class HistorySampler {
         if (current.isFromSnapshot() || previous.isFromSnapshot() || isFirstTime) {
             history.markIncomplete();
         }
-        forEachSample(current, (ranking, timeMs, answer) -> {
+        forEachSample(previous, current, (ranking, timeMs, answer) -> {
             var unused = history.addAnswer(ranking.getHistoryDirectory(), timeMs, answer::getTopK);
         });
     }
@@ -43,10 +44,14 @@ final class HistorySampler {
      * Selects each ranking's current view as it stood when a minute or its period began. A first answer, and the first after a minute
      * without entries, are stored at their own times.
      */
-    void forEachSample(AppliedState current, SampleConsumer consumer) {
+    void forEachSample(AppliedState previous, AppliedState current, SampleConsumer consumer) {
         AppliedState before = current.isFromSnapshot() ? null : timed;
         OptionalLong time = current.clock().findTimeMs();
         timed = time.isPresent() ? current : before;
+        if (current.featureLevel() <= FormatVersion.PREVIOUS) {
+            PreviousReleaseSampler.forEachSample(previous, current, consumer);
+            return;
+        }
         if (before == null || time.isEmpty()) {
             return;
         }

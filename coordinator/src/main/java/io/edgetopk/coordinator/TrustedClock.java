@@ -59,6 +59,11 @@ final class TrustedClock {
         return findTimeMs().orElseGet(System::currentTimeMillis);
     }
 
+    /** Returns the leader's wall clock in the latest entry, which may be wrong. */
+    long getLeaderTimeMs() {
+        return stamp.epochMs();
+    }
+
     /** Returns the time by which stored answers may expire, which is 0 if none may. */
     long getExpiryTimeMs() {
         long nowMs = findTimeMs().orElse(0);

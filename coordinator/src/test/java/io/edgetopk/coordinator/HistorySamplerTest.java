@@ -32,6 +32,16 @@ class HistorySamplerTest {
         assertThat(samples).containsExactly("29000 at 30000");
     }
 
+    @Test
+    void storesWhatThePreviousReleaseStoresUntilEveryReplicaIsUpgraded() {
+        states.featureLevel = 2;
+        applyEntries(50_000, 59_500, 60_048, 119_000);
+        states.featureLevel = 3;
+        applyEntries(120_500);
+
+        assertThat(samples).containsExactly("60048 at 60048", "119000 at 120000");
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-60_000, 40 * 24 * StateSequence.HOUR_MS})
     void stepOfTheLeadersClockChangesNoSample(long errorMs) {
@@ -49,6 +59,7 @@ class HistorySamplerTest {
         for (long elapsedMs : elapsedTimesMs) {
             states.applyEntry(elapsedMs);
             sampler.forEachSample(
+                    states.previous,
                     states.current,
                     (ranking, timeMs, sample) -> samples.add(sample.getVersion() + " at " + (timeMs - START_MS)));
         }

@@ -23,6 +23,7 @@ final class StateSequence {
     RankingDefinition definition = RankingDefinition.fromFields(Map.of("window", "hour"));
     List<Answer.Site> sites = List.of(createSite("s1", Answer.SiteState.ACTIVE, START_MS));
     int wireVersion = 3;
+    int featureLevel = 3;
     long leaderErrorMs;
     Window.Closing closing;
 
@@ -52,7 +53,7 @@ final class StateSequence {
                 true,
                 "",
                 "1",
-                3,
+                featureLevel,
                 previous.statistics(),
                 previous.expiry(),
                 registered,
