@@ -55,6 +55,9 @@ cut can be newer than the committed certificate.
 its rankings. A 404 for any unknown name would have ended all key alerts when one ranking is deleted, and `hot` does not exist in a new
 cluster; so the response is 404 only if no name exists, and `edgetopk_ranking_exists` shows a typing error.
 
+With 2 of 8 sites down, the scope changed 7 times in 17 s. Staying on `reachable` for a while would hide a complete answer that exists, so the
+view has no hysteresis. The example alert takes the maximum over two minutes, which is still a proved lower bound.
+
 ## A fault found on the way
 
 With labels in the hello, frames changed size, and seed 320 failed: a fresh site's window started one step too early. The site had restarted

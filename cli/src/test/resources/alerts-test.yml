@@ -178,6 +178,19 @@ tests:
           - {labels: '{alertname="EdgetopkRankingOmitsRecords", ranking="a"}', value: 1}
           - {labels: '{alertname="EdgetopkHotKey", ranking="hot", key="/a"}', value: 1}
 
+  - name: a hot key stays alerted while the scope alternates, and resolves afterwards
+    interval: 15s
+    input_series:
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/a"}', values: 31e6 29e6 31e6 29e6 29e6x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkHotKey"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+
   - name: shippers that are stopped, reject every line, cannot send, are idle or are healthy
     interval: 1m
     input_series:
