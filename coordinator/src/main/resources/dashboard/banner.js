@@ -2,10 +2,10 @@
 
 /** @import {RankingFeed} from "./feed.js" */
 /** @import {RankingState} from "./ranking-state.js" */
-/** @import {Answer, BlockedReason, Site} from "./types.js" */
+/** @import {Answer, BlockedReason} from "./types.js" */
 /** @import {View} from "./view.js" */
 
-import { getStaleSiteIds } from "./coverage.js";
+import { getStaleSiteIds, INPUT_WARNINGS } from "./coverage.js";
 import { getElement, setText } from "./dom.js";
 import { formatAnswerTime, formatCount, formatQuantity, formatSiteList, formatTime } from "./format.js";
 import { isLiveView } from "./view.js";
@@ -90,7 +90,7 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
           ],
         };
   }
-  const { title, sentences } = describeAnswer(answer, undefined);
+  const { status: storedStatus, title, sentences } = describeAnswer(answer, undefined);
   if (answer.final === undefined) {
     return {
       status,
@@ -99,6 +99,7 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
     };
   }
   const period = `the period from ${formatTime(answer.period_start ?? "")} to ${formatTime(answer.period_end ?? "")}`;
+  const warnings = storedStatus === "live" ? [] : [`${title}.`, ...sentences];
   if (answer.final) {
     return {
       status: "final",
@@ -108,6 +109,7 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
         createdAt && createdAt > (answer.period_start ?? "")
           ? `They start at the ranking's creation, ${formatTime(createdAt)}.`
           : "",
+        ...warnings,
       ],
     };
   }
@@ -116,8 +118,10 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
     status: "provisional",
     title: `Not final: ${period}`,
     sentences: [
-      awaitedIds.length === 0 ? "It is final after its grace." : `It waits for ${formatSiteList(awaitedIds)}.`,
-      ...(answer.scope === "all" || answer.scope === undefined ? [] : [`${title}.`, ...sentences]),
+      awaitedIds.length === 0
+        ? "It has no final answer; this is the last one that was proved."
+        : `It waits for ${formatSiteList(awaitedIds)}.`,
+      ...warnings,
     ],
   };
 }
@@ -129,13 +133,7 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
  */
 function describeAnswer(answer, blockedReason) {
   const banner = describeScope(answer, blockedReason);
-  /** @type {[(site: Site) => unknown, (ids: string) => string][]} */
-  const rules = [
-    [(site) => site.lagging_senders, (ids) => `Shippers have stopped or are behind their logs at ${ids}.`],
-    [(site) => site.forked, (ids) => `Events that a second process of ${ids} acknowledged are not counted.`],
-    [(site) => site.clock_offset_ms, (ids) => `A wrong clock shifts the windows of ${ids}.`],
-  ];
-  const warnings = rules.flatMap(([isAffected, formatWarning]) => {
+  const warnings = INPUT_WARNINGS.flatMap(([isAffected, formatWarning]) => {
     const ids = answer.sites.filter(isAffected).map((site) => site.id);
     return ids.length === 0 ? [] : [formatWarning(formatSiteList(ids))];
   });

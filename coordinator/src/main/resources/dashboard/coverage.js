@@ -1,6 +1,21 @@
 /** @file Which events an answer covers. */
 
-/** @import {Answer, Definition} from "./types.js" */
+/** @import {Answer, Definition, Site} from "./types.js" */
+
+/**
+ * The causes for which an answer can lack traffic of a site that is not stale, each with its warning.
+ * @type {[(site: Site) => unknown, (ids: string) => string][]}
+ */
+export const INPUT_WARNINGS = [
+  [(site) => site.lagging_senders, (ids) => `Shippers have stopped or are behind their logs at ${ids}.`],
+  [(site) => site.forked, (ids) => `Events that a second process of ${ids} acknowledged are not counted.`],
+  [(site) => site.clock_offset_ms, (ids) => `A wrong clock shifts the windows of ${ids}.`],
+];
+
+/** @param {Site} site */
+export function hasIncompleteInput(site) {
+  return INPUT_WARNINGS.some(([isAffected]) => isAffected(site));
+}
 
 /**
  * Returns the sites whose recent events may be missing. A blocked answer is stale at every site.

@@ -2,7 +2,7 @@
 
 /** @import {Answer} from "./types.js" */
 
-import { getStaleSiteIds, getStartTime } from "./coverage.js";
+import { getStartTime, hasIncompleteInput } from "./coverage.js";
 import { escapeKey } from "./format.js";
 
 const HEADER = "rank,key,count_min,count_max,version,ranking,period_start,period_end,scope,status,total,missing_sites";
@@ -13,16 +13,20 @@ const HEADER = "rank,key,count_min,count_max,version,ranking,period_start,period
  * @param {Answer} answer
  */
 export function downloadCsv(name, answer) {
+  // The API's times have one format, so they sort as text.
+  const endTime = answer.period_end && answer.period_end < answer.as_of ? answer.period_end : answer.as_of;
+  const status = answer.status === "live" && answer.sites.some(hasIncompleteInput) ? "incomplete" : answer.status;
+  const incompleteIds = answer.sites
+    .filter((site) => (site.stale || hasIncompleteInput(site)) && site.state !== "retired")
+    .map((site) => site.id);
   const common = [
     answer.version,
     name,
-    ...[answer.period_start ?? getStartTime(answer), answer.period_end ?? answer.as_of].map((time) =>
-      time.replace(".000Z", "Z"),
-    ),
+    ...[answer.period_start ?? getStartTime(answer), endTime].map((time) => time.replace(".000Z", "Z")),
     answer.scope ?? "all",
-    answer.final ? "final" : answer.status,
+    answer.final ? "final" : status,
     answer.total ?? "",
-    formatField([...answer.excluded_sites, ...getStaleSiteIds(answer)].join(" ")),
+    formatField([...answer.excluded_sites, ...incompleteIds].join(" ")),
   ];
   const rows = answer.ranking.map((entry) =>
     [entry.rank, formatField(entry.key), entry.count_min, entry.count_max, ...common].join(","),

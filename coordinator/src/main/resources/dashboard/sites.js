@@ -28,18 +28,19 @@ const ID_ORDER = new Intl.Collator("en", { numeric: true });
  * Raises the lag of each stale site to the age of the proof: while no site reports, there is no new version. A fresh
  * site's lag does not use the browser's clock.
  * @param {Answer} shownAnswer
- * @param {Answer | null} prefix has the latest report of every site, or is null to use shownAnswer's
+ * @param {Answer | null} prefix lists every site, but is polled and can be older than shownAnswer; null to use only that
  * @param {number} nowMs
  * @returns {SiteRow[]}
  */
 export function describeSites(shownAnswer, prefix, nowMs) {
   const answer = prefix ?? shownAnswer;
   const ageMs = nowMs - Date.parse(answer.as_of);
+  const shownWatermarks = new Map(shownAnswer.sites.map((site) => [site.id, site.watermark]));
   const listed = answer.sites.map((site) => ({
     id: site.id,
     state: getSiteState(site, answer),
     lagMs: site.stale && site.lag_ms >= 0 ? Math.max(site.lag_ms, ageMs) : site.lag_ms,
-    watermark: site.watermark,
+    watermark: Math.max(site.watermark, shownWatermarks.get(site.id) ?? 0),
     laggingSenderCount: site.lagging_senders,
   }));
   return [

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
@@ -19,13 +20,23 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(name = "count", description = "Show any key's count, in all, by site or over time.")
 final class CountCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(CountCommand.class);
+
+    @Spec
+    private CommandSpec spec;
+
     @Parameters(paramLabel = "KEY", description = "The key, which need not be ranked.")
     private String key;
 
@@ -52,6 +63,10 @@ final class CountCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (historyStart != null && (showsSites || groupLabel != null)) {
+            throw new ParameterException(
+                    spec.commandLine(), "--since excludes --by-site and --group-by: the history has no counts by site");
+        }
         var reader = new TopKReader(
                 coordinators.getUrls(), coordinators.createBuilder().build(), rankingName);
         if (historyStart == null) {
@@ -65,21 +80,27 @@ final class CountCommand implements Callable<Integer> {
     private void printHistory(KeyHistory history) {
         listing.printListing(history, output -> {
             var table = new TextTable("TIME", "RANK", "COUNT_MIN", "SCOPE");
-            KeyHistory.Point previous = null;
-            for (KeyHistory.Point point : history.points()) {
-                if (previous == null
-                        || !Objects.equals(previous.rank(), point.rank())
-                        || previous.scope() != point.scope()) {
+            List<KeyHistory.Point> points = history.points();
+            for (int index = 0; index < points.size(); index++) {
+                KeyHistory.Point point = points.get(index);
+                // The points before and after a change bound its time.
+                if (index == 0
+                        || index == points.size() - 1
+                        || hasChanged(points.get(index - 1), point)
+                        || hasChanged(point, points.get(index + 1))) {
                     table.addRow(
                             point.time().truncatedTo(ChronoUnit.SECONDS),
                             point.rank(),
                             point.countMin(),
                             Objects.requireNonNullElse(point.scope(), TopK.Scope.ALL));
                 }
-                previous = point;
             }
             table.printTo(output);
         });
+    }
+
+    private static boolean hasChanged(KeyHistory.Point previous, KeyHistory.Point next) {
+        return !Objects.equals(previous.rank(), next.rank()) || previous.scope() != next.scope();
     }
 
     private void printTotal(KeyTotal total) throws IOException {
@@ -89,6 +110,13 @@ final class CountCommand implements Callable<Integer> {
         if (groupLabel != null && !labels.contains(groupLabel)) {
             throw new IOException(
                     "--group-by=" + groupLabel + " is no label of a site that replied; the labels are " + labels);
+        }
+        List<String> staleIds = total.sites().stream()
+                .filter(KeyTotal.SiteCount::stale)
+                .map(KeyTotal.SiteCount::id)
+                .toList();
+        if (!staleIds.isEmpty()) {
+            LOG.warn("Recent events may be missing from sites that did not reply{}", RankingText.formatSites(staleIds));
         }
         listing.printListing(total, output -> {
             output.println(formatCount(total.countMin(), total.countMax()));

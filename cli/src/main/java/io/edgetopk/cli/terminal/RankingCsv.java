@@ -27,12 +27,7 @@ public final class RankingCsv {
     /** Returns the rows under {@link #HEADER}. A key that a spreadsheet would evaluate gets a leading apostrophe. */
     public static List<String> formatRows(String rankingName, TopK.Scope scope, TopK answer) {
         String start = RankingText.findPeriodStart(answer).map(Object::toString).orElse("");
-        return formatRows(
-                rankingName,
-                scope,
-                answer,
-                start + "," + answer.asOf(),
-                answer.status().name());
+        return formatRows(rankingName, scope, answer, start + "," + answer.asOf(), RankingText.getStatusName(answer));
     }
 
     /** The status of a period's final answer is {@code final}. Any other ends where its events end. */
@@ -44,13 +39,14 @@ public final class RankingCsv {
                 Objects.requireNonNullElse(answer.scope(), TopK.Scope.ALL),
                 answer,
                 period.periodStart() + "," + end,
-                period.isFinal() ? "final" : answer.status().name());
+                period.isFinal() ? "final" : RankingText.getStatusName(answer));
     }
 
     private static List<String> formatRows(
             String rankingName, TopK.Scope scope, TopK answer, String period, String status) {
-        Stream<String> staleIds = answer.sites().stream()
-                .filter(site -> site.stale() && site.state() != TopK.SiteState.RETIRED)
+        Stream<String> incompleteIds = answer.sites().stream()
+                .filter(site -> (site.stale() || RankingText.hasIncompleteInput(site))
+                        && site.state() != TopK.SiteState.RETIRED)
                 .map(TopK.Site::id);
         String coverage = String.join(
                 ",",
@@ -60,8 +56,8 @@ public final class RankingCsv {
                 scope.name().toLowerCase(Locale.ROOT),
                 status.toLowerCase(Locale.ROOT),
                 Objects.toString(answer.total(), ""),
-                formatField(
-                        Stream.concat(answer.excludedSites().stream(), staleIds).collect(Collectors.joining(" "))));
+                formatField(Stream.concat(answer.excludedSites().stream(), incompleteIds)
+                        .collect(Collectors.joining(" "))));
         return answer.ranking().stream()
                 .map(entry -> entry.rank() + "," + formatField(entry.key()) + "," + entry.countMin() + ","
                         + entry.countMax() + "," + coverage)

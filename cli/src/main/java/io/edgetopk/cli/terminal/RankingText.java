@@ -25,6 +25,17 @@ import java.util.stream.Stream;
 public final class RankingText {
     private static final int MAX_LISTED_SITES = 8;
 
+    private static final List<InputWarning> INPUT_WARNINGS = List.of(
+            new InputWarning(
+                    "Events that a second process of a site acknowledged are not counted",
+                    site -> Boolean.TRUE.equals(site.forked())),
+            new InputWarning("A wrong clock shifts the windows of sites", site -> site.clockOffsetMs() != null),
+            new InputWarning(
+                    "Events are missing because shippers have stopped or are behind at sites",
+                    site -> site.laggingSenders() > 0));
+
+    private record InputWarning(String text, Predicate<TopK.Site> isAffected) {}
+
     private RankingText() {}
 
     /** Returns the first {@code rowLimit} keys of each section, under its title if there are several. */
@@ -88,18 +99,7 @@ public final class RankingText {
                 site -> site.stale()
                         && site.state() != TopK.SiteState.RETIRED
                         && (answer.status() != TopK.Status.BLOCKED || !site.reachable()));
-        addSiteWarning(
-                warnings,
-                answer,
-                "Events that a second process of a site acknowledged are not counted",
-                site -> Boolean.TRUE.equals(site.forked()));
-        addSiteWarning(
-                warnings, answer, "A wrong clock shifts the windows of sites", site -> site.clockOffsetMs() != null);
-        addSiteWarning(
-                warnings,
-                answer,
-                "Events are missing because shippers have stopped or are behind at sites",
-                site -> site.laggingSenders() > 0);
+        INPUT_WARNINGS.forEach(warning -> addSiteWarning(warnings, answer, warning.text(), warning.isAffected()));
         if (!answer.excludedSites().isEmpty()) {
             warnings.add("Reachable sites only; all events of the others are excluded"
                     + formatSites(answer.excludedSites()));
@@ -119,20 +119,29 @@ public final class RankingText {
     static String formatTotals(TopK answer) {
         int siteCount = answer.sites().size();
         return formatCount(
-                        answer.sites().stream().mapToLong(TopK.Site::watermark).sum()) + " events at "
+                        answer.sites().stream().mapToLong(TopK.Site::watermark).sum()) + " saved events at "
                 + formatCount(siteCount) + (siteCount == 1 ? " site" : " sites");
     }
 
     static String formatStatus(TopK answer) {
-        return answer.status()
+        return getStatusName(answer)
                 + (answer.scope() == null || answer.scope() == TopK.Scope.ALL ? "" : ", " + answer.scope() + " ONLY");
     }
 
+    /** Returns the answer's status, or INCOMPLETE in place of LIVE if a site has incomplete input. */
+    static String getStatusName(TopK answer) {
+        boolean isIncomplete = answer.status() == TopK.Status.LIVE
+                && answer.sites().stream().anyMatch(RankingText::hasIncompleteInput);
+        return isIncomplete ? "INCOMPLETE" : answer.status().name();
+    }
+
+    /** Returns whether the answer can lack traffic of {@code site} even while that site is not stale. */
+    static boolean hasIncompleteInput(TopK.Site site) {
+        return INPUT_WARNINGS.stream().anyMatch(warning -> warning.isAffected().test(site));
+    }
+
     static String formatVersion(TopK answer) {
-        return "version " + answer.version() + " as of " + answer.asOf().truncatedTo(ChronoUnit.SECONDS)
-                + findPeriodStart(answer)
-                        .map(start -> ", ranked since " + start.truncatedTo(ChronoUnit.SECONDS))
-                        .orElse("");
+        return "version " + answer.version() + " as of " + answer.asOf().truncatedTo(ChronoUnit.SECONDS);
     }
 
     /** Returns the time from which every site's events count: the creation, or the latest start of a window. */
@@ -143,7 +152,7 @@ public final class RankingText {
                 .max(Comparator.naturalOrder());
     }
 
-    /** Returns the scope, the total, and the share that the listed keys have in it. */
+    /** Returns the scope, the total with its start time, and the share that the listed keys have in it. */
     static Optional<String> formatCoverage(TopK answer) {
         if (answer.total() == null) {
             return Optional.empty();
@@ -155,10 +164,12 @@ public final class RankingText {
         return Optional.of(
                 (answer.scope() == null ? "" : "scope " + answer.scope().name().toLowerCase(Locale.ROOT) + ", ")
                         + "total " + formatCount(answer.total())
+                        + findPeriodStart(answer)
+                                .map(start -> " since " + start.truncatedTo(ChronoUnit.SECONDS))
+                                .orElse("")
                         + (keyCount == 0
                                 ? ""
-                                : ", of which the top " + keyCount + (keyCount == 1 ? " has " : " have ")
-                                        + formatShare(share)));
+                                : "; the top " + keyCount + (keyCount == 1 ? " has " : " have ") + formatShare(share)));
     }
 
     /** Rounds down, since a share is a lower bound. */
@@ -201,7 +212,8 @@ public final class RankingText {
         return cause + formatSites(answer.blockedBy());
     }
 
-    private static String formatSites(List<String> ids) {
+    /** Returns the end of a sentence about the sites {@code ids}. */
+    public static String formatSites(List<String> ids) {
         String listed =
                 ids.stream().limit(MAX_LISTED_SITES).map(TerminalText::escape).collect(Collectors.joining(", "));
         String rest = ids.size() > MAX_LISTED_SITES ? " and " + (ids.size() - MAX_LISTED_SITES) + " more" : "";

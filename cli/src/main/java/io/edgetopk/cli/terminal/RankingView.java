@@ -182,7 +182,7 @@ final class RankingView {
 
     private static AttributedStyle getStatusStyle(TopK shown) {
         return switch (shown.status()) {
-            case LIVE -> shown.excludedSites().isEmpty() && shown.scope() != TopK.Scope.PREFIX ? GREEN : YELLOW;
+            case LIVE -> RankingText.formatWarnings(shown).isEmpty() ? GREEN : YELLOW;
             case DEGRADED -> YELLOW;
             case BLOCKED -> RED;
         };

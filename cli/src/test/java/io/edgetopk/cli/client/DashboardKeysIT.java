@@ -127,6 +127,22 @@ class DashboardKeysIT extends ScriptedDashboardTestBase {
     }
 
     @Test
+    void fitsAShareOf100PercentOnOneLineOnAPhone() {
+        setSiteCounts(60, createSiteCount("s1", 60, "eu"));
+        tab.setViewportWidth(390);
+        openPage(createAnswer(7, "/a"), "#key=/a");
+        String cell = "#key-groups-rows td:nth-child(3)";
+        tab.waitForTexts(cell, "100.00%");
+        int lineCount = tab.evaluateScript("""
+                (() => {
+                  const range = document.createRange();
+                  range.selectNodeContents(document.querySelector("%s"));
+                  return range.getClientRects().length;
+                })()""".formatted(cell)).asInt();
+        assertThat(lineCount).isEqualTo(1);
+    }
+
+    @Test
     void marksTheCountOfASiteThatDidNotReply() {
         setSiteCounts(
                 70,

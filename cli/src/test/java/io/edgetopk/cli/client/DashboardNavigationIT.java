@@ -165,4 +165,18 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
         tab.clickElement("#time-earlier");
         tab.waitForTexts(KEYS, "/earlier");
     }
+
+    @Test
+    void statesThatAPeriodGetsNoFinalAnswerOrThatItsFinalAnswerExcludesASite() {
+        ObjectNode period = createAnswer(2, "/closed")
+                .put("period_start", CREATED_AT)
+                .put("period_end", "2020-03-01T20:00:00.000Z")
+                .putPOJO("awaited_sites", List.of());
+        coordinator.setResponse(HISTORY + "?period=last", period.put("final", false));
+        openPage(createAnswer(7, "/open"), "#period=last");
+        tab.waitForTexts("#banner-text", "It has no final answer; this is the last one that was proved.");
+
+        coordinator.setResponse(HISTORY + "?period=last", excludeSite(period.put("final", true), "s1"));
+        tab.waitForSubstrings("#banner", "Final answer", "Every event of s1 is excluded.");
+    }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.edgetopk.cli.terminal.RankingCsv;
 import io.edgetopk.cli.terminal.RankingText;
+import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
@@ -80,6 +81,9 @@ class DashboardViewIT extends ScriptedDashboardTestBase {
                 DEFAULT + "/prefix", setSites(createAnswer(8), createSite("s0", 700), createLostSite("s1", 5)));
         tab.waitForTexts("#site-rows tr:last-child td", "s0", "current", "50 ms", "700");
         assertThat(tab.getTexts("#status, #total-events")).containsExactly("partial", "705");
+
+        setCurrent(excludeSite(setSites(createAnswer(9, "/a"), createSite("s0", 900)), "s1"));
+        tab.waitForTexts("#total-events", "905");
     }
 
     @Test
@@ -127,12 +131,23 @@ class DashboardViewIT extends ScriptedDashboardTestBase {
     }
 
     @Test
-    void warnsOfLaggingSenders() {
-        openPage(setSites(
-                createAnswer(7), createSite("s0", 10), createSite("s1", 10).put("lagging_senders", 2)));
+    void warnsOfLaggingSendersOnThePageInTopAndInBothExports() throws IOException {
+        ObjectNode answer = setSites(
+                createAnswer(9, "/a"),
+                createSite("s0", 10),
+                createSite("s1", 10).put("lagging_senders", 2));
+        openPage(answer);
         tab.waitForTexts(
                 "#status, #banner-text", "incomplete", "Shippers have stopped or are behind their logs at s1.");
         assertThat(tab.getTexts("#site-rows tr:first-child td")).startsWith("s1", "2 lagging senders");
+        tab.clickElement("#ranking-export");
+        TopK topK = convertToTopK(answer);
+        assertThat(browser.waitForDownload("topk-9.csv"))
+                .endsWith(",all,incomplete,90000,s1\n")
+                .contains(RankingCsv.formatRows("default", TopK.Scope.ALL, topK));
+        assertThat(RankingText.formatTables(List.of(new Section("default", topK)), 1)
+                        .get(0))
+                .startsWith("INCOMPLETE ");
     }
 
     @Test

@@ -46,8 +46,7 @@ class TopCommandIT {
         assertThat(ProgramRun.runEdgetopk(directory, createArguments()))
                 .containsSubsequence(
                         "LIVE, REACHABLE ONLY",
-                        "ranked since 1970-01-01T00:01:00Z",
-                        "total 20",
+                        "total 20 since 1970-01-01T00:01:00Z",
                         "excluded (s2)",
                         "25.00%  /partial")
                 .doesNotContain("/old");
@@ -86,8 +85,11 @@ class TopCommandIT {
                         "/a",
                         List.of(
                                 new KeyHistory.Point(Instant.EPOCH, null, null, null),
-                                new KeyHistory.Point(Instant.ofEpochSecond(60), 7, 40L, 40L),
-                                new KeyHistory.Point(Instant.ofEpochSecond(120), 7, 90L, 90L))));
+                                new KeyHistory.Point(Instant.ofEpochSecond(60), null, null, null),
+                                new KeyHistory.Point(Instant.ofEpochSecond(120), null, null, null),
+                                new KeyHistory.Point(Instant.ofEpochSecond(180), 7, 40L, 40L),
+                                new KeyHistory.Point(Instant.ofEpochSecond(240), 7, 60L, 60L),
+                                new KeyHistory.Point(Instant.ofEpochSecond(300), 7, 90L, 90L))));
         coordinator.setResponse(
                 PATH + "/count",
                 new KeyTotal(
@@ -99,11 +101,30 @@ class TopCommandIT {
                         1L));
         String url = "--url=" + coordinator.getUrl();
         assertThat(ProgramRun.runEdgetopk(directory, "count", "/a", "--ranking=hot", url, "--since=6h"))
-                .containsPattern("1970-01-01T00:01:00Z +7 +40")
-                .hasLineCount(3);
+                .isEqualTo("""
+                        TIME                  RANK  COUNT_MIN  SCOPE
+                        1970-01-01T00:00:00Z  -     -          all
+                        1970-01-01T00:02:00Z  -     -          all
+                        1970-01-01T00:03:00Z  7     40         all
+                        1970-01-01T00:05:00Z  7     90         all
+                        """);
+        try (var count = ProgramRun.startEdgetopk(directory, "count", "/a", url, "--since=6h", "--by-site")) {
+            assertThat(count.waitForError()).contains("--since excludes --by-site");
+        }
         try (var count =
                 ProgramRun.startEdgetopk(directory, "count", "/a", "--ranking=hot", url, "--group-by=regoin")) {
             assertThat(count.waitForError()).contains("the labels are [region]");
+        }
+    }
+
+    @Test
+    void countWarnsOfASiteThatDidNotReply() throws Exception {
+        var site = new KeyTotal.SiteCount("s2", 1, 4, 9, Map.of(), 9L, true);
+        coordinator.setResponse(PATH + "/count", new KeyTotal("/a", 1, 4, List.of(site), null, 9L));
+        try (var count =
+                ProgramRun.startEdgetopk(directory, "count", "/a", "--ranking=hot", "--url=" + coordinator.getUrl())) {
+            assertThat(count.waitForSuccess()).isEqualTo("1..4\n");
+            assertThat(count.readStderr()).contains("sites that did not reply (s2).");
         }
     }
 

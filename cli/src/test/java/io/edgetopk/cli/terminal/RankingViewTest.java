@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
-import java.io.StringReader;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,9 +40,9 @@ class RankingViewTest {
                 new TopK.Rate(4950, 5050)));
         assertThat(renderText(90, 12))
                 .containsExactly(
-                        "edgetopk  DEGRADED, REACHABLE ONLY   10,007 events at 2 sites, 5.00k ±50.0 a second",
-                        "version 2 as of 1970-01-01T00:00:02Z, ranked since 1970-01-01T00:00:00Z",
-                        "scope reachable, total 10,000, of which the top 3 have 86.97%",
+                        "edgetopk  DEGRADED, REACHABLE ONLY   10,007 saved events at 2 sites, 5.00k ±50.0 a second",
+                        "version 2 as of 1970-01-01T00:00:02Z",
+                        "scope reachable, total 10,000 since 1970-01-01T00:00:00Z; the top 3 have 86.97%",
                         "Recent events may be missing from stale sites (s1).",
                         "Events are missing because shippers have stopped or are behind at sites (s2).",
                         "Reachable sites only; all events of the others are excluded (s3).",
@@ -59,7 +58,11 @@ class RankingViewTest {
     void scrollsAndSearches() throws IOException {
         showAnswer(createAnswer(0, "/a", "/b", "/q1", "/q2", "/z"));
         view.render(60, 8);
-        view.handleKey(Keys.readKey(NonBlocking.nonBlocking("test", new StringReader("\033[6~")), 0));
+        // The whole sequence is buffered, so no reader thread has to meet the escape timeout.
+        try (var input = NonBlocking.nonBlockingPumpReader()) {
+            input.getWriter().write("\033[6~");
+            view.handleKey(Keys.readKey(input, 0));
+        }
         assertThat(renderText(60, 8)).last().asString().startsWith("3-4 of 5");
         "/Qq\177\r".chars().forEach(key -> assertThat(view.handleKey(key)).isTrue());
         assertThat(renderText(60, 8)).last().asString().startsWith("1-2 of 2   search: Q");
