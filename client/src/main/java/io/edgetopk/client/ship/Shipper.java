@@ -33,10 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class Shipper {
     private static final long POLL_INTERVAL_MS = 50;
 
-    /** A batch costs two syncs and a request whatever its size, so the next waits this long unless it is large. */
+    /** A batch costs two syncs and a request whatever its size, so the next waits this long unless it is full. */
     private static final long MIN_BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    private static final long LARGE_BATCH_SIZE = LineReader.MAX_BATCH_SIZE / 2;
 
     private final SenderFactory factory;
     private final OneShotShipper oneShotShipper;
@@ -204,7 +202,7 @@ public final class Shipper {
                         && hasRead
                         && !isBehind
                         && System.nanoTime() - pollStartNs < MIN_BATCH_INTERVAL_NS
-                        && follower.getBacklogSize() < LARGE_BATCH_SIZE) {
+                        && !follower.hasBacklog()) {
                     isStopped = stopSignal.await(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
                 }
             }
