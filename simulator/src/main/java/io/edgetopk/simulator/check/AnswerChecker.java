@@ -104,6 +104,10 @@ public final class AnswerChecker {
         return checkers.values().stream().anyMatch(RankingInvariants::hasHadDormantKeys);
     }
 
+    public boolean hasHadRoundedCount() {
+        return checkers.values().stream().anyMatch(RankingInvariants::hasHadRoundedCount);
+    }
+
     public long getCheckedCount() {
         return checkers.values().stream()
                 .mapToLong(RankingInvariants::getCheckedCount)

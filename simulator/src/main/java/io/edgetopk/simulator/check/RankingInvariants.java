@@ -136,6 +136,10 @@ public final class RankingInvariants {
         return hasHadDormantKeys;
     }
 
+    boolean hasHadRoundedCount() {
+        return certificates.values().stream().anyMatch(TrueCertificates::hasHadRoundedCount);
+    }
+
     long getCheckedCount() {
         return mainSeries.getCheckedCount() + reachableSeries.getCheckedCount();
     }
@@ -209,6 +213,12 @@ public final class RankingInvariants {
                     && prefix.asOfEpochMs() != source.asOfEpochMs()) {
                 continue;
             }
+            if (current != null
+                    && current.scope() == Answer.Scope.PREFIX
+                    && scope == Answer.Scope.REACHABLE
+                    && isBehind(source, current)) {
+                continue;
+            }
             if (current == null
                     || current.scope() != scope
                     || !current.ranking().equals(source.ranking())
@@ -218,6 +228,16 @@ public final class RankingInvariants {
             }
             return;
         }
+    }
+
+    /** Returns whether P3 forbids a change from {@code shown} to {@code answer}. */
+    private static boolean isBehind(Answer answer, Answer shown) {
+        Comparator<Answer.Site> byPosition = Comparator.comparingInt(Answer.Site::generation)
+                .thenComparingLong(Answer.Site::watermark)
+                .thenComparingLong(Answer.Site::windowStartMs);
+        return answer.sites().stream()
+                .anyMatch(site ->
+                        byPosition.compare(site, findSite(shown, site.id()).orElse(site)) < 0);
     }
 
     /** The certificate of a merged site is no premise of a proof. It is checked again if its receiver loses the merge. */

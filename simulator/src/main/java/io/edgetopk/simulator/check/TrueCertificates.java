@@ -24,6 +24,7 @@ final class TrueCertificates {
     private final Map<Key, Integer> keyIds;
     private Certificate checked = Certificate.EMPTY;
     private boolean hasDormantKeys;
+    private boolean hasHadRoundedCount;
     private long[] counts;
 
     TrueCertificates(
@@ -43,6 +44,10 @@ final class TrueCertificates {
     /** Returns whether the latest certificate is true only by the offset of a dormant key. */
     boolean hasDormantKeys() {
         return hasDormantKeys;
+    }
+
+    boolean hasHadRoundedCount() {
+        return hasHadRoundedCount;
     }
 
     /** Returns the true count of {@code key} at the latest certificate's cut. */
@@ -95,6 +100,7 @@ final class TrueCertificates {
         if (count < certificate.getLowerBound(entry) || count > certificate.getUpperBound(entry)) {
             throw createViolation(entry + " has count=" + count + ", outside its guard");
         }
+        hasHadRoundedCount |= certificate.getAnchorError(entry) > 0 && count != certificate.getEstimate(entry);
         int predecessorIndex = certificate.findIndex(entry.predecessor());
         if (predecessorIndex >= 0) {
             Entry predecessor = certificate.entries().get(predecessorIndex);

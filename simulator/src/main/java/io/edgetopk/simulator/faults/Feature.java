@@ -15,5 +15,10 @@ public enum Feature {
     /** Dormant keys, a merge, a reset, a window and a clock step, all in one run. */
     COMBINATION,
     /** The same, in a run whose limit on tracked entries exempts it from no deadline. */
-    COMBINATION_WITH_ALL_DEADLINES
+    COMBINATION_WITH_ALL_DEADLINES,
+    BULK_LANE,
+    /** A certificate was true only by the rounding error of a sum of weights. */
+    ROUNDED_WEIGHTS,
+    /** A link to the leader lost a TCP keepalive. */
+    LOST_KEEPALIVE
 }

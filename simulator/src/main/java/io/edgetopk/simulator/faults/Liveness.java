@@ -32,6 +32,9 @@ final class Liveness {
     /** A view changes its scope at 2 s, with a log entry that can follow one in flight. Reads wait for that entry. */
     private static final long SCOPE_CHANGE_US = 60 * MILLISECOND_US;
 
+    /** TCP's timeout, and then a new session and its first tick. */
+    private static final long LOST_BULK_FRAME_TIMEOUT_US = Socket.USER_TIMEOUT_US + 3 * SECOND_US;
+
     private static final long RESOLUTION_TIMEOUT_US = 5 * SECOND_US;
     private static final long OBSERVATION_US = 6 * SECOND_US;
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
@@ -129,8 +132,15 @@ final class Liveness {
     /**
      * The combined runs have no skew around rank k and little room for entries. For such traffic the guarantees allow an
      * answer to be late while it says {@code resolving}, so these runs alone have a longer bound, in that state alone.
+     *
+     * <p>A connection that was dropped silently is a fault that has not ended. Datagrams hide it until a bulk frame needs
+     * TCP, and its repair then has a deadline of its own.
      */
     private long getFreshnessBoundUs(Optional<Answer> answer) {
+        long lossTimeUs = context.scheduler.getNowUs() - LOST_BULK_FRAME_TIMEOUT_US;
+        if (context.sites.stream().anyMatch(site -> site.getNode().getHost().hasLostBulkFrameSince(lossTimeUs))) {
+            return LOST_BULK_FRAME_TIMEOUT_US + AnswerChecker.FRESHNESS_BOUND_US;
+        }
         boolean isResolving = answer.map(Answer::blockedReason).equals(Optional.of(Answer.BlockedReason.RESOLVING));
         return context.isCombined && isResolving ? RESOLUTION_TIMEOUT_US : AnswerChecker.FRESHNESS_BOUND_US;
     }

@@ -49,6 +49,7 @@ public final class Simulation {
 
     private static final double SINGLE_FAULT_PROBABILITY = 0.2;
     private static final double COMBINED_REMOVAL_PROBABILITY = 0.7;
+    private static final double KEEPALIVE_LOSS_PROBABILITY = 0.1;
     private static final double CLOCK_CORRECTION_PROBABILITY = 0.7;
 
     /** Faults after which a rebuilt cluster cannot continue the old generations or watermarks. */
@@ -119,6 +120,7 @@ public final class Simulation {
         context.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();
         runSometimes("silence", true, this::observeSilence);
+        runWithProbability("loss of keepalives", KEEPALIVE_LOSS_PROBABILITY, this::loseKeepalives);
         return new Summary(
                 context.scheduler.getEventCount(),
                 injector.getFaultCount(),
@@ -131,6 +133,12 @@ public final class Simulation {
         Set<Feature> features = EnumSet.copyOf(context.features);
         if (context.checker.hasHadDormantKeys()) {
             features.add(Feature.DORMANT_KEYS);
+        }
+        if (context.checker.hasHadRoundedCount()) {
+            features.add(Feature.ROUNDED_WEIGHTS);
+        }
+        if (context.sites.stream().anyMatch(site -> site.getNode().getHost().hasUsedBulkLane())) {
+            features.add(Feature.BULK_LANE);
         }
         if (features.containsAll(EnumSet.range(Feature.DORMANT_KEYS, Feature.CLOCK_STEP))) {
             features.add(Feature.COMBINATION);
@@ -228,6 +236,34 @@ public final class Simulation {
         context.scheduler.runFor(context.checker.getRankings().size() > 1 ? RankingCommands.MAX_WINDOW_US : 0);
         liveness.checkSilence(SETTLING_US);
         liveness.checkDirectLinks();
+    }
+
+    /** Datagrams leave TCP idle. A session must outlast all but the last lost keepalive, and be replaced at once after that. */
+    private void loseKeepalives() {
+        Host site =
+                drawElement(context.random, context.getRunningSites()).getNode().getHost();
+        Host leader = context.getLeader().getHost();
+        Socket link = site.getSockets().stream()
+                .filter(socket -> socket.hasBeenIntactTo(leader, 0) && !socket.isRelayed())
+                .findFirst()
+                .orElse(null);
+        if (link == null) {
+            return;
+        }
+        int lossCount = context.random.nextInt(1, Socket.MAX_KEEPALIVE_COUNT + 1);
+        link.loseKeepalives(lossCount);
+        long timeoutUs = Socket.KEEPALIVE_IDLE_US + Liveness.RECOVERY_TIMEOUT_US;
+        if (!context.scheduler.runUntil(() -> !link.hasKeepalivesToLose(), timeoutUs)) {
+            return; // The site reports over TCP.
+        }
+        context.features.add(Feature.LOST_KEEPALIVE);
+        context.scheduler.runFor(Socket.KEEPALIVE_INTERVAL_US + FAILOVER_TIMEOUT_US);
+        liveness.waitUntil("a live answer after " + lossCount + " lost keepalives", 0, liveness::isLive);
+        liveness.checkDirectLinks();
+        if (lossCount < Socket.MAX_KEEPALIVE_COUNT && !site.getSockets().contains(link)) {
+            throw new PromiseViolation(
+                    "P5: site=" + site.getName() + " ended its link after " + lossCount + " lost keepalives");
+        }
     }
 
     private void mergeSite() {

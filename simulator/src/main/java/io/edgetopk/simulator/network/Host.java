@@ -23,6 +23,8 @@ public final class Host {
     private boolean poweredOn = true;
     private long uplinkIdleUs;
     private long downlinkIdleUs;
+    private boolean hasUsedBulkLane;
+    private long lostBulkFrameUs = Long.MIN_VALUE;
 
     public Host(String name, LinkProfile profile) {
         this.name = name;
@@ -89,6 +91,24 @@ public final class Host {
 
     public void powerOn() {
         poweredOn = true;
+    }
+
+    /** Returns whether a link of this site has carried a bulk frame, in either direction. */
+    public boolean hasUsedBulkLane() {
+        return hasUsedBulkLane;
+    }
+
+    /** Returns whether, since {@code timeUs}, a dead TCP connection of this site got its first bulk frame while datagrams were in use. */
+    public boolean hasLostBulkFrameSince(long timeUs) {
+        return lostBulkFrameUs >= timeUs;
+    }
+
+    void recordBulkFrame() {
+        hasUsedBulkLane = true;
+    }
+
+    void recordLostBulkFrame(long timeUs) {
+        lostBulkFrameUs = timeUs;
     }
 
     int getAddress() {

@@ -28,6 +28,7 @@ public final class SimulatedLink {
     private int peerAddress;
     private boolean isClosing;
     private boolean hasTimedOut;
+    private boolean hasLostBulkFrame;
 
     public SimulatedLink(Socket socket, SimulatedProcess process, Listener listener) {
         this.socket = socket;
@@ -62,6 +63,9 @@ public final class SimulatedLink {
     public void send(byte[] frame, Delivery delivery, int linkBytesPerSecond) {
         if (!isClosing) {
             socket.getRoute().countMessage(frame.length);
+            if (delivery == Delivery.BULK) {
+                recordBulkFrame();
+            }
             callEnd(nowMs -> end.sendFrame(frame, delivery, linkBytesPerSecond, nowMs));
         }
     }
@@ -79,6 +83,17 @@ public final class SimulatedLink {
     public void close() {
         isClosing = true;
         socket.close();
+    }
+
+    private void recordBulkFrame() {
+        Host site = socket.isClient()
+                ? socket.getRoute().source()
+                : socket.getRoute().destination();
+        site.recordBulkFrame();
+        if (socket.isBroken() && usesDatagrams() && !hasLostBulkFrame) {
+            hasLostBulkFrame = true;
+            site.recordLostBulkFrame(process.getScheduler().getNowUs());
+        }
     }
 
     private void handleDatagram(byte[] datagram, int sourceAddress) {

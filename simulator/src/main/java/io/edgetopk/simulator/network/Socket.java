@@ -30,8 +30,8 @@ public final class Socket {
     public static final long USER_TIMEOUT_US = 4 * SECOND_US;
     public static final long KEEPALIVE_IDLE_US = 120 * SECOND_US;
     private static final long PASSIVE_KEEPALIVE_IDLE_US = 900 * SECOND_US;
-    private static final long KEEPALIVE_INTERVAL_US = 2 * SECOND_US;
-    private static final int MAX_KEEPALIVE_COUNT = 5;
+    public static final long KEEPALIVE_INTERVAL_US = 2 * SECOND_US;
+    public static final int MAX_KEEPALIVE_COUNT = 5;
     private static final long MIN_RETRANSMISSION_TIMEOUT_US = 200 * MILLISECOND_US;
     private static final long NOT_WAITING = -1;
 
@@ -53,6 +53,7 @@ public final class Socket {
     private boolean timedOut;
     private long lastReceivedUs;
     private int unansweredKeepaliveCount;
+    private int keepalivesToLose;
     private long unacknowledgedSinceUs = NOT_WAITING;
 
     /** Creates both ends of a connection. */
@@ -167,6 +168,15 @@ public final class Socket {
     public void dropWithAddressChange() {
         dropSilently();
         (isClient ? route.source() : route.destination()).changeAddress();
+    }
+
+    /** Loses the next {@code count} keepalives of this end. */
+    public void loseKeepalives(int count) {
+        keepalivesToLose = count;
+    }
+
+    public boolean hasKeepalivesToLose() {
+        return keepalivesToLose > 0;
     }
 
     /** Returns true if the connection can no longer carry frames, whether or not this end knows that. */
@@ -300,6 +310,10 @@ public final class Socket {
 
     /** A keepalive and its acknowledgement are not data, so TCP does not retransmit them. */
     private void sendKeepalive() {
+        if (keepalivesToLose > 0) {
+            keepalivesToLose--;
+            return;
+        }
         sendPacket(() -> {
             if (peer.closed) {
                 peer.sendReset();
