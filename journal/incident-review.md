@@ -30,6 +30,7 @@ The object needs 200 s to reach the threshold. Choosing the ranking and opening 
 | `count --since --group-by` ignored the second option | Refused |
 | "Events saved" was 90,150 beside a total of 92,550 | It came from a polled answer, and the total from the stream. It takes the higher watermark |
 | `100.00%` wrapped at 390 px, and five of nine sites looked like the whole list | A wider column, and a list that ends in half a row |
+| `cluster` hung on SIGTERM | It waited on the reused process id of a node that had been killed earlier. It now waits only for running nodes |
 | The docs had no way to label local sites, to install the Prometheus files or to choose the threshold | Added |
 | In the code, afterwards: the page promised a final answer for a period that gets none, omitted a final answer's excluded sites, and exported an open period as complete to its end | It now agrees with `top` |
 

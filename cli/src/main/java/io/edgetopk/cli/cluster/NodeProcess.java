@@ -39,7 +39,11 @@ public record NodeProcess(NodeSpec spec, Process process) {
             Thread.currentThread().interrupt();
         }
         nodes.forEach(node -> node.process.destroyForcibly());
-        nodes.forEach(node -> node.process.onExit().join());
+        // onExit() polls the process id, which another process may have reused since a node exited.
+        nodes.stream()
+                .map(NodeProcess::process)
+                .filter(Process::isAlive)
+                .forEach(process -> process.onExit().join());
     }
 
     /** Describes the exit of a process that has ended, with the last line of its log. */
