@@ -312,7 +312,11 @@ public final class RankingInvariants {
     /** Within a generation the covered positions only grow, on one branch of the expected log, and the window never goes back. */
     private void checkSameBranches(Answer older, Answer answer) {
         for (Answer.Site before : older.sites()) {
-            if (hasLackedLabels(before.id())) {
+            // A site that regains the labels counts from a later position.
+            if (hasLackedLabels(before.id())
+                    && findSite(answer, before.id())
+                            .filter(site -> site.first() == before.first())
+                            .isEmpty()) {
                 continue;
             }
             Answer.Site after = findSite(answer, before.id())

@@ -16,6 +16,8 @@ public enum Feature {
     COMBINATION,
     /** The same, in a run whose limit on tracked entries exempts it from no deadline. */
     COMBINATION_WITH_ALL_DEADLINES,
+    /** The messages of idle sites were checked. */
+    SILENCE,
     BULK_LANE,
     /** A certificate was true only by the rounding error of a sum of weights. */
     ROUNDED_WEIGHTS,

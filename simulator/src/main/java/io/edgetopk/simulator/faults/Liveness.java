@@ -98,10 +98,11 @@ final class Liveness {
                 Optional<Answer> answer = sites.equals(context.getRunningSites())
                         ? getProgressingAnswer(ranking)
                         : ranking.getLatestReachable();
-                long boundUs = getFreshnessBoundUs(answer);
+                long boundUs = Math.max(getFreshnessBoundUs(), getResolutionTimeoutUs(answer));
+                long viewTimeUs = context.scheduler.getNowUs() - getFreshnessBoundUs() - SCOPE_CHANGE_US;
                 long timeUs = context.scheduler.getNowUs() - boundUs;
                 Optional<String> omission = findOmission(ranking, answer, sites, timeUs)
-                        .or(() -> findOmission(ranking, ranking.getLatestCurrent(), sites, timeUs - SCOPE_CHANGE_US)
+                        .or(() -> findOmission(ranking, ranking.getLatestCurrent(), sites, viewTimeUs)
                                 .map(text -> "in the current view, " + text));
                 if (omission.isPresent()) {
                     throw new PromiseViolation(
@@ -118,13 +119,16 @@ final class Liveness {
      */
     void checkSilence(long settlingUs) {
         long total;
+        boolean wasProved;
         Runnable check;
         do {
             total = sumWindowTotals();
             context.scheduler.runFor(settlingUs);
+            wasProved = areAllProved();
             check = IdleMessageCheck.observeSites(context);
         } while (context.features.contains(Feature.CLOCK_STEP) && sumWindowTotals() < total);
-        if (!hasLowLimit()) {
+        if (!hasLowLimit() || (wasProved && areAllProved())) {
+            context.features.add(Feature.SILENCE);
             check.run();
         }
     }
@@ -132,17 +136,27 @@ final class Liveness {
     /**
      * The combined runs have no skew around rank k and little room for entries. For such traffic the guarantees allow an
      * answer to be late while it says {@code resolving}, so these runs alone have a longer bound, in that state alone.
-     *
-     * <p>A connection that was dropped silently is a fault that has not ended. Datagrams hide it until a bulk frame needs
+     */
+    private long getResolutionTimeoutUs(Optional<Answer> answer) {
+        boolean isResolving = answer.map(Answer::blockedReason).equals(Optional.of(Answer.BlockedReason.RESOLVING));
+        return context.isCombined && isResolving ? RESOLUTION_TIMEOUT_US : 0;
+    }
+
+    /**
+     * A connection that was dropped silently is a fault that has not ended. Datagrams hide it until a bulk frame needs
      * TCP, and its repair then has a deadline of its own.
      */
-    private long getFreshnessBoundUs(Optional<Answer> answer) {
+    private long getFreshnessBoundUs() {
         long lossTimeUs = context.scheduler.getNowUs() - LOST_BULK_FRAME_TIMEOUT_US;
-        if (context.sites.stream().anyMatch(site -> site.getNode().getHost().hasLostBulkFrameSince(lossTimeUs))) {
-            return LOST_BULK_FRAME_TIMEOUT_US + AnswerChecker.FRESHNESS_BOUND_US;
-        }
-        boolean isResolving = answer.map(Answer::blockedReason).equals(Optional.of(Answer.BlockedReason.RESOLVING));
-        return context.isCombined && isResolving ? RESOLUTION_TIMEOUT_US : AnswerChecker.FRESHNESS_BOUND_US;
+        boolean isRepairing =
+                context.sites.stream().anyMatch(site -> site.getNode().getHost().hasLostBulkFrameSince(lossTimeUs));
+        return AnswerChecker.FRESHNESS_BOUND_US + (isRepairing ? LOST_BULK_FRAME_TIMEOUT_US : 0);
+    }
+
+    private boolean areAllProved() {
+        return context.checker.getRankings().values().stream()
+                .allMatch(
+                        ranking -> ranking.answer() != null && ranking.answer().status() != Answer.Status.BLOCKED);
     }
 
     private long sumWindowTotals() {

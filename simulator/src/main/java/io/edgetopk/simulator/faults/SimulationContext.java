@@ -17,6 +17,7 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.check.AnswerChecker;
 import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.ExpectedLog;
+import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
@@ -42,6 +43,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,13 @@ final class SimulationContext implements ClusterObserver {
     private static final long MAX_COMMIT_LATENCY_US = 25 * MILLISECOND_US;
     private static final int MAX_STALLED_COMMIT_LATENCY_US = 4_000_000;
     private static final long BARRIER_RETRY_DELAY_US = 100 * MILLISECOND_US;
+
+    /**
+     * A new session repairs a disagreement of the two ends, so no answer would show it. A report can rightly be refused
+     * only after its predecessor was lost, or its generation has ended.
+     */
+    private static final Pattern PROTOCOL_ERROR =
+            Pattern.compile("malformed frame|invalid report: (?!sequence=|generation=)");
 
     final Scheduler scheduler = new Scheduler();
     final ClockHistory clocks = new ClockHistory(scheduler);
@@ -259,6 +268,9 @@ final class SimulationContext implements ClusterObserver {
     @Override
     public void handleLinkClosed(Host host, long linkId, String reason) {
         trace(() -> host.getName() + " closes link " + linkId + ": " + reason);
+        if (PROTOCOL_ERROR.matcher(reason).find()) {
+            throw new PromiseViolation("protocol: " + host.getName() + " closes the link of a correct peer: " + reason);
+        }
     }
 
     /** Returns the status and the sites of {@code answer} in one line. */
