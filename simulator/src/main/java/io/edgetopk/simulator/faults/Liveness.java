@@ -98,12 +98,10 @@ final class Liveness {
                 Optional<Answer> answer = sites.equals(context.getRunningSites())
                         ? getProgressingAnswer(ranking)
                         : ranking.getLatestReachable();
-                long boundUs = Math.max(getFreshnessBoundUs(), getResolutionTimeoutUs(answer));
-                long viewTimeUs = context.scheduler.getNowUs() - getFreshnessBoundUs() - SCOPE_CHANGE_US;
-                long timeUs = context.scheduler.getNowUs() - boundUs;
-                Optional<String> omission = findOmission(ranking, answer, sites, timeUs)
-                        .or(() -> findOmission(ranking, ranking.getLatestCurrent(), sites, viewTimeUs)
-                                .map(text -> "in the current view, " + text));
+                long nowUs = context.scheduler.getNowUs();
+                long boundUs = Math.max(getFreshnessBoundUs(sites), getResolutionTimeoutUs(answer));
+                Optional<String> omission = findOmission(ranking, answer, sites, nowUs - boundUs)
+                        .or(() -> findOmissionInCurrentView(ranking, sites));
                 if (omission.isPresent()) {
                     throw new PromiseViolation(
                             "P4 delay: " + omission.get() + ", acknowledged over " + boundUs / SECOND_US + " s ago: "
@@ -146,10 +144,10 @@ final class Liveness {
      * A connection that was dropped silently is a fault that has not ended. Datagrams hide it until a bulk frame needs
      * TCP, and its repair then has a deadline of its own.
      */
-    private long getFreshnessBoundUs() {
+    private long getFreshnessBoundUs(List<SimulatedSite> sites) {
         long lossTimeUs = context.scheduler.getNowUs() - LOST_BULK_FRAME_TIMEOUT_US;
         boolean isRepairing =
-                context.sites.stream().anyMatch(site -> site.getNode().getHost().hasLostBulkFrameSince(lossTimeUs));
+                sites.stream().anyMatch(site -> site.getNode().getHost().hasLostBulkFrameSince(lossTimeUs));
         return AnswerChecker.FRESHNESS_BOUND_US + (isRepairing ? LOST_BULK_FRAME_TIMEOUT_US : 0);
     }
 
@@ -199,6 +197,18 @@ final class Liveness {
                 .map(site -> site.getNode().getId())
                 .filter(ranking::isSelected)
                 .flatMap(siteId -> ranking.findOmission(answer, siteId, timeUs).stream())
+                .findFirst();
+    }
+
+    /** The view waits for no site, so each has its own bound. */
+    private Optional<String> findOmissionInCurrentView(RankingInvariants ranking, List<SimulatedSite> sites) {
+        long viewTimeUs = context.scheduler.getNowUs() - SCOPE_CHANGE_US;
+        return sites.stream()
+                .map(List::of)
+                .flatMap(site ->
+                        findOmission(ranking, ranking.getLatestCurrent(), site, viewTimeUs - getFreshnessBoundUs(site))
+                                .stream())
+                .map(text -> "in the current view, " + text)
                 .findFirst();
     }
 
