@@ -32,3 +32,20 @@ Breadth-first search gives the shortest counterexample of each.
 | The leader resumes a session while earlier reports can still be committed | 9 |
 
 The model found no fault in the design. The last row is a condition that the design relied on without stating it.
+
+## The lanes
+
+The bulk lane, key names, shared increments and rounding all make a frame depend on earlier ones. `certificates.pml` already
+has 6.8 million states, and assumes that a ranking's reports are decoded in order. So `lanes.pml` is a model of its own, which checks
+that assumption: 908,076 states, and no fault in the design.
+
+| Fault | Steps |
+|---|---|
+| A bulk frame overtakes a routine frame | 2 |
+| A routine frame refers to a name that is still in the bulk lane | 2 |
+| The leader does not add the shared increment | 2 |
+| The rounding error is not stated | 2 |
+| A ranking's routine report overtakes its bulk report | 3 |
+| The part of a deleted ranking is not decoded | 3 |
+| The site keeps the unrounded value as its base | 4 |
+| A frame with a deleted ranking's part is dropped | 5 |

@@ -1,0 +1,32 @@
+# Simulating the features together
+
+## Problem
+Release 0.2 lost events in a merge and stayed blocked after one, although every seed passed. No seed merged, 8 of 400 made a key
+dormant, and any clock step switched off all window deadlines. The link scheduler then added state that both ends must share.
+
+## Options
+| option | verdict |
+|---|---|
+| Add a merge as one more random fault | Not enough: dormant keys need near-ties and a tight limit, which independent draws gave in 2% of the seeds |
+| Scripted scenarios | Kept for known bugs. Most of the faults below needed three or more causes that nobody would have scripted |
+| 35% of the seeds aim at the combination, and a test counts what the seeds really exercised | Chosen |
+
+Of 3,000 seeds, 663 had dormant keys, 1,364 a merge, 1,328 a clock step, and 377 all of these with a reset and a window. 1,084 used the
+bulk lane, and 985 had a rounded weight. The simulated TCP could lose keepalives, but a run lasted 60 s on average and a keepalive needs
+120 s of silence. With a phase of their own, 236 seeds lose one.
+
+## What 3,000 seeds found
+| symptom | cause | change |
+|---|---|---|
+| The current view went back to older watermarks | It checked that only on a return to the main answer, and the reachable one can also lose its `blocked` without a new proof | One rule for both |
+| The view kept an older reachable answer | It ordered proofs by the leader's wall clock, which had gone back | It compares the sites' positions |
+| The view was late for a site with a wrong clock | It waited for that site to be fresh in the reachable answer, which it never is | The same |
+| A site's window went back within a generation | It had been merged twice, and had taken its first receiver's window | Sites that are merged with their receiver get a new generation too |
+| A window with events 35 minutes in the future was `live` | The clock was corrected while the ranking's first batch waited for a mirror, so the ranking seemed empty | A batch that is not applied yet counts |
+| A window stayed blocked after a merge, in 2 seeds | The first guess was the dormant offsets again. In fact `merge` had refused the window and asked to be repeated, and the simulated operator had not | The check now requires the merge of each window |
+| A site was over 2 s late | Its TCP connection had been dropped silently, datagrams hid that, and then a plan took the bulk lane | A documented limit with its own deadline. Noticing it in time takes a TCP packet and its acknowledgement in every tick, 104 bytes |
+
+## Bugs that repair themselves
+When the two ends disagree, a frame usually fails to decode, the link is closed, and a new session starts from the committed
+certificate. Every answer stays exact. So the simulator now fails a seed in which a link is closed for that reason, and this is the
+check that catches the planted bugs in the order of the lanes.
