@@ -10,8 +10,13 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.disk.BlockFileWriter;
+import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -112,6 +117,22 @@ final class DiskFailureTest {
         assertThat(fixture.commitKeys("a")).isInstanceOf(AppendResult.Saved.class);
         assertThat(StoreFixture.findLargest(fixture.store.sealCut(), 0, Integer.MAX_VALUE))
                 .hasSize(100 * batchCount + 1);
+    }
+
+    @Test
+    void failedSyncOfAFileNameIsNotRetried() throws IOException {
+        var disk = new MemoryDisk();
+        var failing = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("syncDirectory")) {
+                        throw new IOException("Input/output error");
+                    }
+                    return method.invoke(disk, arguments);
+                });
+
+        try (var writer = new BlockFileWriter(new StoreDirectory(failing, Runnable::run), "snapshot", 3)) {
+            assertThatThrownBy(writer::finishAndSync).isInstanceOf(UncheckedIOException.class);
+        }
     }
 
     @Test

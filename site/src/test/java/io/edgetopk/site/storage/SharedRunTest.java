@@ -11,9 +11,11 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.SharedRunFiles;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class SharedRunTest {
@@ -32,6 +34,22 @@ final class SharedRunTest {
         assertThat(aloneBytes).isLessThan(45L * BATCH_COUNT * BATCH_SIZE);
         assertThat(shared.disk.getUsedBytes()).isLessThan(aloneBytes * 5 / 4);
         assertThat(StoreFixture.copyFiles(shared.store).getUsedBytes()).isLessThan(aloneBytes * 5 / 4);
+    }
+
+    @Test
+    void spillOfManyRankingsWaitsOnlyForTheSpaceOfOneCopyOfTheKeys() throws IOException {
+        var site = new StoreFixture(StoreFixture.createSettings(BATCH_SIZE, 1 << 16, 1 << 20));
+        site.saveRankings(Collections.nCopies(16, KEYS).toArray(RankingDefinition[]::new));
+        site.finishTasks();
+        site.disk.setCapacityBytes(site.disk.getUsedBytes() + 500_000);
+
+        site.commitKeys(IntStream.range(0, BATCH_SIZE)
+                .mapToObj(SharedRunTest::createKey)
+                .toList());
+        site.finishTasks();
+
+        assertThat(site.store.getStatistics().diskFull()).isFalse();
+        assertThat(site.store.getStatistics().coldEntryCount()).isEqualTo(16 * BATCH_SIZE);
     }
 
     @Test

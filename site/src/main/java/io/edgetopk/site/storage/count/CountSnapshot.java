@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.BlockFileReader;
 import io.edgetopk.site.storage.disk.BlockFileWriter;
@@ -19,7 +20,9 @@ import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -116,11 +119,9 @@ public final class CountSnapshot {
 
     /** Returns the size of the counts in the snapshot, and of the runs. */
     public long estimateBytes() {
-        long bytes = keyBytes + getKeyCount();
-        for (int index = 0; index < rankings.size(); index++) {
-            bytes += Delta.sumBytes(listDeltas(rankings.get(index).parts()));
-            bytes +=
-                    spill == null ? 0 : estimateRunBytes(spill, spill.rankings().get(index));
+        long bytes = keyBytes + getKeyCount() + (spill == null ? 0 : estimateRunBytes(spill));
+        for (Captured ranking : rankings) {
+            bytes += Delta.sumBytes(listDeltas(ranking.parts()));
         }
         return bytes;
     }
@@ -231,10 +232,18 @@ public final class CountSnapshot {
         }
     }
 
-    private static long estimateRunBytes(Counts.Spill spill, RankingSpill ranking) {
+    /** The rankings of one projection share their keys. */
+    private static long estimateRunBytes(Counts.Spill spill) {
         int keyCount = spill.keys().getKeyCount();
-        return ranking.estimateEntryCount(keyCount)
-                * (spill.keys().getKeyBytes() / Math.max(1, keyCount) + ENTRY_OVERHEAD_BYTES);
+        Map<RecordProjection, Long> entryCounts = new HashMap<>();
+        long countBytes = 0;
+        for (RankingSpill ranking : spill.rankings()) {
+            entryCounts.merge(
+                    ranking.getRanking().getDefinition().projection(), ranking.estimateEntryCount(keyCount), Math::max);
+            countBytes += Delta.sumBytes(listDeltas(ranking.getParts()));
+        }
+        long entryBytes = spill.keys().getKeyBytes() / Math.max(1, keyCount) + ENTRY_OVERHEAD_BYTES;
+        return countBytes + entryBytes * entryCounts.values().stream().reduce(0L, Long::sum);
     }
 
     private static List<Delta> listDeltas(List<TableCounts.Part> parts) {

@@ -2,6 +2,7 @@ package io.edgetopk.site.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Writes an immutable file of blocks, each tagged with its offset. The file gets its name only when it is complete. */
 public final class BlockFileWriter implements Closeable {
@@ -72,7 +73,12 @@ public final class BlockFileWriter implements Closeable {
         writeOutput();
         file.sync();
         directory.getDisk().renameFile(name + TEMPORARY_SUFFIX, name);
-        directory.getDisk().syncDirectory();
+        try {
+            directory.getDisk().syncDirectory();
+        } catch (IOException e) {
+            // A retry would rewrite files that this one names, although a recovery may already find it.
+            throw new UncheckedIOException("cannot sync the name of file " + name, e);
+        }
     }
 
     /** Deletes the file unless it was finished. */

@@ -5,6 +5,7 @@ import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.ReferenceCount;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +36,11 @@ public final class Run {
             return new Run(named, new RunFile.Reference(name, 0, 1, -1), named);
         }
         named.close();
-        if (!disk.listFiles().contains(source.fileName())) {
+        try {
+            return new Run(named, source, RunFile.open(disk, source.fileName()));
+        } catch (NoSuchFileException e) {
             throw new CorruptDataException("file " + source.fileName() + " is missing");
         }
-        return new Run(named, source, RunFile.open(disk, source.fileName()));
     }
 
     public String getName() {
