@@ -9,6 +9,7 @@ import io.edgetopk.site.storage.table.CountArray;
 import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.DeltaMerger;
 import io.edgetopk.site.storage.table.KeyArena;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -38,6 +39,9 @@ final class CountReader {
 
     /** The most blocks that one query reads for new keys, which takes about a second. More need a scan. */
     private static final int MAX_BLOCK_READS = 32_768;
+
+    /** Reading this many keys in order takes about as long as finding one by its id. */
+    private static final int SEQUENTIAL_KEYS_PER_LOOKUP = 32;
 
     interface Query<T> {
         T run(CountView view) throws IOException;
@@ -223,9 +227,15 @@ final class CountReader {
             return result;
         }
         // The limit ends within a tie, so every key of the tie is a candidate.
+        IntArrayList tiedIds = counts.listIdsAbove(unseenBound - 1);
         KeyArena.Cursor keys = table.getDictionary().openCursor(0);
         int lastId = keys.getRemainingCount() - 1;
-        counts.scanCounts(unseenBound - 1, (id, count) -> selection.offerKey(keys.readKeyBefore(lastId - id), count));
+        boolean isDense = tiedIds.size() > lastId / SEQUENTIAL_KEYS_PER_LOOKUP;
+        tiedIds.forEach(id -> selection.offerKey(
+                isDense
+                        ? keys.readKeyBefore(lastId - id)
+                        : table.getDictionary().getKey(id),
+                counts.getCount(id)));
         return selection.createResult(0);
     }
 

@@ -19,6 +19,8 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CountTableTest {
     private final PageMemory memory = new PageMemory();
@@ -153,6 +155,35 @@ final class CountTableTest {
                         .mapToLong(counts::getCount)
                         .toArray())
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0xFF, 0xFFFF, 0xFFFF_FFFFL, 1L << 59})
+    void countsAtTheLimitOfACellAreKeptBeforeAndAfterItIsWidened(long limit) {
+        var random = new SplittableRandom(limit);
+        var counts = new CountArray(memory);
+        long[] expected = new long[3 * CountSegment.SIZE];
+        for (int idCount : new int[] {100, 100_000}) {
+            var builder = new Delta.Builder();
+            random.ints(idCount, 0, expected.length)
+                    .sorted()
+                    .distinct()
+                    .forEach(id -> builder.addEntry(id, limit + random.nextInt(-2, 3)));
+            Delta delta = builder.build(0);
+            for (int sign : new int[] {1, 1, -1, -1}) {
+                addDelta(counts, expected, delta, sign);
+                assertThat(IntStream.range(0, expected.length)
+                                .mapToLong(counts::getCount)
+                                .toArray())
+                        .isEqualTo(expected);
+                assertThat(counts.listIdsAbove(limit - 1).toIntArray())
+                        .isEqualTo(IntStream.range(0, expected.length)
+                                .filter(id -> expected[id] >= limit)
+                                .toArray());
+            }
+        }
+        counts.clear();
+        assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(PageMemory.PAGE_BYTES);
     }
 
     private static void addDelta(CountArray counts, long[] expected, Delta delta, int sign) {
