@@ -156,7 +156,7 @@ public final class Counts implements Closeable {
     public long takeDroppedEntryCount() {
         long count = 0;
         for (RankingCounts ranking : getRankings()) {
-            count += ranking.takeDroppedEntryCount();
+            count += ranking.takeDroppedEntryCount(getRankings());
         }
         return count;
     }

@@ -18,6 +18,7 @@ import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ public final class RankingCounts {
     private @Nullable DeltaMerge deltaMerge;
     private boolean hasNewDeltas;
     private long droppedEntryCount;
+    private long minDroppedWatermark = Long.MAX_VALUE;
     private boolean closed;
 
     // The latest cut, and what readers need to follow it. See CountView.
@@ -277,10 +279,12 @@ public final class RankingCounts {
         return table.getHeapBytes() + (frozenTable == null ? 0 : frozenTable.getHeapBytes());
     }
 
-    /** Returns how many entries of deltas have expired since the previous call. */
-    long takeDroppedEntryCount() {
-        long count = droppedEntryCount;
+    /** Returns how many entries of deltas have expired since the previous call, or 0 if one of {@code rankings} still counts their events. */
+    long takeDroppedEntryCount(Collection<RankingCounts> rankings) {
+        long count =
+                droppedEntryCount == 0 || rankings.stream().anyMatch(this::areDroppedEventsIn) ? 0 : droppedEntryCount;
         droppedEntryCount = 0;
+        minDroppedWatermark = Long.MAX_VALUE;
         return count;
     }
 
@@ -381,9 +385,19 @@ public final class RankingCounts {
                 growth);
     }
 
+    private boolean areDroppedEventsIn(RankingCounts other) {
+        return other.getWindowStartMs() < getWindowStartMs()
+                && other.totals.getFirst() <= minDroppedWatermark
+                && !other.isStopped()
+                && other.getDefinition().projection().equals(getDefinition().projection());
+    }
+
     private void removePanes(long firstPane, long endPane) {
         for (TableCounts counts : listTables()) {
-            droppedEntryCount += counts.removePanes(firstPane, endPane, scope);
+            for (Delta delta : counts.removePanes(firstPane, endPane, scope)) {
+                droppedEntryCount += delta.getEntryCount();
+                minDroppedWatermark = Math.min(minDroppedWatermark, delta.getWatermark());
+            }
         }
     }
 

@@ -159,6 +159,11 @@ public final class RankingTotals {
         return List.copyOf(mergedLogs);
     }
 
+    /** Returns the position of the first event that the ranking counts. */
+    long getFirst() {
+        return first;
+    }
+
     long getFirstPane() {
         return firstPane;
     }

@@ -82,21 +82,21 @@ final class TableCounts {
         }
     }
 
-    /** Drops the panes from {@code firstPane} to before {@code endPane}. Returns the number of their entries. */
-    long removePanes(long firstPane, long endPane, @Nullable CutScope scope) {
-        long entryCount = 0;
+    /** Drops the panes from {@code firstPane} to before {@code endPane}. Returns their deltas. */
+    List<Delta> removePanes(long firstPane, long endPane, @Nullable CutScope scope) {
+        List<Delta> deltas = new ArrayList<>();
         SortedMap<Long, List<Delta>> removed = panes.subMap(firstPane, endPane);
         for (Map.Entry<Long, List<Delta>> pane : removed.entrySet()) {
             for (Delta delta : pane.getValue()) {
                 heapBytes -= delta.getHeapBytes();
-                entryCount += delta.getEntryCount();
+                deltas.add(delta);
                 if (scope != null && scope.includesDelta(pane.getKey(), delta)) {
                     addChange(delta, -1);
                 }
             }
         }
         removed.clear();
-        return entryCount;
+        return deltas;
     }
 
     /** Returns the deltas that {@code next} adds to the cut. */
