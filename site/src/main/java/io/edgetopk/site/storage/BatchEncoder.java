@@ -1,6 +1,5 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.RankingCounts;
@@ -32,21 +31,6 @@ final class BatchEncoder {
         this.output = output;
     }
 
-    /** Returns the sum of the weights that {@code ranking} counts, or any value above the limit of its progress. */
-    static long sumWeights(EventBatch batch, int[] records, RankingCounts ranking) {
-        EventBatch.Column column = batch.getColumn(ranking.getDefinition().projection());
-        if (column.weights() == null) {
-            return records.length; // An upper bound is enough, because no log has that many records.
-        }
-        long sum = 0;
-        for (int index = 0; index < records.length && sum <= Coverage.MAX_PROGRESS; index++) {
-            if (hasCount(batch, column, ranking, records[index])) {
-                sum += Math.min(column.getWeight(records[index]), Coverage.MAX_PROGRESS + 1);
-            }
-        }
-        return sum;
-    }
-
     /** Writes the {@code records}, which are indexes into {@code batch}, for each of {@code rankings}. */
     void writeRecords(EventBatch batch, int[] records, List<RankingCounts> rankings) {
         for (RankingCounts ranking : rankings) {
@@ -55,11 +39,14 @@ final class BatchEncoder {
             }
         }
         LogRecords.writeWatermarkIncrement(output, records.length);
-        Map<KeyColumn, List<RankingCounts>> rankingsByKeys = new LinkedHashMap<>();
+        Map<KeyColumn, Map<EventSelection, List<RankingCounts>>> rankingsByKeys = new LinkedHashMap<>();
         for (RankingCounts ranking : rankings) {
             KeyColumn column =
                     batch.getColumn(ranking.getDefinition().projection()).keys();
-            rankingsByKeys.computeIfAbsent(column, unused -> new ArrayList<>()).add(ranking);
+            rankingsByKeys
+                    .computeIfAbsent(column, unused -> new LinkedHashMap<>())
+                    .computeIfAbsent(EventSelection.of(batch, ranking), unused -> new ArrayList<>())
+                    .add(ranking);
         }
         if (records.length == batch.getEventCount()
                 && records.length <= ids.length
@@ -70,8 +57,8 @@ final class BatchEncoder {
         for (int start = 0; start < records.length; start += ids.length) {
             int[] chunk = Arrays.copyOfRange(records, start, Math.min(records.length, start + ids.length));
             rankingsByKeys.forEach((column, users) -> {
-                writeKeyIds(batch, chunk, column, users);
-                users.forEach(ranking -> writeEvents(batch, chunk, ranking));
+                writeKeyIds(batch, chunk, column, users.keySet());
+                users.forEach((selection, group) -> writeEvents(batch, chunk, selection, group));
             });
         }
     }
@@ -83,10 +70,13 @@ final class BatchEncoder {
     private void closeLatePanes(EventBatch batch, int[] records, RankingCounts ranking, Window.Closing closing) {
         long lateBeforeMs =
                 closing.getPaneStartMs(batch.getTimeMs() - closing.calendar().graceMs());
+        if (batch.getMinEventTimeMs() >= lateBeforeMs) {
+            return;
+        }
         Set<Long> panes = new TreeSet<>();
         for (int record : records) {
             long timeMs = batch.getEventTimeMs(record);
-            if (timeMs < lateBeforeMs && !isTooOld(batch, ranking, record)) {
+            if (timeMs < lateBeforeMs && timeMs >= ranking.getWindowStartMs()) {
                 panes.add(closing.getPaneStartMs(timeMs));
             }
         }
@@ -103,12 +93,13 @@ final class BatchEncoder {
     }
 
     /** The common case, which needs no pass over the records but the lookup. */
-    private void writeWholeColumn(KeyColumn column, List<RankingCounts> users) {
+    private void writeWholeColumn(KeyColumn column, Map<EventSelection, List<RankingCounts>> users) {
         writeIds(column);
-        events.selectAll(column.getSize());
-        var eventCounts = new EventCounts(column.getSize(), 0, 0);
-        users.forEach(ranking ->
-                LogRecords.writeRankingEvents(output, ranking.getNumber(), eventCounts, events, column.getSize()));
+        for (List<RankingCounts> group : users.values()) {
+            events.reset(group);
+            events.selectAll(column.getSize());
+            LogRecords.writeRankingEvents(output, new EventCounts(column.getSize(), 0, 0), events, column.getSize());
+        }
     }
 
     private void writeIds(KeyColumn column) {
@@ -118,12 +109,12 @@ final class BatchEncoder {
     }
 
     /** Leaves out the keys that no ranking counts, so that they take no memory. */
-    private void writeKeyIds(EventBatch batch, int[] records, KeyColumn source, List<RankingCounts> users) {
+    private void writeKeyIds(EventBatch batch, int[] records, KeyColumn source, Set<EventSelection> selections) {
         Arrays.fill(hasId, 0, records.length, false);
-        for (RankingCounts ranking : users) {
-            EventBatch.Column column = batch.getColumn(ranking.getDefinition().projection());
+        for (EventSelection selection : selections) {
+            EventBatch.Column column = batch.getColumn(selection.projection());
             for (int index = 0; index < records.length; index++) {
-                hasId[index] |= hasCount(batch, column, ranking, records[index]);
+                hasId[index] |= column.getWeight(records[index]) > 0 && !selection.isTooOld(batch, records[index]);
             }
         }
         keys.reset(source.getBytes());
@@ -136,12 +127,9 @@ final class BatchEncoder {
         keys.reset(new byte[0]);
     }
 
-    private void writeEvents(EventBatch batch, int[] records, RankingCounts ranking) {
-        EventBatch.Column column = batch.getColumn(ranking.getDefinition().projection());
-        Window window = ranking.getDefinition().window();
-        events.clear();
-        long pane = 0;
-        long paneEndMs = 0;
+    private void writeEvents(EventBatch batch, int[] records, EventSelection selection, List<RankingCounts> rankings) {
+        EventBatch.Column column = batch.getColumn(selection.projection());
+        events.reset(rankings);
         int idIndex = 0;
         int filteredCount = 0;
         int skippedCount = 0;
@@ -151,29 +139,16 @@ final class BatchEncoder {
             if (weight < 0) {
                 filteredCount += weight == EventBatch.FILTERED ? 1 : 0;
                 skippedCount += weight == EventBatch.FILTERED ? 0 : 1;
-            } else if (isTooOld(batch, ranking, records[index])) {
+            } else if (selection.isTooOld(batch, records[index])) {
                 skippedCount += batch.hasUnreadableTime(records[index]) ? 1 : 0;
                 tooOldCount += batch.hasUnreadableTime(records[index]) ? 0 : 1;
             } else if (weight > 0) {
-                long timeMs = batch.getEventTimeMs(records[index]);
-                if (!window.isAllTime() && (timeMs < pane || timeMs >= paneEndMs)) {
-                    pane = Math.max(0, window.getPaneStartMs(timeMs));
-                    paneEndMs = window.getPaneEndMs(timeMs);
-                }
-                events.addEvent(idIndex, weight, pane);
+                events.addEvent(idIndex, weight, events.resolveTarget(batch.getEventTimeMs(records[index])));
             }
             idIndex += hasId[index] ? 1 : 0;
         }
         int countedCount = records.length - filteredCount - skippedCount - tooOldCount;
         var eventCounts = new EventCounts(countedCount, skippedCount, tooOldCount);
-        LogRecords.writeRankingEvents(output, ranking.getNumber(), eventCounts, events, idIndex);
-    }
-
-    private static boolean hasCount(EventBatch batch, EventBatch.Column column, RankingCounts ranking, int record) {
-        return column.getWeight(record) > 0 && !isTooOld(batch, ranking, record);
-    }
-
-    static boolean isTooOld(EventBatch batch, RankingCounts ranking, int record) {
-        return batch.getEventTimeMs(record) < ranking.getWindowStartMs();
+        LogRecords.writeRankingEvents(output, eventCounts, events, idIndex);
     }
 }

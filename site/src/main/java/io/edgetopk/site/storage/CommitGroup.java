@@ -250,13 +250,15 @@ final class CommitGroup implements SenderStates {
      */
     private List<RankingCounts> selectRankings(EventBatch batch, int[] newRecords) {
         List<RankingCounts> selected = new ArrayList<>();
+        Map<EventSelection, Long> weights = new HashMap<>();
         for (RankingCounts ranking : state.getCounts().getRankings()) {
             Window window = ranking.getDefinition().window();
             long total = totalsByRanking.getOrDefault(ranking, ranking.getTotal());
             if (window.isAllTime() && (ranking.isStopped() || total > Coverage.MAX_PROGRESS)) {
                 continue;
             }
-            total += BatchEncoder.sumWeights(batch, newRecords, ranking);
+            total += weights.computeIfAbsent(
+                    EventSelection.of(batch, ranking), selection -> selection.sumWeights(batch, newRecords));
             if (total <= Coverage.MAX_PROGRESS && !ranking.isStopped()) {
                 totalsByRanking.put(ranking, total);
                 selected.add(ranking);

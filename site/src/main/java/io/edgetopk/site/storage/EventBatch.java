@@ -52,6 +52,7 @@ public final class EventBatch {
     private final KeyColumn keys = new KeyColumn();
     private final Map<RecordProjection, Column> columns = new HashMap<>();
     private long @Nullable [] eventTimesMs;
+    private long minStatedTimeMs = Long.MAX_VALUE;
     private boolean areEventTimesOmitted;
     private long timeMs;
     private @Nullable SourceRange[] sourceRanges = new SourceRange[0];
@@ -66,6 +67,7 @@ public final class EventBatch {
         keys.reset(keyBytes);
         columns.clear();
         eventTimesMs = null;
+        minStatedTimeMs = Long.MAX_VALUE;
         areEventTimesOmitted = false;
         timeMs = 0;
         producerId = null;
@@ -100,9 +102,14 @@ public final class EventBatch {
         columns.put(projection, new Column(projectedKeys, weights));
     }
 
-    /** Sets each record's time since the epoch, or {@link #NO_TIME}. */
+    /** Sets each record's time since the epoch, or {@link #NO_TIME}. Call it after the last record is added. */
     public void setEventTimes(long[] timesMs) {
         eventTimesMs = timesMs;
+        for (int record = 0; record < getEventCount(); record++) {
+            if (timesMs[record] != NO_TIME) {
+                minStatedTimeMs = Math.min(minStatedTimeMs, timesMs[record]);
+            }
+        }
     }
 
     /** Notes that the records have times which were not parsed, so that no window may count them. */
@@ -200,6 +207,11 @@ public final class EventBatch {
         return eventTimesMs == null || eventTimesMs[record] == NO_TIME
                 ? timeMs
                 : Math.max(0, Math.min(eventTimesMs[record], timeMs));
+    }
+
+    /** Returns a lower bound on {@link #getEventTimeMs}. */
+    long getMinEventTimeMs() {
+        return Math.max(0, Math.min(minStatedTimeMs, timeMs));
     }
 
     long countFutureEvents(int[] records) {

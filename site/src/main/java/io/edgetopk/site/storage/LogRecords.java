@@ -6,6 +6,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.count.ProjectionBuffer;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.RankingTotals;
 import io.edgetopk.site.storage.count.WindowDamage;
@@ -22,10 +23,13 @@ import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.table.KeyArena;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records in a log frame, and their effect on the state. Ingest, recovery and mirrors all apply records here.
@@ -50,7 +54,6 @@ final class LogRecords {
 
     private static final int WATERMARK_INCREMENT = 9;
     private static final int KEY_IDS = 10;
-    private static final int RANKING_EVENTS = 11;
     private static final int PRODUCER_BATCH = 12;
     private static final int SOURCE_RANGES = 13;
     private static final int REGISTRATION = 14;
@@ -61,10 +64,12 @@ final class LogRecords {
     private static final int WINDOW_DAMAGE = 19;
     private static final int KEYS = 20;
     private static final int BATCH_TIMES = 21;
+    private static final int RANKING_EVENTS = 22;
     private static final int PANE_CLOSE = 25;
 
-    /** Release 0.2.0 and earlier write this one. */
+    // Only release 0.2.0 and earlier write these.
     private static final int UNCOMPRESSED_KEYS = 1;
+    private static final int V2_RANKING_EVENTS = 11;
 
     // Only release 0.1.0 writes these.
     private static final int V1_EVENTS = 2;
@@ -74,7 +79,7 @@ final class LogRecords {
 
     private final StoreDirectory directory;
     private final StoreState state;
-    private final RankingEvents events = new RankingEvents();
+    private final RankingEventsReader events = new RankingEventsReader();
 
     /** The content of the latest {@code KEY_IDS} record. */
     private final int[] ids = new int[MAX_ID_COUNT];
@@ -120,10 +125,10 @@ final class LogRecords {
         output.writePackedInts(keyIds, count, width);
     }
 
-    static void writeRankingEvents(
-            ByteWriter output, int rankingNumber, EventCounts eventCounts, RankingEvents events, int idCount) {
+    static void writeRankingEvents(ByteWriter output, EventCounts eventCounts, RankingEvents events, int idCount) {
         output.writeVarint(RANKING_EVENTS);
-        output.writeVarint(rankingNumber);
+        output.writeVarint(events.getRankings().size());
+        events.getRankings().forEach(ranking -> output.writeVarint(ranking.getNumber()));
         output.writeVarint(eventCounts.counted());
         output.writeVarint(eventCounts.skipped());
         output.writeVarint(eventCounts.tooOld());
@@ -234,7 +239,7 @@ final class LogRecords {
                 case UNCOMPRESSED_KEYS -> counts.getDictionary().readKeys(input, input.readVarintAsInt());
                 case WATERMARK_INCREMENT -> state.advanceWatermark(input.readVarint());
                 case KEY_IDS -> readKeyIds(input);
-                case RANKING_EVENTS -> applyRankingEvents(input);
+                case RANKING_EVENTS, V2_RANKING_EVENTS -> applyRankingEvents(input, type == V2_RANKING_EVENTS);
                 case PRODUCER_BATCH, V1_PRODUCER_BATCH -> applyProducerBatch(input, type == PRODUCER_BATCH);
                 case SOURCE_RANGES ->
                     CountedOffsets.addRanges(state.getSenders(), readSender(input), input.readVarintArray());
@@ -269,12 +274,27 @@ final class LogRecords {
         input.readPackedInts(ids, idCount, input.readVarintAsInt());
     }
 
-    private void applyRankingEvents(ByteReader input) {
-        RankingCounts ranking = state.getCounts().findByNumber(input.readVarintAsInt());
+    private void applyRankingEvents(ByteReader input, boolean isVersion2) {
+        List<@Nullable RankingCounts> rankings = new ArrayList<>();
+        for (int count = isVersion2 ? 1 : input.readVarintAsInt(); count > 0; count--) {
+            rankings.add(state.getCounts().findByNumber(input.readVarintAsInt()));
+        }
         var eventCounts = new EventCounts(input.readVarint(), input.readVarint(), input.readVarint());
-        events.applyFrom(input, ids, idCount, ranking, state.getWatermark());
-        if (ranking != null) {
-            ranking.addEventCounts(eventCounts);
+        events.readEvents(input, ids, idCount);
+        if (isVersion2) {
+            events.readVersion2Panes(input);
+        } else {
+            events.readTargets(input, rankings.size());
+        }
+        ProjectionBuffer buffer = null;
+        for (RankingCounts ranking : rankings) {
+            if (ranking != null) {
+                ranking.addEventCounts(eventCounts);
+                buffer = ranking.getBuffer();
+            }
+        }
+        if (buffer != null) {
+            events.addEventsTo(buffer, rankings, state.getWatermark());
         }
     }
 
@@ -282,7 +302,8 @@ final class LogRecords {
         readKeyIds(input);
         state.advanceWatermark(idCount);
         RankingCounts ranking = requireNonNull(state.getCounts().findByNumber(0));
-        ranking.addEvents(state.getWatermark(), 0, ids, null, 0, idCount);
+        int targetIndex = ranking.getBuffer().addTarget(Collections.singletonList(ranking), new long[1], idCount);
+        ranking.getBuffer().addEvents(state.getWatermark(), targetIndex, ids, null, 0, idCount);
         ranking.addEventCounts(new EventCounts(idCount, 0, 0));
     }
 

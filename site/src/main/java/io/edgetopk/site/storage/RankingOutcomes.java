@@ -5,6 +5,7 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -13,30 +14,44 @@ final class RankingOutcomes {
     /** More than the error of a synchronized clock, and less than the offset of any time zone. */
     private static final long MAX_CLOCK_ERROR_MS = 600_000;
 
+    /** Rankings with equal inputs have equal outcomes. */
+    private record Input(EventSelection selection, boolean usesTimes) {}
+
     private RankingOutcomes() {}
 
     static Map<String, RankingOutcome> computeAll(EventBatch batch, StoreState state) {
         Map<String, RankingOutcome> outcomes = new LinkedHashMap<>();
+        Map<Input, RankingOutcome> outcomesByInput = new HashMap<>();
         RankingCatalog catalog =
                 state.getHistory().getRegistration().map(Registration::catalog).orElse(RankingCatalog.INITIAL);
         for (RankingCatalog.Entry entry : catalog.listRankings()) {
             state.getCounts()
                     .findById(entry.id())
                     .filter(ranking -> batch.getEventCount() > 0 && batch.canSupply(ranking.getDefinition()))
-                    .ifPresent(ranking -> outcomes.put(entry.name(), computeOutcome(batch, ranking)));
+                    .ifPresent(ranking -> outcomes.put(
+                            entry.name(),
+                            outcomesByInput.computeIfAbsent(
+                                    createInput(batch, ranking), input -> computeOutcome(batch, input))));
         }
         return outcomes;
     }
 
-    private static RankingOutcome computeOutcome(EventBatch batch, RankingCounts ranking) {
-        EventBatch.Column column = batch.getColumn(ranking.getDefinition().projection());
-        long[] timesMs = ranking.getDefinition().window().isAllTime() ? null : batch.getStatedTimesMs();
+    private static Input createInput(EventBatch batch, RankingCounts ranking) {
+        EventSelection selection = EventSelection.of(batch, ranking);
+        Window window = ranking.getDefinition().window();
+        if (window instanceof Window.Calendar calendar) {
+            // A record of a period that has ended still counts in that period's final answer until the grace ends.
+            long graceStartMs = calendar.getPaneStartMs(batch.getTimeMs() - calendar.graceMs());
+            selection = new EventSelection(selection.projection(), Math.min(selection.startMs(), graceStartMs));
+        }
+        return new Input(selection, !window.isAllTime());
+    }
+
+    private static RankingOutcome computeOutcome(EventBatch batch, Input input) {
+        EventBatch.Column column = batch.getColumn(input.selection().projection());
+        long[] timesMs = input.usesTimes() ? batch.getStatedTimesMs() : null;
         boolean countsAll =
                 timesMs == null && column.weights() == null && !column.keys().hasAbsentKey();
-        // A record of a period that has ended still counts in that period's final answer until the grace ends.
-        long graceStartMs = ranking.getDefinition().window() instanceof Window.Calendar calendar
-                ? calendar.getPaneStartMs(batch.getTimeMs() - calendar.graceMs())
-                : Long.MAX_VALUE;
         int filteredCount = 0;
         int skippedCount = 0;
         int invalidCount = 0;
@@ -51,9 +66,7 @@ final class RankingOutcomes {
                 skippedCount++;
             } else if (weight == EventBatch.INVALID || (timesMs != null && batch.hasUnreadableTime(record))) {
                 invalidCount++;
-            } else if (timesMs != null
-                    && BatchEncoder.isTooOld(batch, ranking, record)
-                    && batch.getEventTimeMs(record) < graceStartMs) {
+            } else if (timesMs != null && input.selection().isTooOld(batch, record)) {
                 tooOldCount++;
             } else if (timesMs != null) {
                 untimedCount += timesMs[record] == EventBatch.NO_TIME ? 1 : 0;

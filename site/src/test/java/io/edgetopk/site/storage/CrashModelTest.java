@@ -54,6 +54,10 @@ final class CrashModelTest {
         private final StoreFixture fixture;
         private final int keyCount;
         private final double skew;
+        private final int firstProjection;
+        /** With fewer projections, more rankings share their log records, deltas and files. */
+        private final int projectionCount;
+
         private final double sealProbability;
         /** Incarnation id to the highest watermark that it acknowledged. */
         private final Map<Long, Long> history = new HashMap<>();
@@ -77,6 +81,8 @@ final class CrashModelTest {
             random = new SplittableRandom(seed);
             keyCount = 1 << random.nextInt(2, 12);
             skew = random.nextDouble(1, 6);
+            firstProjection = Math.floorMod(seed / 3, 3);
+            projectionCount = 1 + Math.floorMod(seed, 3);
             sealProbability = random.nextBoolean() ? 0.05 : 0.7;
             fixture = new StoreFixture(createSettings(), random.nextLong());
         }
@@ -210,7 +216,10 @@ final class CrashModelTest {
                     new Window.Sliding(40_000, 4000),
                     new Window.Calendar(Window.Period.HOUR, ZoneId.of("UTC")));
             return new RankingDefinition(
-                    projections.get(random.nextInt(3)), windows.get(random.nextInt(4)), 100, false);
+                    projections.get((firstProjection + random.nextInt(projectionCount)) % 3),
+                    windows.get(random.nextInt(4)),
+                    100,
+                    false);
         }
 
         private StoreModel.Request createRequest(StoreModel state) {

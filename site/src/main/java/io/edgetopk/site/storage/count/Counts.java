@@ -258,7 +258,14 @@ public final class Counts implements Closeable {
     }
 
     RankingCounts addRanking(int number, int rankingId, RankingTotals totals) {
-        var ranking = new RankingCounts(context, number, rankingId, totals, dictionary);
+        ProjectionBuffer buffer = getRankings().stream()
+                .filter(other -> other.getDefinition()
+                        .projection()
+                        .equals(totals.getDefinition().projection()))
+                .map(RankingCounts::getBuffer)
+                .findAny()
+                .orElseGet(ProjectionBuffer::new);
+        var ranking = new RankingCounts(context, number, rankingId, totals, dictionary, buffer);
         rankingsByNumber.put(number, ranking);
         return ranking;
     }

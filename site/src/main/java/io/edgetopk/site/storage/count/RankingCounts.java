@@ -12,12 +12,10 @@ import io.edgetopk.site.storage.run.RunCursor;
 import io.edgetopk.site.storage.run.RunEntry;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.Delta;
-import io.edgetopk.site.storage.table.DeltaBuffer;
 import io.edgetopk.site.storage.table.DeltaMerger;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,12 +51,9 @@ public final class RankingCounts {
     private final RankingTotals totals;
     private final RunSet runs;
     private final CountReader reader;
-    private final DeltaBuffer buffer = new DeltaBuffer();
+    private final ProjectionBuffer buffer;
     private TableCounts table;
     private @Nullable TableCounts frozenTable;
-
-    /** The log position of the latest batch with an event in {@link #buffer}. */
-    private long bufferWatermark;
 
     private @Nullable DeltaMerge deltaMerge;
     private boolean hasNewDeltas;
@@ -78,8 +73,15 @@ public final class RankingCounts {
     /**
      * @param number names the ranking in this log. Unlike {@code rankingId}, it is never reused, even in another cluster.
      */
-    RankingCounts(CountContext context, int number, int rankingId, RankingTotals totals, KeyDictionary dictionary) {
+    RankingCounts(
+            CountContext context,
+            int number,
+            int rankingId,
+            RankingTotals totals,
+            KeyDictionary dictionary,
+            ProjectionBuffer buffer) {
         this.context = context;
+        this.buffer = buffer;
         this.number = number;
         this.rankingId = rankingId;
         this.totals = totals;
@@ -131,26 +133,8 @@ public final class RankingCounts {
         totals.addEventCounts(added);
     }
 
-    /** Counts the events from {@code start} to before {@code end}, of the batch that ends at {@code watermark}. */
-    public void addEvents(long watermark, long pane, int[] ids, long @Nullable [] weights, int start, int end) {
-        if (totals.isPaneClosed(pane)) {
-            return;
-        }
-        totals.addWeight(
-                pane,
-                weights == null
-                        ? end - start
-                        : Arrays.stream(weights, start, end).sum());
-        bufferWatermark = watermark;
-        // The pane can have expired while its group waited for a mirror.
-        for (int index = start; index < end && pane >= totals.getFirstPane(); ) {
-            int count = Math.min(end - index, buffer.getFreeCount());
-            buffer.addEvents(pane, ids, weights, index, count);
-            index += count;
-            if (buffer.getFreeCount() == 0) {
-                flushBuffer();
-            }
-        }
+    public ProjectionBuffer getBuffer() {
+        return buffer;
     }
 
     /** Returns true if these are the counts of a calendar ranking's periods that have no final answer yet. */
@@ -169,19 +153,20 @@ public final class RankingCounts {
 
     /** Makes the ranking count no event after {@code watermark}. */
     public void stopAt(long watermark) {
+        buffer.flush(); // A later delta would have a watermark that no cut of this ranking reaches.
         totals.stopAt(watermark);
     }
 
     /** Drops the counts before {@code windowStartMs}. The latest cut must not be read afterwards. */
     public synchronized void expirePanes(long windowStartMs) {
-        flushBuffer();
+        buffer.flush();
         totals.expirePanes(windowStartMs);
         removePanes(0, windowStartMs);
     }
 
     /** Replaces the latest cut. It only lists the new deltas: the cut's first query sums them. */
     public synchronized Cut sealCut(long watermark) {
-        flushBuffer();
+        buffer.flush();
         CutScope next = totals.createScope(watermark);
         if (!next.equals(scope)) {
             hasUnlistedGrowth |= scope != null && scope.endPane() != next.endPane();
@@ -204,7 +189,7 @@ public final class RankingCounts {
 
     /** Visits every count that the next cut would have. A key can be visited several times in one pane. */
     public void visitCounts(CountVisitor visitor) throws IOException {
-        flushBuffer();
+        buffer.flush();
         CountVisitor filter = (key, pane, count) -> {
             if (totals.isCounted(pane)) {
                 visitor.visitCount(key, pane, count);
@@ -236,7 +221,7 @@ public final class RankingCounts {
 
     /** Drops the counts of a merge that was not committed. Those in runs go when these are merged. */
     public synchronized void discardStagedPanes() {
-        flushBuffer();
+        buffer.flush();
         for (long pane : getStagedTotals().keySet()) {
             totals.discardPane(pane);
             removePanes(pane, pane + 1);
@@ -290,12 +275,21 @@ public final class RankingCounts {
 
     /** Returns the deltas of the table, after those of all counted events have been added. */
     synchronized List<TableCounts.Part> listParts() {
-        flushBuffer();
+        buffer.flush();
         return table.listParts(getCutWatermark());
     }
 
+    /** Returns false if {@code pane} takes no counts: it is closed, or has expired while its group waited for a mirror. */
+    boolean addWeight(long pane, long weight) {
+        if (totals.isPaneClosed(pane)) {
+            return false;
+        }
+        totals.addWeight(pane, weight);
+        return pane >= totals.getFirstPane();
+    }
+
     synchronized void addDelta(long pane, Delta delta) {
-        if (totals.getPaneTotal(pane) > 0) {
+        if (!closed && totals.getPaneTotal(pane) > 0) {
             table.addDelta(pane, delta, scope);
             hasNewDeltas = true;
         }
@@ -399,10 +393,6 @@ public final class RankingCounts {
                 minDroppedWatermark = Math.min(minDroppedWatermark, delta.getWatermark());
             }
         }
-    }
-
-    private synchronized void flushBuffer() {
-        buffer.flush(bufferWatermark, this::addDelta);
     }
 
     /** Before the first cut every delta counts as sealed, because that cut will include them all. */
