@@ -4,6 +4,7 @@ import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.dedup.SenderTable;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
+import io.edgetopk.site.storage.run.ColumnSelector;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.KeyHasher;
 import io.edgetopk.site.storage.table.PageMemory;
@@ -28,7 +29,8 @@ final class StoreState implements Closeable {
         this.hashSeed = hashSeed;
         var hasher = new KeyHasher(hashSeed);
         counts = new Counts(directory, memory, hasher);
-        senders = new SenderTable(new RunSet(directory, SENDER_RUN_PREFIX, (older, newer) -> newer), hasher);
+        senders = new SenderTable(
+                new RunSet(directory, SENDER_RUN_PREFIX, (older, newer) -> newer, ColumnSelector.NONE), hasher);
     }
 
     long getLogId() {

@@ -12,6 +12,7 @@ import io.edgetopk.site.storage.dedup.ProducerState;
 import io.edgetopk.site.storage.dedup.Sender;
 import io.edgetopk.site.storage.dedup.SenderTable;
 import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.run.ColumnSelector;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.KeyHasher;
 import java.io.IOException;
@@ -117,7 +118,11 @@ final class DeduplicationTest {
         var random = new SplittableRandom(1);
         for (int maxOffset : List.of(300, 200_000)) {
             var states = new SenderTable(
-                    new RunSet(new StoreDirectory(new MemoryDisk(), Runnable::run), "", (older, newer) -> newer),
+                    new RunSet(
+                            new StoreDirectory(new MemoryDisk(), Runnable::run),
+                            "",
+                            (older, newer) -> newer,
+                            ColumnSelector.NONE),
                     new KeyHasher(1));
             Sender source = Sender.forSource("a.log");
             var covered = new BitSet();

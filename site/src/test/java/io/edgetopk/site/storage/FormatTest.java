@@ -13,6 +13,7 @@ import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteWriter;
+import io.edgetopk.site.storage.run.ColumnSelector;
 import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
@@ -160,7 +161,7 @@ final class FormatTest {
         var disk = new MemoryDisk();
         disk.createFile("run").write(0, bytes, 0, bytes.length);
 
-        Run run = Run.open(disk, "run");
+        Run run = Run.open(disk, "run", ColumnSelector.NONE);
 
         assertThat(run.findValues(7, "a".repeat(40).getBytes(UTF_8))).containsExactly(300);
         assertThat(run.getNewestPane()).isEqualTo(5000);

@@ -71,10 +71,6 @@ final class ColdCount {
         return parts.isEmpty();
     }
 
-    void clear() {
-        parts.clear();
-    }
-
     long[] toValues() {
         if (parts.size() == VALUES_PER_PANE && parts.getLong(0) == 0) {
             long count = parts.getLong(1);

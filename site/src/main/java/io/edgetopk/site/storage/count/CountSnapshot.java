@@ -141,8 +141,7 @@ public final class CountSnapshot {
             return;
         }
         SharedRunFiles.deleteFilesOfSpill(directory, position);
-        List<SpillGroup> groups = SpillGroup.createGroups(
-                running.rankings(), running.retainedIds(), RunWriter.supportsColumns(directory));
+        List<SpillGroup> groups = SpillGroup.createGroups(running, RunWriter.supportsColumns(directory));
         totalKeyCount = groups.stream().mapToLong(SpillGroup::getIdCount).sum();
         var nextIndex = new AtomicInteger();
         Callable<Integer> worker = () -> {

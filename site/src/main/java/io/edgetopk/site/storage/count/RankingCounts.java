@@ -86,7 +86,7 @@ public final class RankingCounts {
         this.rankingId = rankingId;
         this.totals = totals;
         String prefix = number == 0 ? INITIAL_RUN_PREFIX : RUN_PREFIX + StoreDirectory.formatNumber(number) + "-";
-        runs = new RunSet(context.directory(), prefix, ColdCount::addValues);
+        runs = new RunSet(context.directory(), prefix, ColdCount::addValues, SpilledPairs::selectValues);
         reader = new CountReader(context, this::openView, runs);
         table = new TableCounts(dictionary, context.memory());
     }

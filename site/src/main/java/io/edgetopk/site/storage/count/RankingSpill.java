@@ -1,7 +1,6 @@
 package io.edgetopk.site.storage.count;
 
 import io.edgetopk.site.storage.table.Delta;
-import io.edgetopk.site.storage.table.DeltaMerger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -76,10 +75,16 @@ final class RankingSpill {
     }
 
     /** Returns the ids that get an entry in the run. */
-    BitSet findSpilledIds(BitSet retainedIds) {
-        var ids = new BitSet();
-        var merger = new DeltaMerger();
-        parts.forEach(part -> merger.visitSums(part.deltas(), (id, amount) -> ids.set(id)));
+    BitSet findSpilledIds(int keyCount, BitSet retainedIds) {
+        long[] words = new long[keyCount / Long.SIZE + 1];
+        for (TableCounts.Part part : parts) {
+            for (Delta delta : part.deltas()) {
+                for (Delta.Cursor cursor = delta.openCursor(); cursor.getId() != Delta.Cursor.END; cursor.advance()) {
+                    words[cursor.getId() >>> 6] |= 1L << cursor.getId();
+                }
+            }
+        }
+        BitSet ids = BitSet.valueOf(words);
         ids.andNot(retainedIds);
         return ids;
     }

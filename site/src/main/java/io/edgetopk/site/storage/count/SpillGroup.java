@@ -1,8 +1,8 @@
 package io.edgetopk.site.storage.count;
 
-import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.StoreDirectory;
-import io.edgetopk.site.storage.run.RunEntry;
+import io.edgetopk.site.storage.run.RunReference;
+import io.edgetopk.site.storage.run.RunSummary;
 import io.edgetopk.site.storage.run.RunWriter;
 import io.edgetopk.site.storage.table.HashOrderCursor;
 import io.edgetopk.site.storage.table.KeyDictionary;
@@ -13,15 +13,13 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rankings of one spill that share a file: each key is sorted, compressed and stored once, with a column of counts for
- * each. The first ranking has all of the keys, and every other at least half, as rankings with one key and filter do.
+ * The rankings of one spill that share a file: each key is sorted, compressed and stored once, with the {@link SpilledPairs}
+ * of all. The first ranking has all of the keys, and every other at least half, as rankings with one key and filter do.
  */
 final class SpillGroup {
-    private static final long[] NO_VALUES = {};
 
     private record Candidate(RankingSpill ranking, BitSet ids, int idCount) {}
 
@@ -36,12 +34,12 @@ final class SpillGroup {
     }
 
     /** Returns the groups by descending number of keys. Without {@code mayShare}, each has one ranking. */
-    static List<SpillGroup> createGroups(List<RankingSpill> rankings, int[] retainedIds, boolean mayShare) {
+    static List<SpillGroup> createGroups(Counts.Spill spill, boolean mayShare) {
         var retained = new BitSet();
-        Arrays.stream(retainedIds).forEach(retained::set);
+        Arrays.stream(spill.retainedIds()).forEach(retained::set);
         List<Candidate> candidates = new ArrayList<>();
-        for (RankingSpill ranking : rankings) {
-            BitSet spilledIds = ranking.findSpilledIds(retained);
+        for (RankingSpill ranking : spill.rankings()) {
+            BitSet spilledIds = ranking.findSpilledIds(spill.keys().getKeyCount(), retained);
             candidates.add(new Candidate(ranking, spilledIds, spilledIds.cardinality()));
         }
         candidates.sort(Comparator.comparingInt(Candidate::idCount).reversed());
@@ -70,33 +68,35 @@ final class SpillGroup {
     void writeRuns(StoreDirectory directory, Counts.Spill spill, String sharedName, AtomicLong writtenCount)
             throws IOException {
         KeyDictionary keys = spill.keys();
-        List<TableCounts.Part> parts =
-                members.stream().flatMap(member -> member.getParts().stream()).toList();
-        var deltas = new TransposedDeltas(parts, keys.getKeyCount(), spill.retainedIds());
-        int partIndex = 0;
-        for (RankingSpill member : members) {
-            int endIndex = partIndex + member.getParts().size();
-            member.setRetainedCounts(deltas.getRetained().subList(partIndex, endIndex), spill.retainedIds().length);
+        var deltas = new TransposedDeltas(members, keys.getKeyCount(), spill.retainedIds());
+        int[] firstParts = new int[members.size() + 1];
+        for (int index = 0; index < members.size(); index++) {
+            RankingSpill member = members.get(index);
+            firstParts[index + 1] = firstParts[index] + member.getParts().size();
+            member.setRetainedCounts(
+                    deltas.getRetained().subList(firstParts[index], firstParts[index + 1]), spill.retainedIds().length);
             member.setMaxSpilledCount(0);
-            partIndex = endIndex;
         }
         if (idCount == 0) {
             return;
         }
-        String name = members.size() == 1 ? members.get(0).getRunName() : sharedName;
+        var entries = new HashOrderCursor(keys, Integer.MIN_VALUE, Integer.MAX_VALUE, selectIds(deltas, writtenCount));
         long keyBytes = idCount * (keys.getKeyBytes() / keys.getKeyCount());
-        try (var writer = new RunWriter(directory, name, members.size(), keyBytes)) {
-            var entries = new HashOrderCursor(keys, Integer.MIN_VALUE, Integer.MAX_VALUE, selectIds(deltas));
-            long[] newestPanes = writeEntries(entries, deltas, parts, writer, writtenCount);
-            writer.finishAndSync(newestPanes[0]);
-            for (int column = 0; column < members.size(); column++) {
-                RankingSpill member = members.get(column);
-                if (members.size() > 1) {
-                    int keyOwner = members.get(0).getRanking().getNumber();
-                    writer.writeReferenceAndSync(member.getRunName(), column, newestPanes[column], keyOwner);
-                }
-                member.setMaxSpilledCount(writer.getMaxFirstValue(column));
+        String name = members.size() == 1 ? members.get(0).getRunName() : sharedName;
+        RunWriter.writeAndSync(
+                directory, name, entries, keyBytes, deltas.getSummary(0).newestPane());
+        for (int index = 0; index < members.size(); index++) {
+            RankingSpill member = members.get(index);
+            RunSummary summary = deltas.getSummary(index);
+            if (members.size() > 1) {
+                int keyOwner = summary.entryCount() == idCount
+                        ? -1
+                        : members.get(0).getRanking().getNumber();
+                var reference = new RunReference(
+                        sharedName, SpilledPairs.createColumn(member, firstParts[index]), members.size(), keyOwner);
+                RunWriter.writeReferenceAndSync(directory, member.getRunName(), summary, reference);
             }
+            member.setMaxSpilledCount(summary.maxFirstValue());
         }
     }
 
@@ -106,12 +106,17 @@ final class SpillGroup {
         return candidate.idCount() > idCount / 2 && otherIds.isEmpty();
     }
 
-    /** The value of each entry is its id. */
-    private HashOrderCursor.ValueSource selectIds(TransposedDeltas deltas) {
+    private HashOrderCursor.ValueSource selectIds(TransposedDeltas deltas, AtomicLong writtenCount) {
+        long[] firstColumn = SpilledPairs.createColumn(members.get(0), 0);
         return new HashOrderCursor.ValueSource() {
             @Override
             public long @Nullable [] getValues(int id) {
-                return ids.get(id) ? new long[] {id} : null;
+                if (!ids.get(id)) {
+                    return null;
+                }
+                writtenCount.incrementAndGet();
+                long[] pairs = deltas.readPairs(id);
+                return members.size() == 1 ? SpilledPairs.selectValues(firstColumn, pairs) : pairs;
             }
 
             @Override
@@ -119,48 +124,5 @@ final class SpillGroup {
                 deltas.prefetchPairs(nextIds);
             }
         };
-    }
-
-    /** Returns each column's {@link io.edgetopk.site.storage.run.Run#getNewestPane() newest pane}. */
-    private long[] writeEntries(
-            HashOrderCursor entries,
-            TransposedDeltas deltas,
-            List<TableCounts.Part> parts,
-            RunWriter writer,
-            AtomicLong writtenCount)
-            throws IOException {
-        int[] partColumns = IntStream.range(0, members.size())
-                .flatMap(column -> members.get(column).getParts().stream().mapToInt(part -> column))
-                .toArray();
-        ColdCount[] counts = members.stream()
-                .map(member -> new ColdCount(member.getCutWatermark()))
-                .toArray(ColdCount[]::new);
-        long[] newestPanes = new long[members.size()];
-        for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
-            for (ByteReader pairs = deltas.readPairs((int) entry.values()[0]); pairs.hasRemaining(); ) {
-                int partIndex = pairs.readVarintAsInt();
-                long amount = pairs.readVarint();
-                TableCounts.Part part = parts.get(partIndex);
-                int column = partColumns[partIndex];
-                counts[column].addCount(part.pane(), amount, part.isSealed() ? 0 : amount);
-                newestPanes[column] = Math.max(newestPanes[column], part.pane());
-            }
-            writer.addKey(entry.hash(), entry.key());
-            for (int column = 0; column < counts.length; column++) {
-                writer.addValues(column, counts[column].isEmpty() ? NO_VALUES : counts[column].toValues());
-                counts[column].clear();
-            }
-            writtenCount.incrementAndGet();
-        }
-        Arrays.setAll(
-                newestPanes,
-                column -> members.get(column)
-                                .getRanking()
-                                .getDefinition()
-                                .window()
-                                .isAllTime()
-                        ? 0
-                        : newestPanes[column]);
-        return newestPanes;
     }
 }

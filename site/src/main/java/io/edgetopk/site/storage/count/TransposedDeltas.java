@@ -2,15 +2,17 @@ package io.edgetopk.site.storage.count;
 
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
+import io.edgetopk.site.storage.run.RunSummary;
 import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.DeltaMerger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * Parts of frozen tables, transposed for random access by key id. For each id it has the length in bytes of what follows,
- * and then a pair of part index and amount for each part that counts the key. The retained keys are set apart.
+ * and then its {@link SpilledPairs}. The retained keys are set apart.
  */
 final class TransposedDeltas {
     /** One offset for this many ids keeps the index small, and their counts still share a cache line. */
@@ -18,46 +20,54 @@ final class TransposedDeltas {
 
     private final ByteWriter bytes = new ByteWriter();
     private final int[] offsets;
-    private final List<Delta.Builder> retained;
+    private final List<Delta.Builder> retained = new ArrayList<>();
+    private final int[] retainedIds;
+    private final BitSet isRetained = new BitSet();
+    private final List<Source> sources = new ArrayList<>();
+    private final DeltaMerger merger = new DeltaMerger();
+    private final long[] pairs;
+
+    // For each id of the current block: its pairs, the latest amount among them, and its count in the current ranking.
+    private final ByteWriter[] block;
+    private final long[] lastAmounts = new long[DeltaMerger.BLOCK_SIZE];
+    private final long[] counts = new long[DeltaMerger.BLOCK_SIZE];
 
     /** Keeps the compiler from removing the loads of {@link #prefetchPairs}. */
     @SuppressWarnings("unused")
     private int prefetchSum;
 
-    TransposedDeltas(List<TableCounts.Part> parts, int keyCount, int[] retainedIds) {
+    TransposedDeltas(List<RankingSpill> rankings, int keyCount, int[] retainedIds) {
+        this.retainedIds = retainedIds;
         offsets = new int[keyCount / IDS_PER_OFFSET + 1];
         // Growing by steps would leave several times the size as garbage in the old generation.
         bytes.ensureCapacity(Math.toIntExact(keyCount
-                + parts.stream()
+                + rankings.stream()
+                        .flatMap(ranking -> ranking.getParts().stream())
                         .mapToLong(part -> Delta.sumBytes(part.deltas()))
                         .sum()));
-        var isRetained = new BitSet();
         Arrays.stream(retainedIds).forEach(isRetained::set);
-        retained = parts.stream().map(part -> new Delta.Builder()).toList();
-        List<List<Delta.Cursor>> cursors = parts.stream()
-                .map(part -> part.deltas().stream().map(Delta::openCursor).toList())
-                .toList();
-        ByteWriter[] block = new ByteWriter[Math.min(keyCount, DeltaMerger.BLOCK_SIZE)];
+        block = new ByteWriter[Math.min(keyCount, DeltaMerger.BLOCK_SIZE)];
         Arrays.setAll(block, index -> new ByteWriter());
-        var merger = new DeltaMerger();
+        rankings.forEach(ranking -> sources.add(new Source(ranking)));
+        pairs = new long[2 * retained.size()];
         for (int startId = 0; startId < keyCount; startId += DeltaMerger.BLOCK_SIZE) {
-            for (int index = 0; index < parts.size(); index++) {
-                int partIndex = index;
-                merger.visitBlock(cursors.get(index), startId, (id, amount) -> {
-                    if (isRetained.get(id)) {
-                        retained.get(partIndex).addEntry(Arrays.binarySearch(retainedIds, id), amount);
-                    } else {
-                        block[id % DeltaMerger.BLOCK_SIZE].writeVarintPair(partIndex, amount);
-                    }
-                });
+            for (Source source : sources) {
+                source.readBlock(startId);
             }
-            appendBlock(block, startId, Math.min(keyCount, startId + DeltaMerger.BLOCK_SIZE));
+            appendBlock(startId, Math.min(keyCount, startId + DeltaMerger.BLOCK_SIZE));
         }
     }
 
     /** Returns, for each part, the counts of the retained keys under their ids in the next table. */
     List<Delta.Builder> getRetained() {
         return retained;
+    }
+
+    /** Describes the counts of the keys that are not retained, in the ranking at {@code index}. */
+    RunSummary getSummary(int index) {
+        Source source = sources.get(index);
+        boolean isAllTime = source.ranking.getRanking().getDefinition().window().isAllTime();
+        return new RunSummary(source.entryCount, source.maxCount, isAllTime ? 0 : source.newestPane);
     }
 
     void prefetchPairs(int[] ids) {
@@ -69,25 +79,74 @@ final class TransposedDeltas {
     }
 
     /** Returns the pairs of {@code id}, by ascending part. */
-    ByteReader readPairs(int id) {
+    long[] readPairs(int id) {
         int offset = offsets[id / IDS_PER_OFFSET];
         var input = new ByteReader(bytes.getBytes(), offset, bytes.getSize() - offset);
         for (int skipped = 0; skipped < id % IDS_PER_OFFSET; skipped++) {
             input.skip(input.readVarintAsInt());
         }
         int length = input.readVarintAsInt();
-        return new ByteReader(bytes.getBytes(), input.skip(length), length);
+        int count = 0;
+        for (int endRemainingBytes = input.getRemainingBytes() - length;
+                input.getRemainingBytes() > endRemainingBytes; ) {
+            pairs[count++] = input.readVarint();
+        }
+        return Arrays.copyOf(pairs, count);
     }
 
-    private void appendBlock(ByteWriter[] block, int startId, int endId) {
+    private void appendBlock(int startId, int endId) {
         for (int id = startId; id < endId; id++) {
             if (id % IDS_PER_OFFSET == 0) {
                 offsets[id / IDS_PER_OFFSET] = bytes.getSize();
             }
-            ByteWriter pairs = block[id - startId];
-            bytes.writeVarint(pairs.getSize());
-            bytes.writeBytes(pairs.getBytes(), 0, pairs.getSize());
-            pairs.clear();
+            ByteWriter encoded = block[id - startId];
+            bytes.writeVarint(encoded.getSize());
+            bytes.writeBytes(encoded.getBytes(), 0, encoded.getSize());
+            encoded.clear();
+        }
+    }
+
+    /** Reads the parts of one ranking. */
+    private final class Source {
+        final RankingSpill ranking;
+        final int firstPartIndex = retained.size();
+        final List<List<Delta.Cursor>> cursors = new ArrayList<>();
+        long entryCount;
+        long maxCount;
+        long newestPane;
+
+        Source(RankingSpill ranking) {
+            this.ranking = ranking;
+            for (TableCounts.Part part : ranking.getParts()) {
+                cursors.add(part.deltas().stream().map(Delta::openCursor).toList());
+                retained.add(new Delta.Builder());
+            }
+        }
+
+        void readBlock(int startId) {
+            for (int index = 0; index < cursors.size(); index++) {
+                int partIndex = firstPartIndex + index;
+                long pane = ranking.getParts().get(index).pane();
+                merger.visitBlock(cursors.get(index), startId, (id, amount) -> addEntry(partIndex, pane, id, amount));
+            }
+            for (long count : counts) {
+                entryCount += Long.signum(count);
+                maxCount = Math.max(maxCount, count);
+            }
+            Arrays.fill(counts, 0);
+        }
+
+        private void addEntry(int partIndex, long pane, int id, long amount) {
+            if (isRetained.get(id)) {
+                retained.get(partIndex).addEntry(Arrays.binarySearch(retainedIds, id), amount);
+                return;
+            }
+            int index = id % DeltaMerger.BLOCK_SIZE;
+            block[index].writeVarintPair(
+                    partIndex, amount == lastAmounts[index] && block[index].getSize() > 0 ? 0 : amount);
+            lastAmounts[index] = amount;
+            counts[index] += amount;
+            newestPane = Math.max(newestPane, pane);
         }
     }
 }

@@ -83,11 +83,6 @@ public final class Sections {
         return readSection(input, /* prefersNative= */ true);
     }
 
-    public static void skipSection(ByteReader input) {
-        input.readVarint();
-        input.skip(input.readVarintAsInt());
-    }
-
     static ByteReader readSection(ByteReader input, boolean prefersNative) {
         int length = input.readVarintAsInt();
         int storedLength = input.readVarintAsInt();

@@ -6,24 +6,22 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one column of one data block. The block is a sequence of {@link Sections}: for each key its hash, less the previous
- * one, and its length; the keys; and for each column the values of each key, which are empty if it has no entry there.
+ * Reads one data block. The block is a sequence of {@link Sections}: for each key its hash, less the previous
+ * one, and its length; the keys; and the values of each key.
  *
  * <p>Most lookups find no equal hash, and then expand only the first section.
  */
 final class ColumnCursor implements RunCursor {
     private final ByteReader payload;
     private final ByteReader headers;
-    private final int column;
     private final int firstHash;
     private final int lastHash;
     private @Nullable ByteReader keys;
     private ByteReader values;
     private int hash = Integer.MIN_VALUE;
 
-    ColumnCursor(ByteReader payload, int column, int firstHash, int lastHash) {
+    ColumnCursor(ByteReader payload, int firstHash, int lastHash) {
         this.payload = payload;
-        this.column = column;
         this.firstHash = firstHash;
         this.lastHash = lastHash;
         headers = Sections.readSection(payload);
@@ -48,10 +46,8 @@ final class ColumnCursor implements RunCursor {
                 keys = expandSections(skippedCount, skippedKeyBytes);
             }
             int offset = keys.skip(length);
-            long[] entryValues = values.readVarintArray();
-            if (entryValues.length > 0) {
-                return new RunEntry(hash, Arrays.copyOfRange(keys.getBytes(), offset, offset + length), entryValues);
-            }
+            return new RunEntry(
+                    hash, Arrays.copyOfRange(keys.getBytes(), offset, offset + length), values.readVarintArray());
         }
         return null;
     }
@@ -60,9 +56,6 @@ final class ColumnCursor implements RunCursor {
     private ByteReader expandSections(int skippedCount, int skippedKeyBytes) {
         ByteReader expandedKeys = Sections.readSection(payload);
         expandedKeys.skip(skippedKeyBytes);
-        for (int index = 0; index < column; index++) {
-            Sections.skipSection(payload);
-        }
         values = Sections.readSection(payload);
         for (int index = 0; index < skippedCount; index++) {
             for (int count = values.readVarintAsInt(); count > 0; count--) {

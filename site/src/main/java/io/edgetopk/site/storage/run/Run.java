@@ -16,11 +16,13 @@ public final class Run {
     private final long entryCount;
     private final long maxFirstValue;
     private final long newestPane;
-    private final RunFile.Reference source;
+    private final RunReference source;
+    private final ColumnSelector selector;
     private final RunFile file;
     private final ReferenceCount references = new ReferenceCount();
 
-    private Run(RunFile named, RunFile.Reference source, RunFile file) {
+    private Run(RunFile named, RunReference source, ColumnSelector selector, RunFile file) {
+        this.selector = selector;
         name = named.name;
         entryCount = named.entryCount;
         maxFirstValue = named.maxFirstValue;
@@ -29,15 +31,15 @@ public final class Run {
         this.file = file;
     }
 
-    public static Run open(Disk disk, String name) throws IOException {
+    public static Run open(Disk disk, String name, ColumnSelector selector) throws IOException {
         RunFile named = RunFile.open(disk, name);
-        RunFile.Reference source = named.reference;
+        RunReference source = named.reference;
         if (source == null) {
-            return new Run(named, new RunFile.Reference(name, 0, 1, -1), named);
+            return new Run(named, new RunReference(name, new long[0], 1, -1), ColumnSelector.NONE, named);
         }
         named.close();
         try {
-            return new Run(named, source, RunFile.open(disk, source.fileName()));
+            return new Run(named, source, selector, RunFile.open(disk, source.fileName()));
         } catch (NoSuchFileException e) {
             throw new CorruptDataException("file " + source.fileName() + " is missing");
         }
@@ -116,7 +118,16 @@ public final class Run {
 
     /** Returns the entries with a hash from {@code firstHash} to {@code lastHash}. */
     public RunCursor openCursor(int firstHash, int lastHash) {
-        return file.openCursor(source.column(), firstHash, lastHash);
+        RunCursor entries = file.openCursor(firstHash, lastHash);
+        return () -> {
+            for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
+                long[] values = selector.selectValues(source.column(), entry.values());
+                if (values != null) {
+                    return new RunEntry(entry.hash(), entry.key(), values);
+                }
+            }
+            return null;
+        };
     }
 
     /** Keeps the file open until a matching {@link #release()}. */

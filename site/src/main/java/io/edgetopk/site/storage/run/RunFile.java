@@ -24,19 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class RunFile implements Closeable {
     private static final int TRAILER_BYTES = Blocks.HEADER_BYTES + Long.BYTES;
 
-    /**
-     * The entries of a {@link RunLayout#REFERENCE}.
-     *
-     * @param keyOwner the ranking that counts all keys of the shared file, or -1 if this column has them all
-     */
-    record Reference(String fileName, int column, int columnCount, int keyOwner) {}
-
     final String name;
     final long size;
     final long entryCount;
     final long maxFirstValue;
     final long newestPane;
-    final @Nullable Reference reference;
+    final @Nullable RunReference reference;
     private final DiskFile file;
     private final long indexOffset;
     private final RunLayout layout;
@@ -58,9 +51,9 @@ final class RunFile implements Closeable {
         layout = index.hasRemaining() ? RunLayout.fromCode(index.readVarintAsInt()) : RunLayout.ROWS;
         reference = layout != RunLayout.REFERENCE
                 ? null
-                : new Reference(
+                : new RunReference(
                         new String(index.readByteArray(), US_ASCII),
-                        index.readVarintAsInt(),
+                        index.readVarintArray(),
                         index.readVarintAsInt(),
                         index.readVarintAsInt() - 1);
     }
@@ -75,8 +68,8 @@ final class RunFile implements Closeable {
         }
     }
 
-    /** Returns the entries of {@code column} with a hash from {@code firstHash} to {@code lastHash}. */
-    RunCursor openCursor(int column, int firstHash, int lastHash) {
+    /** Returns the entries with a hash from {@code firstHash} to {@code lastHash}. */
+    RunCursor openCursor(int firstHash, int lastHash) {
         int endIndex = findBlockIndex(lastHash) + 1;
         var reader = new BlockFileReader(
                 name, file, getBlockOffset(Math.max(0, findBlockIndex(firstHash))), getBlockOffset(endIndex));
@@ -90,7 +83,7 @@ final class RunFile implements Closeable {
                     ByteReader input = reader.getInput();
                     int length = input.getRemainingBytes();
                     block = openBlock(
-                            new ByteReader(input.getBytes(), input.skip(length), length), column, firstHash, lastHash);
+                            new ByteReader(input.getBytes(), input.skip(length), length), firstHash, lastHash);
                     entry = block.readNext();
                 }
                 return entry;
@@ -113,9 +106,9 @@ final class RunFile implements Closeable {
         return searchResult >= 0 ? searchResult : -searchResult - 2;
     }
 
-    private RunCursor openBlock(ByteReader payload, int column, int firstHash, int lastHash) throws IOException {
+    private RunCursor openBlock(ByteReader payload, int firstHash, int lastHash) throws IOException {
         if (layout == RunLayout.COLUMNS) {
-            return new ColumnCursor(payload, column, firstHash, lastHash);
+            return new ColumnCursor(payload, firstHash, lastHash);
         }
         ByteReader rows = layout == RunLayout.ROWS ? payload : inflateRows(payload);
         return () -> {

@@ -51,6 +51,7 @@ public final class RunSet implements Closeable {
     private final StoreDirectory directory;
     private final String prefix;
     private final BinaryOperator<long[]> combiner;
+    private final ColumnSelector selector;
     /** Oldest first. The list is replaced, never changed. */
     private List<Run> runs = List.of();
 
@@ -59,7 +60,8 @@ public final class RunSet implements Closeable {
     private volatile boolean closed;
 
     /** The {@code combiner} takes the older and the newer values of one key. */
-    public RunSet(StoreDirectory directory, String prefix, BinaryOperator<long[]> combiner) {
+    public RunSet(StoreDirectory directory, String prefix, BinaryOperator<long[]> combiner, ColumnSelector selector) {
+        this.selector = selector;
         this.directory = directory;
         this.prefix = prefix;
         this.combiner = combiner;
@@ -132,7 +134,7 @@ public final class RunSet implements Closeable {
                     LOGGER.debug("cannot empty {}, will retry", run.getName(), e);
                     return;
                 }
-                swapRuns(List.of(run), List.of(Run.open(directory.getDisk(), run.getName())));
+                swapRuns(List.of(run), List.of(Run.open(directory.getDisk(), run.getName(), selector)));
             }
         }
     }
@@ -174,7 +176,7 @@ public final class RunSet implements Closeable {
             LOGGER.warn("cannot merge {} files, will retry: {}", prefix, e.getMessage());
             return false;
         }
-        List<Run> output = List.of(Run.open(directory.getDisk(), name));
+        List<Run> output = List.of(Run.open(directory.getDisk(), name, selector));
         if (finished.inputs().size() == 1) {
             swapRuns(finished.inputs(), output); // It has replaced its input's file.
         } else {
@@ -285,7 +287,7 @@ public final class RunSet implements Closeable {
     }
 
     private void addRun(String name) throws IOException {
-        replaceRuns(List.of(), List.of(Run.open(directory.getDisk(), name)));
+        replaceRuns(List.of(), List.of(Run.open(directory.getDisk(), name, selector)));
         spillCount = Run.parseEndSpill(name);
     }
 

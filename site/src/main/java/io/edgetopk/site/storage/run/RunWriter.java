@@ -11,9 +11,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Arrays;
 
-/** Writes a {@link RunFile} with one or more columns of values. */
+/** Writes a {@link RunFile}. */
 public final class RunWriter implements Closeable {
     /** A lookup reads and expands one block. Smaller ones spend more on the code tables of each section. */
     private static final int MIN_BLOCK_BYTES = 32 << 10;
@@ -21,54 +20,44 @@ public final class RunWriter implements Closeable {
     private static final int MAX_BLOCK_COUNT = 1 << 16;
 
     private final StoreDirectory directory;
-    private final String name;
     private final RunLayout layout;
     private final long blockBytes;
     private final BlockFileWriter file;
     private final ByteWriter headers = new ByteWriter();
     private final ByteWriter keys = new ByteWriter();
-    private final ByteWriter[] columns;
-    private final long[] entryCounts;
-    private final long[] maxFirstValues;
+    private final ByteWriter values = new ByteWriter();
     private final IntArrayList firstHashes = new IntArrayList();
     private final LongArrayList blockOffsets = new LongArrayList();
-    private long keyCount;
+    private long entryCount;
+    private long maxFirstValue;
     private int previousHash;
 
-    /** {@code expectedBytes} is about the size before compression. */
-    public RunWriter(StoreDirectory directory, String name, int columnCount, long expectedBytes) throws IOException {
+    private RunWriter(StoreDirectory directory, String name, long expectedBytes) throws IOException {
         this.directory = directory;
-        this.name = name;
         layout = supportsColumns(directory) ? RunLayout.COLUMNS : RunLayout.ROWS;
         blockBytes = Math.max(MIN_BLOCK_BYTES, expectedBytes / MAX_BLOCK_COUNT);
-        columns = new ByteWriter[columnCount];
-        Arrays.setAll(columns, column -> new ByteWriter());
-        entryCounts = new long[columnCount];
-        maxFirstValues = new long[columnCount];
         file = new BlockFileWriter(directory, name, directory.getFormatVersion());
     }
 
-    /** Returns false for the log of an earlier release, whose files have one column. */
+    /** Returns false for the log of an earlier release, whose runs share no files. */
     public static boolean supportsColumns(StoreDirectory directory) {
         return directory.getFormatVersion() >= 3;
     }
 
-    /** Writes a run of one column. */
+    /** {@code expectedBytes} is about the size before compression. */
     public static void writeAndSync(
             StoreDirectory directory, String name, RunCursor entries, long expectedBytes, long newestPane)
             throws IOException {
-        try (var writer = new RunWriter(directory, name, 1, expectedBytes)) {
+        try (var writer = new RunWriter(directory, name, expectedBytes)) {
             for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
-                writer.addKey(entry.hash(), entry.key());
-                writer.addValues(0, entry.values());
+                writer.addEntry(entry.hash(), entry.key(), entry.values());
             }
             writer.finishAndSync(newestPane);
         }
     }
 
-    /** Starts the next entry in {@link RunEntry#ORDER}. Every column must then get its values. */
-    public void addKey(int hash, byte[] key) throws IOException {
-        if (keys.getSize() + columns[0].getSize() >= blockBytes && hash != previousHash) {
+    private void addEntry(int hash, byte[] key, long[] entryValues) throws IOException {
+        if (keys.getSize() + values.getSize() >= blockBytes && hash != previousHash) {
             writeBlock();
         }
         if (keys.getSize() == 0) {
@@ -83,32 +72,19 @@ public final class RunWriter implements Closeable {
             keys.writeBytes(key, 0, key.length);
         }
         previousHash = hash;
-        keyCount++;
+        (layout == RunLayout.ROWS ? keys : values).writeVarintArray(entryValues);
+        entryCount++;
+        maxFirstValue = Math.max(maxFirstValue, entryValues.length == 0 ? 0 : entryValues[0]);
     }
 
-    /** Empty {@code values} give the key no entry in this column. */
-    public void addValues(int column, long[] values) {
-        (layout == RunLayout.ROWS ? keys : columns[column]).writeVarintArray(values);
-        if (values.length > 0) {
-            entryCounts[column]++;
-            maxFirstValues[column] = Math.max(maxFirstValues[column], values[0]);
-        }
-    }
-
-    /** See {@link Run#getMaxFirstValue()}. */
-    public long getMaxFirstValue(int column) {
-        return maxFirstValues[column];
-    }
-
-    /** Makes the file durable under its name, as the run of column 0. */
-    public void finishAndSync(long newestPane) throws IOException {
+    private void finishAndSync(long newestPane) throws IOException {
         if (keys.getSize() > 0) {
             writeBlock();
         }
         long indexOffset = file.getBlockOffset();
         ByteWriter index = file.getOutput();
-        index.writeVarint(entryCounts[0]);
-        index.writeVarint(maxFirstValues[0]);
+        index.writeVarint(entryCount);
+        index.writeVarint(maxFirstValue);
         index.writeVarintArray(blockOffsets.toLongArray());
         firstHashes.forEach(index::writeInt);
         if (directory.getFormatVersion() != Blocks.FIRST_FORMAT_VERSION) {
@@ -118,23 +94,20 @@ public final class RunWriter implements Closeable {
         writeTrailerAndSync(file, indexOffset);
     }
 
-    /**
-     * Writes the run {@code runName} as a reference to a column of this file, which is finished.
-     *
-     * @param keyOwner the number of a ranking that counts all of the file's keys
-     */
-    public void writeReferenceAndSync(String runName, int column, long newestPane, int keyOwner) throws IOException {
-        try (var reference = new BlockFileWriter(directory, runName, directory.getFormatVersion())) {
+    /** Writes a run whose entries are in another file, which must be synced. */
+    public static void writeReferenceAndSync(
+            StoreDirectory directory, String name, RunSummary summary, RunReference source) throws IOException {
+        try (var reference = new BlockFileWriter(directory, name, directory.getFormatVersion())) {
             ByteWriter index = reference.getOutput();
-            index.writeVarint(entryCounts[column]);
-            index.writeVarint(maxFirstValues[column]);
+            index.writeVarint(summary.entryCount());
+            index.writeVarint(summary.maxFirstValue());
             index.writeVarintArray(new long[0]);
-            index.writeVarint(newestPane);
+            index.writeVarint(summary.newestPane());
             index.writeVarint(RunLayout.REFERENCE.code);
-            index.writeByteArray(name.getBytes(US_ASCII));
-            index.writeVarint(column);
-            index.writeVarint(columns.length);
-            index.writeVarint(entryCounts[column] == keyCount ? 0 : keyOwner + 1L);
+            index.writeByteArray(source.fileName().getBytes(US_ASCII));
+            index.writeVarintArray(source.column());
+            index.writeVarint(source.columnCount());
+            index.writeVarint(source.keyOwner() + 1L);
             writeTrailerAndSync(reference, 0);
         }
     }
@@ -153,13 +126,11 @@ public final class RunWriter implements Closeable {
         } else {
             Sections.writeSection(output, headers);
             Sections.writeSection(output, keys);
-            for (ByteWriter column : columns) {
-                Sections.writeSection(output, column);
-                column.clear();
-            }
+            Sections.writeSection(output, values);
         }
         headers.clear();
         keys.clear();
+        values.clear();
         file.endBlock();
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.StoreFixture;
 import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.run.ColumnSelector;
 import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.run.RunWriter;
 import java.io.IOException;
@@ -78,7 +79,7 @@ final class CountTableTest {
         var directory = new StoreDirectory(new MemoryDisk(), Runnable::run);
         var entries = new HashOrderCursor(dictionary, Integer.MIN_VALUE, Integer.MAX_VALUE, id -> new long[] {id + 1});
         RunWriter.writeAndSync(directory, "run", entries, 0, 0);
-        Run run = Run.open(directory.getDisk(), "run");
+        Run run = Run.open(directory.getDisk(), "run", ColumnSelector.NONE);
         for (int id : ids) {
             byte[] key = keys.get(id).getBytes(UTF_8);
             assertThat(run.findValues(hasher.computeHash(key), key)).containsExactly(id + 1);
