@@ -37,8 +37,11 @@ final class CountReader {
     /** A cut that this many queries could not be answered from is being held for them, so it is worth a scan. */
     private static final int FAILURES_PER_HELD_CUT = 4;
 
-    /** The most blocks that one query reads for new keys, which takes about a second. More need a scan. */
+    /** The most blocks that one query reads for new keys, which takes up to two seconds. More need a scan. */
     private static final int MAX_BLOCK_READS = 32_768;
+
+    /** A scan gets one step between two queries, so long queries would keep it from ending. */
+    private static final int MAX_BLOCK_READS_DURING_SCAN = 4096;
 
     /** Reading this many keys in order takes about as long as finding one by its id. */
     private static final int SEQUENTIAL_KEYS_PER_LOOKUP = 32;
@@ -194,7 +197,7 @@ final class CountReader {
             CountView view, KeySelection.Query query, Iterator<Key> candidates, long unseenBound) throws IOException {
         var selection = new KeySelection(query);
         long bound = unseenBound;
-        long readCount = 0;
+        long remainingReadCount = scanTask == null ? MAX_BLOCK_READS : MAX_BLOCK_READS_DURING_SCAN;
         while (candidates.hasNext()) {
             Key key = candidates.next();
             long tableCount = getTableCount(view, key);
@@ -204,7 +207,7 @@ final class CountReader {
             } else if (maxCount > bound && selection.acceptsCount(maxCount)) {
                 if (coldCounts.containsKey(key)
                         || findScannedCount(view, key) != null
-                        || (readCount += view.runs().size()) <= MAX_BLOCK_READS) {
+                        || (remainingReadCount -= view.runs().size()) >= 0) {
                     selection.offerKey(key.toByteArray(), getCount(view, key));
                 } else {
                     bound = maxCount;
