@@ -240,8 +240,10 @@ final class DurableSiteStore implements SiteStore {
         ClockCorrection correction = recoveredTimes.extendCorrection(received);
         recoveredTimes = BatchTimes.NONE;
         group.markClockChecked();
+        // A group that waits for a mirror has its times already, and is not counted yet.
+        boolean hasUnappliedBatch = group.getEndWatermark() > getWatermark();
         for (RankingCounts ranking : counts.getRankings()) {
-            ranking.findDamage(correction).ifPresent(damage -> {
+            ranking.findDamage(correction, hasUnappliedBatch).ifPresent(damage -> {
                 if (!trySaveRecord(output -> LogRecords.writeWindowDamage(output, ranking.getNumber(), damage))) {
                     ranking.addDamage(damage); // The next snapshot saves it.
                 }

@@ -174,6 +174,21 @@ final class WindowTest {
     }
 
     @Test
+    void correctionCoversTheFirstBatchWhileItWaitsForAMirror() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1, 1 << 20));
+        fixture.saveRankings(ALL_KEYS, createDefinition(RecordProjection.KEY, MINUTE));
+        var batch = StoreFixture.createBatch(List.of("early"));
+        batch.setTimeMs(START_MS + 10_000);
+        fixture.store.append(batch, result -> {});
+        fixture.store.write();
+        fixture.store.sync();
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS + 5000, START_MS, START_MS + 10_000));
+        fixture.store.apply();
+
+        assertThat(fixture.store.sealCut(1, START_MS + 2000).isMistimed()).isTrue();
+    }
+
+    @Test
     void windowIsMistimedWhileItsStartDividesTheWrongTimes() throws IOException {
         var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1, 1 << 20));
         fixture.saveRankings(ALL_KEYS, createDefinition(RecordProjection.KEY, MINUTE));

@@ -112,8 +112,8 @@ public final class RankingCounts {
         return totals.getDamage();
     }
 
-    public Optional<WindowDamage> findDamage(ClockCorrection correction) {
-        return totals.findDamage(correction);
+    public Optional<WindowDamage> findDamage(ClockCorrection correction, boolean hasUnappliedBatch) {
+        return totals.findDamage(correction, hasUnappliedBatch);
     }
 
     public void addDamage(WindowDamage damage) {

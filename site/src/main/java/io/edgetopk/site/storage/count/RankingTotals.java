@@ -193,7 +193,7 @@ public final class RankingTotals {
     }
 
     /** Returns what {@code correction} shows of this ranking. A pane in the future is the trace of an earlier process. */
-    Optional<WindowDamage> findDamage(ClockCorrection correction) {
+    Optional<WindowDamage> findDamage(ClockCorrection correction, boolean hasUnappliedBatch) {
         if (definition.window().isAllTime() || correction.untilMs() < 0) {
             return Optional.empty();
         }
@@ -202,7 +202,7 @@ public final class RankingTotals {
                 > Math.max(correction.latestTimeMs(), Math.max(correction.untilMs(), damage.mistimedUntilMs()))) {
             return Optional.of(new WindowDamage(0, newestPane, 0));
         }
-        return correction.untilMs() == 0 || eventCounts.equals(EventCounts.ZERO)
+        return correction.untilMs() == 0 || (eventCounts.equals(EventCounts.ZERO) && !hasUnappliedBatch)
                 ? Optional.empty()
                 : Optional.of(new WindowDamage(Math.max(0, correction.fromMs()), correction.untilMs(), 0));
     }
