@@ -64,6 +64,7 @@ class BurstFaults(Faults):
         time.sleep(self.random.uniform(0.5, 2.0))
         inject_fault()
         self.history.leader_failure_times.clear()  # The failover time is not promised during a burst.
+        self.history.site_outages.clear()  # Nor is the delay of the ranking that has it.
         self.wait_for_resolution()
 
     def measure_burst(self) -> None:
@@ -122,6 +123,7 @@ class StateLimitFaults(BurstFaults):
         for target in ("leader", "site"):
             self.restart_target(target)
             self.history.leader_failure_times.clear()
+            self.history.site_outages.clear()
             self.observe_state_limit(f"a restart of the {target}")
         # With counts of 1 to 4 the borders sum to less than the k-th count, and the leader asks for the tied keys.
         for site, keys in site_keys:
@@ -154,7 +156,7 @@ class StateLimitFaults(BurstFaults):
         return version
 
     def list_answers(self, min_version: int) -> list[Json]:
-        answers = [read.answer for read in list(self.history.reads) if read.answer and read.resource != "reachable"]
+        answers = [read.answer for read in list(self.history.reads) if read.answer and read.series == "topk"]
         return list({answer["version"]: answer for answer in answers if answer["version"] >= min_version}.values())
 
     def report_answer(self, answer: Json, evidence: str) -> None:

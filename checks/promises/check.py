@@ -9,23 +9,23 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from all_rules import check_history
 from cluster import LAUNCHER
 from history import Finding, History, load_history, save_history
 from planted_errors import find_missed_errors
-from ranking_rules import check_history
 from rate_rules import measure_peak_rates
 from rules import count_skipped_versions, measure_failovers, measure_healthy_delays
 from scenarios import SCENARIOS, Scenario, run_scenario
 from site_logs import build_logs
 
 PORTS_PER_SCENARIO = 200
-DEFAULT_BASE_PORT = 4000  # The Java tests, which CI runs at the same time, choose their ports from 10,100 up.
+DEFAULT_BASE_PORT = 3400  # The Java tests, which CI runs at the same time, choose their ports from 10,100 up.
 CORES_PER_SCENARIO = 4  # A cluster whose JVMs keep restarting uses about 3.
 
 
 def format_report(name: str, history: History, findings: list[Finding]) -> str:
     answers = [read.answer for read in history.reads if read.answer]
-    versions = {(read.resource == "reachable", read.answer["version"]) for read in history.reads if read.answer}
+    versions = {(read.series, read.answer["version"]) for read in history.reads if read.answer}
     delays = [delay for _, delay in measure_healthy_delays(history, build_logs(history))]
     loads = [load for _, load in history.load_averages]
     lines = [
@@ -37,6 +37,8 @@ def format_report(name: str, history: History, findings: list[Finding]) -> str:
         f"{history.stable_message_count} messages for {history.stable_event_count} stable events",
         f"  most consecutive versions skipped: {count_skipped_versions(history)}",
     ]
+    scopes = Counter(read.answer.get("scope") for read in history.reads + history.ranking_reads if read.answer and read.series == "current")
+    lines.append(f"  current views by scope: {dict(scopes)}")
     if history.ranking_reads:
         answered = Counter(read.resource for read in history.ranking_reads if read.answer)
         lines.append(f"  {len(history.rankings)} definitions; answers by resource: {dict(answered)}")

@@ -6,7 +6,7 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import datetime, timezone
 from random import Random
 from urllib.parse import quote
@@ -22,6 +22,7 @@ RANKING_RESOURCES: list[tuple[Resource, str]] = [
     ("topk", ""),
     ("reachable", "/reachable"),
     ("prefix", "/prefix"),
+    ("current", "/current"),
     ("count", ""),
     ("history", ""),
 ]
@@ -42,6 +43,7 @@ class Producer:
         self.batches: list[Batch] = []
         self.pending: Batch | None = None
         self.queued_batches: list[list[bytes]] = []  # Sent before the workload's next batch.
+        self.create_records = create_records
         self.enabled = True
         self.request_lock = threading.Lock()
         self.draining = False
@@ -72,7 +74,7 @@ class Producer:
             keys = self.queued_batches[0] if self.queued_batches else self.workload(self.random, site_index, elapsed)
             self.pending = self.create_next_batch(keys)
             if self.has_records and self.random.random() < 0.9:
-                self.pending.records = create_records(keys, self.random)
+                self.pending.records = self.create_records(keys, self.random)
             self.history.batches.append(self.pending)
         self.pending.attempt_count += 1
         status, body = self.post_batch(self.pending)
@@ -121,6 +123,8 @@ class Clients:
             self.start_thread(self.read_streams, cluster.coordinators, index, index > 0, 0.0)
         self.start_thread(self.read_streams, cluster.coordinators, 0, False, 12.0)
         self.start_thread(self.read_streams, cluster.coordinators, 1, True, 12.0)
+        self.start_thread(self.read_current_stream, cluster.coordinators)
+        self.start_thread(self.read_change_stream, cluster.coordinators)
         self.start_thread(self.sample_load)
 
     def start_pollers(self, node: Node) -> None:
@@ -128,6 +132,7 @@ class Clients:
         self.start_thread(self.poll_answers, node, "topk", 0.7)
         self.start_thread(self.poll_answers, node, "topk", 15.0)
         self.start_thread(self.poll_answers, node, "reachable", 1.5)
+        self.start_thread(self.poll_answers, node, "current", 1.5)
 
     def start_thread(self, target: Callable[..., None], *arguments: object) -> None:
         def run_target() -> None:
@@ -147,7 +152,7 @@ class Clients:
 
     def poll_answers(self, node: Node, resource: Resource, timeout: float) -> None:
         connection = open_connection(node.url, timeout)
-        path = "/v1/topk" if resource == "topk" else "/v1/topk/reachable"
+        path = "/v1/topk" if resource == "topk" else f"/v1/topk/{resource}"
         encodings = itertools.cycle(["identity", "gzip"])
         while not self.stop_event.wait(0.04) and not node.is_removed:
             start_time = time.monotonic()
@@ -170,6 +175,29 @@ class Clients:
                 evidence = f"{reader.name}: id {event_id} for version {self.answers_by_body[data]['version']}"
                 self.history.fault_findings.append(Finding("safety", "stream-id", evidence))
 
+    def follow_stream(self, reader: StreamReader, nodes: list[Node]) -> Iterator[tuple[float, bytes]]:
+        """Yields each event with the start of its connection, and moves to the next replica when the stream ends."""
+        for node_index in itertools.count():
+            start_time = time.monotonic()
+            for _, data in reader.read_events(nodes[node_index % len(nodes)].url, self.stop_event):
+                yield start_time, data
+            if self.stop_event.wait(0.1):
+                return
+
+    def read_current_stream(self, nodes: list[Node]) -> None:
+        reader = StreamReader("current-stream", True, 0.0, path="/v1/topk/current/stream")
+        for start_time, data in self.follow_stream(reader, nodes):
+            self.record_read(reader.name, "current-stream", start_time, 200, data)
+
+    def read_change_stream(self, nodes: list[Node]) -> None:
+        """Records each event with `keys`, the set that a client has after applying it."""
+        reader = StreamReader("changes", False, 0.0, path="/v1/topk/current/stream?changes=true")
+        keys: set[str] = set()
+        for start_time, data in self.follow_stream(reader, nodes):
+            event = json.loads(data)
+            keys = (set() if event["initial"] else keys - set(event["exited"])) | {row["key"] for row in event["entered"]}
+            self.history.reads.append(Read(reader.name, "changes", start_time, time.monotonic(), 200, event | {"keys": keys}))
+
     def start_ranking_readers(self, names: list[str], nodes: list[Node]) -> None:
         for index, node in enumerate(nodes):
             self.start_thread(self.poll_rankings, node, names)
@@ -183,7 +211,7 @@ class Clients:
     def poll_rankings(self, node: Node, names: list[str]) -> None:
         connection, random = open_connection(node.url, 3.0), Random(node.id)
         while not self.stop_event.wait(0.01):
-            name, (resource, suffix) = random.choice(names), random.choices(RANKING_RESOURCES, [10, 10, 10, 1, 1])[0]
+            name, (resource, suffix) = random.choice(names), random.choices(RANKING_RESOURCES, [10, 10, 10, 10, 1, 1])[0]
             if resource == "count":
                 name, suffix = "default", f"/count?key={quote(KEYS[int(2000 ** random.random()) + 7], safe='')}"
             elif resource == "history":
@@ -194,12 +222,8 @@ class Clients:
 
     def read_ranking_stream(self, nodes: list[Node], name: str) -> None:
         reader = StreamReader("stream", True, 0.0, path=f"/v1/rankings/{name}/stream")
-        for node in itertools.cycle(nodes):
-            start_time = time.monotonic()
-            for _, data in reader.read_events(node.url, self.stop_event):
-                self.record_ranking_read(reader.name, name, "stream", start_time, 200, data)
-            if self.stop_event.wait(0.1):
-                return
+        for start_time, data in self.follow_stream(reader, nodes):
+            self.record_ranking_read(reader.name, name, "stream", start_time, 200, data)
 
     def sample_load(self) -> None:
         while not self.stop_event.wait(1.0):

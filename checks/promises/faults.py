@@ -1,11 +1,12 @@
 """The faults of every cluster, and the disk faults of unmirrored sites. Each one returns with every process running again."""
 
+import contextlib
 import dataclasses
 import gzip
 import json
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -13,7 +14,7 @@ from random import Random
 from api import call_node, get_json
 from clients import Clients, Producer
 from cluster import Cluster, Node, wait_until
-from history import Batch, Finding, History, Severity
+from history import Batch, Finding, History, Interval, Severity
 from streams import StreamReader
 
 FaultTable = dict[str, Callable[[], None]]
@@ -62,6 +63,13 @@ class Faults:
         faults["rebuild, reset of an emptied site"] = partial(self.reset_site_after_rebuild, True)
         return faults
 
+    @contextlib.contextmanager
+    def record_healthy_interval(self) -> Iterator[None]:
+        """Holds the enclosed operation to the deadlines of a cluster without faults."""
+        start_time = time.monotonic()
+        yield
+        self.history.intervals.append(Interval("healthy", start_time, time.monotonic()))
+
     def report_violation(self, rule: str, evidence: str) -> None:
         self.history.fault_findings.append(Finding("safety", rule, evidence))
 
@@ -77,22 +85,25 @@ class Faults:
         followers = [node for node in self.cluster.coordinators if node is not leader]
         return [leader if target == "leader" else self.random.choice(followers)]
 
-    def wait_during_outage(self, target: str) -> None:
+    def wait_during_outage(self, target: str, nodes: list[Node]) -> None:
+        start_time = time.monotonic()
         if target == "leader":
-            self.history.leader_failure_times.append(time.monotonic())
+            self.history.leader_failure_times.append(start_time)
         time.sleep(self.random.uniform(3.0, 4.5))
+        if target == "site":
+            self.history.site_outages.append(Interval(nodes[0].id, start_time, time.monotonic()))
 
     def restart_target(self, target: str) -> None:
         nodes = self.select_nodes(target)
         self.cluster.kill_nodes(nodes)
-        self.wait_during_outage(target)
+        self.wait_during_outage(target, nodes)
         self.cluster.start_nodes(nodes)
 
     def pause_target(self, target: str) -> None:
         nodes = self.select_nodes(target)
         for node in nodes:
             node.pause_process()
-        self.wait_during_outage(target)
+        self.wait_during_outage(target, nodes)
         for node in self.random.sample(nodes, len(nodes)):
             node.resume_process()
 

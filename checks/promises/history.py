@@ -8,8 +8,12 @@ from pathlib import Path
 from typing import Any, Literal
 
 Json = dict[str, Any]
-Resource = Literal["topk", "stream", "slow-stream", "reachable", "prefix", "count", "history"]
+Resource = Literal[
+    "topk", "stream", "slow-stream", "reachable", "prefix", "current", "current-stream", "changes", "count", "history", "period"
+]
 Severity = Literal["safety", "liveness", "timing", "limit"]
+
+STREAM_SOURCES: dict[Resource, Resource] = {"stream": "topk", "slow-stream": "topk", "current-stream": "current"}
 
 
 @dataclass
@@ -42,6 +46,11 @@ class Read:
     answer: Json | None
     ranking: str = "default"
 
+    @property
+    def series(self) -> Resource:
+        """The resource whose sequence of versions this read belongs to."""
+        return STREAM_SOURCES.get(self.resource, self.resource)
+
 
 @dataclass
 class Interval:
@@ -50,6 +59,18 @@ class Interval:
     name: str
     start_time: float
     end_time: float
+
+    def contains_read(self, read: Read) -> bool:
+        return self.start_time <= read.start_time and read.end_time <= self.end_time
+
+
+@dataclass
+class LabelChange:
+    """A restart of a site with other labels, from the kill until the rankings show the change."""
+
+    site: str
+    labels: dict[str, str]
+    restart: Interval
 
 
 @dataclass
@@ -61,6 +82,7 @@ class RankingLifetime:
     creation: Interval
     is_adoption_promised: bool  # Every site was reachable during the creation.
     deletion: Interval = field(default_factory=lambda: Interval("DELETE", float("inf"), float("inf")))
+    is_freshness_promised: bool = True  # False for a flooded ranking, and for one that exists only for its first seconds.
 
 
 @dataclass
@@ -101,6 +123,11 @@ class History:
     rankings: list[RankingLifetime] = field(default_factory=list)
     ranking_reads: list[Read] = field(default_factory=list)
     merged_sites: set[str] = field(default_factory=set)  # Both ends of each merge.
+    retired_sites: set[str] = field(default_factory=set)  # The source of each merge.
+    site_outages: list[Interval] = field(default_factory=list)  # Named by the only node that is down.
+    label_changes: list[LabelChange] = field(default_factory=list)
+    sender_states: list[tuple[Interval, set[int]]] = field(default_factory=list)  # A site's possible `lagging_senders`.
+    has_wrong_clock_at_start: bool = False  # Only such a process may give events wrong times.
     wall_clock_offset: float = field(default_factory=lambda: time.time() - time.monotonic())
 
 

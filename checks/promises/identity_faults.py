@@ -4,10 +4,10 @@ import dataclasses
 import time
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from urllib.parse import urlsplit
 
 from api import call_node
+from clock_faults import create_faketime_prefix
 from cluster import Node, wait_until
 from faults import FaultTable
 from ranking_faults import RankingFaults
@@ -73,9 +73,8 @@ class IdentityFaults(RankingFaults):
 
     def offset_clocks(self, nodes: list[Node], offset: str, run_afterwards: Callable[[], None] | None) -> None:
         """Restarts `nodes` with a wrong wall clock, by libfaketime, and then with the right one."""
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        prefix = ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
-        prefix += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]
+        prefix = create_faketime_prefix(f"FAKETIME={offset}")
+        self.history.has_wrong_clock_at_start = True
         commands = [node.command for node in nodes]
         self.cluster.kill_nodes(nodes)
         for node in nodes:

@@ -26,7 +26,7 @@ def edit_last_answer(history: History) -> Json:
 
 
 def get_first_answer(history: History) -> Json:
-    return next(answer for _, answer in get_answered_reads(history, False) if answer["ranking"])
+    return next(answer for _, answer in get_answered_reads(history, "topk") if answer["ranking"])
 
 
 def swap_last_ranks(history: History) -> None:

@@ -18,10 +18,12 @@ INHERITED_FAULTS = ("kill", "pause", "leader with", "follower with", "retire")
 
 
 class RankingFaults(Faults):
+    definitions = DEFINITIONS
+
     def prepare_cluster(self) -> None:
-        for name, definition in DEFINITIONS.items():
+        for name, definition in self.definitions.items():
             self.create_ranking(name, definition, is_undisturbed=True)
-        self.clients.start_ranking_readers([*DEFINITIONS, "changing"], self.cluster.coordinators)
+        self.clients.start_ranking_readers([*self.definitions, "changing"], self.cluster.coordinators)
 
     def create_faults(self) -> FaultTable:
         faults = {name: fault for name, fault in super().create_faults().items() if name.startswith(INHERITED_FAULTS)}
@@ -115,6 +117,7 @@ class MergeFaults(RankingFaults):
         self.cluster.run_admin_command(f"sites/{retired.id}/retire")
         self.wait_for_state(retired, "retired")
         self.history.merged_sites |= {retired.id, receiver.id}
+        self.history.retired_sites.add(retired.id)
         command = [str(LAUNCHER), "merge", "--url", receiver.url, str(retired.data_directory)]
         with open(self.cluster.directory / "merge.log", "ab") as log:
             interrupted = subprocess.Popen(command, stdout=log, stderr=log)
@@ -128,3 +131,5 @@ class MergeFaults(RankingFaults):
             for _ in range(2):
                 subprocess.run(command, stdout=log, stderr=log, check=True, timeout=60)
         wait_until(lambda: self.cluster.get_site_entry(retired).get("merged_into"), f"merged_into of {retired.id}")
+        for name in self.definitions:
+            wait_until(lambda: self.get_ranking(name).get("status") in ("live", "degraded"), f"{name} to be proved after the merge")

@@ -3,20 +3,26 @@
 import itertools
 from collections import defaultdict
 
-from history import Finding, History, Json, RankingLifetime, Read, Severity
+from history import Finding, History, Json, RankingLifetime, Read
+from label_rules import check_site_list, get_join_interval, has_former_member, is_member_during
 from rankings import Selection, WindowCounter, parse_seconds, parse_time_ms
 from rules import (
     FRESHNESS_SECONDS,
     Findings,
     Logs,
-    check_default_ranking,
+    add_label,
+    check_scope,
     check_stale_flags,
+    check_total,
     check_version_order,
     describe_time,
     get_counted_sites,
+    get_scope,
     is_in_healthy_interval,
 )
-from site_logs import LogId, build_logs, get_watermark
+from site_logs import LogId, get_watermark
+
+CLOCK_ERROR_SECONDS = 0.1  # The leader derives its wall clock from the monotonic one, and rounds it.
 
 
 def find_lifetimes(history: History, read: Read) -> list[RankingLifetime]:
@@ -37,15 +43,26 @@ def get_selections(answer: Json) -> dict[LogId, Selection]:
     }
 
 
-def is_retired_in_window(site: Json) -> bool:
-    """A merge covers only rankings over all time. In a window, a retired site keeps its last report."""
-    return site.get("state") == "retired" and "window_start" in site
+def list_awaited_sites(history: History, logs: Logs, lifetime: RankingLifetime, read: Read, answer: Json) -> list[Json]:
+    """Returns the sites whose every event the answer must come to cover.
+
+    That excludes a site without the ranking's labels, and a retired site whose omitted events have all left the window.
+    """
+    start_ms = max((parse_time_ms(site.get("window_start")) for site in answer["sites"]), default=0)
+
+    def has_expired(site: Json) -> bool:
+        last_reply = logs[site["id"], site["generation"]].batches[-1].reply or {}
+        return bool(last_reply["time_ms"] < start_ms)
+
+    members = (site for site in answer["sites"] if is_member_during(history, lifetime, site["id"], read))
+    return [site for site in members if site["state"] != "retired" or not has_expired(site)]
 
 
 def check_content(counter: WindowCounter, read: Read, answer: Json) -> Findings:
     counter.set_selections(get_selections(answer))
     actual = [row["key"].encode() for row in answer["ranking"]]
-    length = len(actual) if read.resource == "prefix" else counter.definition["k"]
+    length = len(actual) if get_scope(read, answer) == "prefix" else counter.definition["k"]
+    yield from check_total(read, answer, sum(counter.counts.values()))
     if answer["k"] != length or [row["rank"] for row in answer["ranking"]] != list(range(1, len(actual) + 1)):
         yield Finding("safety", "ranks", f"k={answer['k']} with {len(actual)} keys")
     if actual != (expected := counter.compute_ranking(length)):
@@ -57,13 +74,20 @@ def check_content(counter: WindowCounter, read: Read, answer: Json) -> Findings:
             yield Finding("safety", "count-bounds", f"true count {counter.counts[key]}, {row!r:.200}")
 
 
-def check_first_positions(logs: Logs, lifetime: RankingLifetime, answer: Json) -> Findings:
-    """A ranking counts nothing from before its PUT. After an undisturbed PUT, it counts every batch that is sent."""
+def check_creation_time(history: History, lifetime: RankingLifetime, answer: Json) -> Findings:
+    created_time = parse_time_ms(answer.get("created_at")) / 1000 - history.wall_clock_offset
+    if not lifetime.creation.start_time - CLOCK_ERROR_SECONDS <= created_time <= lifetime.creation.end_time + CLOCK_ERROR_SECONDS:
+        yield Finding("safety", "created-at", f"{answer.get('created_at')} is {created_time - lifetime.creation.start_time:.3f} s after the PUT")
+
+
+def check_first_positions(history: History, logs: Logs, lifetime: RankingLifetime, read: Read, answer: Json) -> Findings:
+    """A ranking counts nothing from before its PUT, or before a site joined. After an undisturbed one, it counts every batch that is sent."""
     for site in get_counted_sites(answer):
         log = logs[site["id"], site["generation"]]
-        if site["watermark"] and site["first"] <= log.get_acknowledged_watermark(lifetime.creation.start_time):
+        join = get_join_interval(history, lifetime, site["id"], read)
+        if site["watermark"] and site["first"] <= log.get_acknowledged_watermark(join.start_time):
             yield Finding("safety", "first", f"{site} counts events from before the creation")
-        later = next((batch for batch in log.batches if batch.send_time > lifetime.creation.end_time), None)
+        later = next((batch for batch in log.batches if batch.send_time > join.end_time), None)
         if lifetime.is_adoption_promised and later and site["first"] > get_watermark(later) - len(later.keys) + 1:
             yield Finding("safety", "first", f"{site} omits the batch that ends at {get_watermark(later)}")
 
@@ -87,14 +111,13 @@ def check_series(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -
         outcomes = [
             [
                 *check_content(counters[id(lifetime)], read, answer),
-                *check_first_positions(logs, lifetime, answer),
+                *check_first_positions(history, logs, lifetime, read, answer),
+                *check_creation_time(history, lifetime, answer),
+                *check_site_list(history, lifetime, read, answer),
             ]
             for lifetime in find_lifetimes(history, read)
         ]
-        findings = min(outcomes, key=len, default=[])
-        listed = {site["id"] for site in answer["sites"]}
-        if listed | set(answer.get("excluded_sites", []) if read.resource == "reachable" else []) != set(history.sites):
-            findings.append(Finding("safety", "site-list", str(listed)))
+        findings = [*min(outcomes, key=len, default=[]), *check_scope(read, answer)]
         if answer["status"] == "live" and any(s["stale"] and s["state"] != "retired" for s in get_counted_sites(answer)):
             findings.append(Finding("safety", "status", f"live with {answer['sites']}"))
         for log_id, selection in get_selections(answer).items():
@@ -106,7 +129,7 @@ def check_series(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -
             if selection[1]:
                 previous[log_id, selection[0]] = selection
         label = f"{read.reader} version {answer['version']} {describe_time(history, read.end_time)}"
-        yield from (Finding(finding.severity, finding.rule, f"{label}: {finding.evidence}") for finding in findings)
+        yield from add_label(label, findings)
 
 
 def check_read(history: History, logs: Logs, read: Read) -> Findings:
@@ -118,18 +141,21 @@ def check_read(history: History, logs: Logs, read: Read) -> Findings:
     label = f"{read.reader} {describe_time(history, read.start_time)}"
     if read.status not in (0, 200, 404, 429, 503):
         yield Finding("safety", "read-status", f"{label}: {read.status}")
-    if read.resource == "history":
+    if read.resource in ("history", "period"):
         return
     if read.status == 404 and is_defined or read.answer and not lifetimes and not is_defined:
         yield Finding("safety", "definition", f"{label}: status {read.status}")
-    if is_defined and is_in_healthy_interval(history, read) and read.resource != "stream":
-        sites = [site for site in (read.answer or {}).get("sites", []) if not is_retired_in_window(site)]
+    is_promised = is_defined and all(lifetime.is_freshness_promised for lifetime in lifetimes)
+    if is_promised and is_in_healthy_interval(history, read) and read.resource != "stream":
+        sites = (read.answer or {}).get("sites", [])
+        if read.answer and lifetimes:
+            may_be_blocked = read.series == "topk" and has_former_member(history, lifetimes[0], read)
+            sites = [] if may_be_blocked else list_awaited_sites(history, logs, lifetimes[0], read, read.answer)
         ages = [logs[s["id"], s.get("generation", 1)].get_omission_age(s["watermark"], read.start_time) for s in sites]
         if read.status not in (200, 429) or max(ages, default=0.0) > FRESHNESS_SECONDS:
             yield Finding("timing", "freshness", f"{label}: status {read.status}, {max(ages, default=0.0):.2f} s")
     if read.answer and read.resource != "count" and len(lifetimes) == 1:
-        for finding in check_window_length(history, lifetimes[0].definition, read, read.answer):
-            yield Finding(finding.severity, finding.rule, f"{label}: {finding.evidence}")
+        yield from add_label(label, check_window_length(history, lifetimes[0].definition, read, read.answer))
 
 
 def check_counts(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -> Findings:
@@ -144,10 +170,14 @@ def check_counts(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -
             is_merged = site["id"] in history.merged_sites
             if not is_merged and not site["count_min"] <= true_counts[-1] <= site["count_max"]:
                 yield Finding("safety", "key-count", f"{site['id']} has {true_counts[-1]}; {label}")
+            if not is_merged and site.get("total") != site["watermark"]:
+                yield Finding("safety", "total", f"{site['id']}; {label}")
             if not is_merged and site["count_min"] != site["count_max"] and is_in_healthy_interval(history, read):
                 yield Finding("timing", "inexact-count", label)
         if {site["id"] for site in answer["sites"]} != set(history.sites):
             yield Finding("safety", "site-list", label)
+        if answer.get("total") != sum(site["watermark"] for site in answer["sites"]):
+            yield Finding("safety", "total", label)
         if not answer["count_min"] <= sum(true_counts) <= answer["count_max"]:
             yield Finding("safety", "key-count", f"the total is {sum(true_counts)}; {label}")
 
@@ -156,8 +186,8 @@ def check_rankings(history: History, logs: Logs) -> Findings:
     series: dict[tuple[str, str], list[tuple[Read, Json]]] = defaultdict(list)
     for read in sorted(history.ranking_reads, key=lambda read: read.end_time):
         yield from check_read(history, logs, read)
-        if read.answer:
-            series[read.ranking, "topk" if read.resource == "stream" else read.resource].append((read, read.answer))
+        if read.answer and read.resource != "period":
+            series[read.ranking, read.series].append((read, read.answer))
     for (_, resource), reads in series.items():
         if resource == "count":
             yield from check_counts(history, logs, reads)
@@ -168,15 +198,11 @@ def check_rankings(history: History, logs: Logs) -> Findings:
             yield from check_stale_flags(history, logs, reads)
     for lifetime in history.rankings:
         if lifetime.deletion.start_time == float("inf") and history.final_answer:
-            for resource in {"topk", "reachable", "prefix"} - {resource for name, resource in series if name == lifetime.name}:
+            for resource in {"topk", "reachable", "prefix", "current"} - {resource for name, resource in series if name == lifetime.name}:
                 yield Finding("liveness", "no-reads", f"{lifetime.name}/{resource} returned no answer")
-            for _, answer in series.get((lifetime.name, "topk"), [])[-1:]:
-                for site in answer["sites"]:
+            for read, answer in [pair for resource in ("topk", "current") for pair in series.get((lifetime.name, resource), [])[-1:]]:
+                if read.series == "topk" and has_former_member(history, lifetime, read):
+                    continue
+                for site in list_awaited_sites(history, logs, lifetime, read, answer):
                     if site["watermark"] != logs[site["id"], site["generation"]].acknowledged_watermarks[-1]:
-                        severity: Severity = "limit" if is_retired_in_window(site) else "safety"
-                        yield Finding(severity, "final-watermark", f"{lifetime.name}: {site}")
-
-
-def check_history(history: History) -> list[Finding]:
-    logs = build_logs(history)
-    return [*check_default_ranking(history, logs), *check_rankings(history, logs)]
+                        yield Finding("safety", "final-watermark", f"{lifetime.name}: {site}")

@@ -23,6 +23,7 @@ OPERATORS: dict[str, Callable[[Any, Any], bool]] = {
     ">": operator.gt,
 }
 UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+MAX_WEIGHT = 2**40
 
 # Short windows, so that every fault meets an expiry. The totals of `bytes` pass 2^53.
 DEFINITIONS: dict[str, Json] = {
@@ -35,13 +36,16 @@ DEFINITIONS: dict[str, Json] = {
 
 
 def create_records(keys: list[bytes], random: Random) -> list[Json]:
-    """Adds fields to `keys`. Some records have no time, a late or future one, no client, or a weight of 0."""
+    """Adds fields to `keys`. Some records have no time, a late or future one, no client, or a weight of 0 or above the limit."""
     now_ms = round(time.time() * 1000)
     records: list[Json] = []
     for key in keys:
         record: Json = {"key": key.decode(), "origin": {"host": random.choice(["cdn1", "cdn2", "www"])}}
         record["status"] = random.choice([200, 200, 200, 404, 500, 503])
-        record["bytes"] = 2**45 if random.random() < 0.001 else random.choice([0, 1, random.randrange(10**6)])
+        if (draw := random.random()) < 0.033:
+            record["bytes"] = 2**45 if draw < 0.001 else MAX_WEIGHT
+        else:
+            record["bytes"] = random.choice([0, 1, random.randrange(10**6)])
         if random.random() < 0.9:
             record["client"] = f"10.0.0.{int(200 ** random.random())}"
         if random.random() < 0.8:
@@ -66,7 +70,7 @@ def project_record(definition: Json, record: Json) -> tuple[bytes, int] | None:
             return None
     parts = [get_field(record, path) for path in definition.get("key", ["key"])]
     weight = get_field(record, definition["weight"]) if "weight" in definition else 1
-    if None in parts or weight is None:
+    if None in parts or weight is None or weight > MAX_WEIGHT:
         return None
     return definition.get("separator", "").join(map(str, parts)).encode(), weight
 

@@ -2,9 +2,9 @@
 
 import bisect
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
-from history import Finding, History, Json, Read
+from history import STREAM_SOURCES, Finding, History, Json, Read, Resource
 from rate_rules import check_rates
 from site_logs import LogId, PrefixCounter, SiteLog, build_logs, get_watermark
 
@@ -12,15 +12,16 @@ FRESHNESS_SECONDS = 2.0
 FAILOVER_SECONDS = 3.0
 MAX_MESSAGE_SHARE = 0.01
 STREAM_DELAY_SECONDS = 1.0
+FIXED_SCOPES = {"topk": "all", "reachable": "reachable", "prefix": "prefix"}
 
 Logs = dict[LogId, SiteLog]
 Findings = Iterator[Finding]
 
 
-def get_answered_reads(history: History, is_reachable: bool) -> list[tuple[Read, Json]]:
+def get_answered_reads(history: History, series: Resource) -> list[tuple[Read, Json]]:
     """Returns the reads of one version sequence, by the time of their response."""
     reads = sorted(history.reads, key=lambda read: read.end_time)
-    return [(read, read.answer) for read in reads if read.answer and (read.resource == "reachable") == is_reachable]
+    return [(read, read.answer) for read in reads if read.answer and read.series == series]
 
 
 def get_counted_sites(answer: Json) -> list[Json]:
@@ -34,10 +35,30 @@ def describe_time(history: History, time: float) -> str:
 
 
 def is_in_healthy_interval(history: History, read: Read) -> bool:
-    return any(
-        interval.name == "healthy" and interval.start_time <= read.start_time and read.end_time <= interval.end_time
-        for interval in history.intervals
-    )
+    return any(interval.name == "healthy" and interval.contains_read(read) for interval in history.intervals)
+
+
+def get_scope(read: Read, answer: Json) -> str | None:
+    return answer.get("scope") if read.series in ("current", "history", "period") else FIXED_SCOPES[read.series]
+
+
+def check_scope(read: Read, answer: Json) -> Findings:
+    scope = get_scope(read, answer)
+    if scope not in FIXED_SCOPES.values() or answer.get("excluded_sites") and scope != "reachable":
+        yield Finding("safety", "scope", f"scope {scope} with excluded_sites {answer.get('excluded_sites')}")
+    if read.series == "current" and scope != "prefix" and answer["status"] == "blocked":
+        yield Finding("safety", "scope", f"the current view is blocked with scope {scope}")
+
+
+def check_total(read: Read, answer: Json, expected: int) -> Findings:
+    """Only a prefix without a rank may lack the total."""
+    is_optional = get_scope(read, answer) == "prefix" and not answer["ranking"]
+    if answer.get("total", expected if is_optional else None) != expected:
+        yield Finding("safety", "total", f"total {answer.get('total')}, expected {expected}")
+
+
+def add_label(label: str, findings: Iterable[Finding]) -> Findings:
+    return (Finding(finding.severity, finding.rule, f"{label}: {finding.evidence}") for finding in findings)
 
 
 def check_acknowledgements(history: History, logs: Logs) -> Findings:
@@ -78,18 +99,20 @@ def check_version_order(history: History, reads: list[tuple[Read, Json]]) -> Fin
         if first_content is not answer and first_content != answer:
             fields = [name for name in answer if answer[name] != first_content.get(name)]
             yield Finding("safety", "version-content", f"{read.reader}: version {version} differs in {fields}")
-        if read.resource in ("stream", "slow-stream"):
+        if read.resource in STREAM_SOURCES:
             if version <= stream_versions.get(read.reader, 0):
                 yield Finding("safety", "stream-order", f"{read.reader}: {version} after {stream_versions[read.reader]}")
             stream_versions[read.reader] = version
 
 
-def check_structure(history: History, answer: Json, is_reachable: bool) -> Findings:
-    label = f"version {answer['version']} (reachable={is_reachable})"
+def check_structure(history: History, read: Read, answer: Json) -> Findings:
+    label = f"{read.series} version {answer['version']}"
+    yield from add_label(label, check_scope(read, answer))
+    k = min(history.k, len(answer["ranking"])) if get_scope(read, answer) == "prefix" else history.k
     excluded = set(answer.get("excluded_sites", []))
-    if {site["id"] for site in answer["sites"]} | excluded != set(history.sites) or excluded and not is_reachable:
+    if {site["id"] for site in answer["sites"]} | excluded != set(history.sites) or excluded and read.series == "topk":
         yield Finding("safety", "site-list", f"{label}: {answer['sites']}, excluded {excluded}")
-    if answer["k"] != history.k or any(row["rank"] != index + 1 for index, row in enumerate(answer["ranking"])):
+    if answer["k"] != k or any(row["rank"] != index + 1 for index, row in enumerate(answer["ranking"])):
         yield Finding("safety", "ranks", label)
     has_stale_site = any(site["stale"] and site["state"] != "retired" for site in get_counted_sites(answer))
     is_consistent = {"live": not has_stale_site, "degraded": has_stale_site, "blocked": bool(answer.get("blocked_reason"))}
@@ -97,13 +120,13 @@ def check_structure(history: History, answer: Json, is_reachable: bool) -> Findi
         yield Finding("safety", "status", f"{label}: {answer['status']} with {answer['sites']}")
 
 
-def check_answers(history: History, logs: Logs, reads: list[tuple[Read, Json]], is_reachable: bool) -> Findings:
+def check_answers(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -> Findings:
     first_reads = {id(answer): (read, answer) for read, answer in reversed(reads)}
     counter = PrefixCounter(logs)
     positions: dict[str, tuple[int, int]] = {}
     expected: list[bytes] = []
     for read, answer in sorted(first_reads.values(), key=lambda pair: pair[1]["version"]):
-        yield from check_structure(history, answer, is_reachable)
+        yield from check_structure(history, read, answer)
         label = f"{read.reader} version {answer['version']} {describe_time(history, read.end_time)}"
         batch_counts: dict[LogId, int] = {}
         for site in get_counted_sites(answer):
@@ -123,7 +146,8 @@ def check_answers(history: History, logs: Logs, reads: list[tuple[Read, Json]], 
             counter.set_prefixes(batch_counts)
             expected = counter.compute_ranking(history.k)
         actual = [row["key"].encode() for row in answer["ranking"]]
-        if actual != expected:
+        yield from add_label(label, check_total(read, answer, sum(site["watermark"] for site in get_counted_sites(answer))))
+        if actual != expected[: answer["k"]]:
             pair = next(pair for pair in itertools.zip_longest(actual, expected) if pair[0] != pair[1])
             yield Finding("safety", "ranking", f"{label}: (actual, expected) = {pair!r:.200}")
         for key, row in zip(actual, answer["ranking"]):
@@ -153,7 +177,7 @@ def measure_healthy_delays(history: History, logs: Logs) -> Iterator[tuple[Read,
 
 def measure_failovers(history: History) -> Iterator[tuple[float, float]]:
     """Yields each leader failure's time, and the delay until a live answer counts all events acknowledged before it."""
-    reads = get_answered_reads(history, False)
+    reads = get_answered_reads(history, "topk")
     logs = build_logs(history)
 
     def covers_time(answer: Json, time: float) -> bool:
@@ -168,7 +192,7 @@ def measure_failovers(history: History) -> Iterator[tuple[float, float]]:
 
 def check_stream_delays(history: History) -> Findings:
     """At the end of a healthy interval, each fast stream has every version that a poll returned 1 s before."""
-    reads = get_answered_reads(history, False)
+    reads = get_answered_reads(history, "topk")
     for end_time in (interval.end_time for interval in history.intervals if interval.name == "healthy"):
         polls = (a["version"] for r, a in reads if r.resource == "topk" and r.end_time < end_time - STREAM_DELAY_SECONDS)
         expected = max(polls, default=0)
@@ -182,7 +206,7 @@ def check_stream_delays(history: History) -> Findings:
 
 def count_skipped_versions(history: History) -> dict[str, int]:
     """Returns for each slow stream the most consecutive versions that it skipped on one connection."""
-    reads = get_answered_reads(history, False)
+    reads = get_answered_reads(history, "topk")
     indexes = {version: index for index, version in enumerate(sorted({answer["version"] for _, answer in reads}))}
     previous_indexes: dict[tuple[str, float], int] = {}
     skipped_counts: dict[str, int] = {}
@@ -210,12 +234,12 @@ def check_timing(history: History, logs: Logs) -> Findings:
 def check_idle_reads(history: History) -> Findings:
     """No site is stale in the last interval, which is healthy and at rest if the run has a `final_answer`.
 
-    Slow streams are exempt, since they may deliver versions from before the interval.
+    Slow streams are exempt, since they may deliver versions from before the interval. Changes list no sites.
     """
     interval = history.intervals[-1]
     for read in history.reads:
-        time = read.end_time if read.resource == "stream" else read.start_time
-        if read.answer and read.resource != "slow-stream" and interval.start_time <= time <= interval.end_time:
+        time = read.end_time if read.resource in STREAM_SOURCES else read.start_time
+        if read.answer and read.resource not in ("slow-stream", "changes") and interval.start_time <= time <= interval.end_time:
             if stale_sites := [site["id"] for site in read.answer["sites"] if site["stale"] and site["state"] != "retired"]:
                 evidence = f"{read.reader} version {read.answer['version']}: {stale_sites}"
                 yield Finding("timing", "idle-stale", f"{evidence} {describe_time(history, time)}")
@@ -239,16 +263,16 @@ def check_totals(history: History, logs: Logs) -> Findings:
 
 def check_default_ranking(history: History, logs: Logs) -> list[Finding]:
     findings = [*history.fault_findings, *check_acknowledgements(history, logs)]
-    for is_reachable in (False, True):
-        reads = get_answered_reads(history, is_reachable)
+    for series in ("topk", "reachable", "current"):
+        reads = get_answered_reads(history, series)
         findings += check_version_order(history, reads)
-        findings += check_answers(history, logs, reads, is_reachable)
+        findings += check_answers(history, logs, reads)
         findings += check_stale_flags(history, logs, reads)
     findings += [
         Finding("safety", "read-status", f"{r.reader}: {r.status}") for r in history.reads if r.status not in (0, 200, 503)
     ]
     findings += check_rates(history)
-    for resource in {"topk", "stream", "slow-stream", "reachable"} - {
+    for resource in {"topk", "stream", "slow-stream", "reachable", "current", "current-stream", "changes"} - {
         read.resource for read in history.reads if read.answer
     }:
         findings.append(Finding("liveness", "no-reads", f"resource {resource} returned no answer"))

@@ -10,13 +10,17 @@ import workloads
 from api import get_json
 from burst_faults import BurstFaults, LeaderRateFaults, StateLimitFaults
 from clients import Clients
+from clock_faults import ClockFaults
 from cluster import Cluster, wait_until
 from faults import Faults, drain_producers
+from flood_faults import FloodFaults
 from history import Finding, History, Interval
 from identity_faults import IdentityFaults
+from label_faults import LabelFaults
 from link_faults import LinkFaults
 from membership_faults import MembershipFaults
 from mirror_faults import MirrorFaults
+from period_faults import PeriodFaults
 from ranking_faults import MergeFaults, RankingFaults
 
 RECOVERY_SECONDS = 3.0  # Two ticks, from the moment at which every node is ready.
@@ -50,6 +54,10 @@ SCENARIOS = [
     Scenario("merge", workloads.generate_light_churn, 4, 30, fault_type=MergeFaults),
     Scenario("links", workloads.generate_light_churn, 3, 30, fault_type=LinkFaults),
     Scenario("identity", workloads.generate_light_churn, 2, 30, fault_type=IdentityFaults),
+    Scenario("labels", workloads.generate_light_churn, 3, 30, fault_type=LabelFaults),
+    Scenario("periods", workloads.generate_light_churn, 2, 30, fault_type=PeriodFaults),
+    Scenario("clocks", workloads.generate_light_churn, 2, 30, fault_type=ClockFaults),
+    Scenario("flood", workloads.generate_few_keys, 2, 10, link_kbit=512, fault_type=FloodFaults),
 ]
 
 

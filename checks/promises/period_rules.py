@@ -1,0 +1,61 @@
+"""Checks the answers of closed periods against a recount of the events that were saved until the grace ended."""
+
+from collections import Counter
+
+from history import Finding, History, Json, RankingLifetime, Read
+from ranking_rules import check_first_positions, find_lifetimes
+from rankings import WindowCounter, parse_seconds, parse_time_ms
+from rules import Findings, Logs, add_label, check_total, describe_time, get_counted_sites
+from site_logs import get_watermark, rank_counts
+
+
+def get_grace_end_time(history: History, lifetime: RankingLifetime, answer: Json) -> float:
+    grace_seconds = parse_seconds(lifetime.definition["grace"]) or 0
+    return parse_time_ms(answer["period_end"]) / 1000 + grace_seconds - history.wall_clock_offset
+
+
+def check_final_content(history: History, logs: Logs, lifetime: RankingLifetime, read: Read, answer: Json) -> Findings:
+    """A batch that was acknowledged before the end of the grace counts, and one that was first sent after it does not."""
+    start_ms, end_ms = parse_time_ms(answer["period_start"]), parse_time_ms(answer["period_end"])
+    grace_end_time = get_grace_end_time(history, lifetime, answer)
+    if read.end_time < grace_end_time or answer["awaited_sites"]:
+        yield Finding("safety", "period-final", f"final {grace_end_time - read.end_time:.2f} s before the grace ends, awaits {answer['awaited_sites']}")
+    if [site["id"] for site in get_counted_sites(answer)] != history.sites:
+        yield Finding("safety", "site-list", str(answer["sites"]))
+    counter, counts = WindowCounter(lifetime.definition, logs), Counter[bytes]()
+    for site in get_counted_sites(answer):
+        log = logs[site["id"], site["generation"]]
+        min_watermark = log.get_acknowledged_watermark(grace_end_time)
+        max_watermark = max((get_watermark(batch) for batch in log.batches if batch.send_time < grace_end_time), default=0)
+        events, _ = counter.get_events((site["id"], site["generation"]))
+        events = [event for event in events if event[0] >= site["first"] and start_ms <= event[1] < end_ms]
+        omitted_count = sum(site["watermark"] < event[0] <= min_watermark for event in events)
+        late_count = sum(max_watermark < event[0] <= site["watermark"] for event in events)
+        if omitted_count or late_count:
+            yield Finding("safety", "period-grace", f"{site} omits {omitted_count} events, and counts {late_count} late ones")
+        for position, _, key, weight in events:
+            counts[key] += weight * (position <= site["watermark"])
+    expected = [(key.decode(), counts[key], counts[key]) for key in rank_counts(counts, lifetime.definition["k"])]
+    actual = [(row["key"], row["count_min"], row["count_max"]) for row in answer["ranking"]]
+    if actual != expected:
+        yield Finding("safety", "period-ranking", f"{actual!r:.300}, expected {expected!r:.300}")
+    yield from check_total(read, answer, counts.total())
+    yield from check_first_positions(history, logs, lifetime, read, answer)
+
+
+def check_periods(history: History, logs: Logs) -> Findings:
+    """The first final answer of a period is recounted, and every other must equal it."""
+    final_answers: dict[tuple[int, str], Json] = {}
+    for read in sorted(history.ranking_reads, key=lambda read: read.end_time):
+        if read.resource == "period" and read.answer:
+            [lifetime] = find_lifetimes(history, read)
+            label = f"{read.reader} {describe_time(history, read.end_time)}"
+            period_id = (id(lifetime), read.answer["period_end"])
+            if not read.answer["final"]:
+                if not read.answer["awaited_sites"]:
+                    yield Finding("liveness", "period-abandoned", f"{label}: neither final nor waiting for a site")
+            elif period_id not in final_answers:
+                final_answers[period_id] = read.answer
+                yield from add_label(label, check_final_content(history, logs, lifetime, read, read.answer))
+            elif read.answer != final_answers[period_id]:
+                yield Finding("safety", "period-final", f"{label}: the final answer has changed")

@@ -1,0 +1,59 @@
+"""Checks the current view's delay and change stream, and `lagging_senders`. Its content is checked like any answer's."""
+
+from history import Finding, History, Read
+from label_rules import is_member_during
+from ranking_rules import find_lifetimes
+from rules import FRESHNESS_SECONDS, Findings, Logs, describe_time, get_answered_reads, is_in_healthy_interval
+
+
+def list_expected_sites(history: History, read: Read) -> set[str]:
+    """Returns the sites that the view must reflect within 2 s: all without a fault, and the others while one is down."""
+    lost_sites = {outage.name for outage in history.site_outages if outage.contains_read(read)}
+    lifetimes = find_lifetimes(history, read)
+    is_promised = read.ranking == "default" or len(lifetimes) == 1 and lifetimes[0].is_freshness_promised
+    if not is_promised or not lost_sites and not is_in_healthy_interval(history, read):
+        return set()
+    sites = {site for site in history.sites if all(is_member_during(history, lifetime, site, read) for lifetime in lifetimes)}
+    return sites - lost_sites - history.retired_sites
+
+
+def check_view_delays(history: History, logs: Logs) -> Findings:
+    for read in [*history.reads, *history.ranking_reads]:
+        if read.resource == "current" and read.answer:
+            sites = {site["id"]: site for site in read.answer["sites"] if site["id"] not in read.answer["excluded_sites"]}
+            for site_id in list_expected_sites(history, read):
+                site = sites.get(site_id)
+                age = logs[site_id, site["generation"]].get_omission_age(site["watermark"], read.start_time) if site else float("inf")
+                if age > FRESHNESS_SECONDS:
+                    evidence = f"{read.reader}: scope {read.answer['scope']}, {site_id} {age:.2f} s"
+                    yield Finding("timing", "view-freshness", f"{evidence} {describe_time(history, read.start_time)}")
+
+
+def check_changes(history: History) -> Findings:
+    views = {answer["version"]: answer for _, answer in get_answered_reads(history, "current")}
+    for read, event in get_answered_reads(history, "changes"):
+        if view := views.get(event["version"]):
+            expected = ({row["key"] for row in view["ranking"]}, view["status"], view["scope"])
+            if (event["keys"], event.get("status"), event.get("scope")) != expected:
+                yield Finding("safety", "changes", f"version {event['version']} {describe_time(history, read.end_time)}")
+
+
+def check_lagging_senders(history: History) -> Findings:
+    """A site that is not stale has the count that its shippers' states allow, which is 0 without a shipper."""
+    for read in history.reads:
+        for site in read.answer["sites"] if read.answer and read.resource in ("topk", "current") else []:
+            states = (
+                counts
+                for interval, counts in history.sender_states
+                if interval.name == site["id"] and interval.start_time <= read.end_time and read.start_time <= interval.end_time
+            )
+            expected = set().union(*states) or {0}
+            if not site["stale"] and site.get("lagging_senders") not in expected:
+                evidence = f"{read.reader}: {site}, expected {expected} {describe_time(history, read.start_time)}"
+                yield Finding("safety", "lagging-senders", evidence)
+
+
+def check_views(history: History, logs: Logs) -> Findings:
+    yield from check_view_delays(history, logs)
+    yield from check_changes(history)
+    yield from check_lagging_senders(history)
