@@ -12,14 +12,16 @@ from pathlib import Path
 from all_rules import check_history
 from cluster import LAUNCHER
 from history import Finding, History, load_history, save_history
-from planted_errors import find_missed_errors
 from rate_rules import measure_peak_rates
 from rules import count_skipped_versions, measure_failovers, measure_healthy_delays
 from scenarios import SCENARIOS, Scenario, run_scenario
+from self_test import find_missed_errors, find_untested_rules
 from site_logs import build_logs
 
 PORTS_PER_SCENARIO = 200
-DEFAULT_BASE_PORT = 3400  # The Java tests, which CI runs at the same time, choose their ports from 10,100 up.
+DEFAULT_BASE_PORT = (
+    2600  # All ports are below the product's defaults, and those of the Java tests, which CI runs at the same time.
+)
 CORES_PER_SCENARIO = 4  # A cluster whose JVMs keep restarting uses about 3.
 
 
@@ -37,18 +39,22 @@ def format_report(name: str, history: History, findings: list[Finding]) -> str:
         f"{history.stable_message_count} messages for {history.stable_event_count} stable events",
         f"  most consecutive versions skipped: {count_skipped_versions(history)}",
     ]
-    scopes = Counter(read.answer.get("scope") for read in history.reads + history.ranking_reads if read.answer and read.series == "current")
+    scopes = Counter(
+        read.answer.get("scope") for read in history.reads + history.ranking_reads if read.answer and read.series == "current"
+    )
     lines.append(f"  current views by scope: {dict(scopes)}")
     if history.ranking_reads:
         answered = Counter(read.resource for read in history.ranking_reads if read.answer)
         lines.append(f"  {len(history.rankings)} definitions; answers by resource: {dict(answered)}")
+    if history.unsynced_file_count:
+        lines.append(f"  {history.unsynced_file_count} files lost unsynced writes")
     if history.wan_samples:
         lines.append(f"  peak bytes/s in a burst: {measure_peak_rates(history)}")
     groups: dict[tuple[str, str], list[str]] = defaultdict(list)
     for finding in findings:
         groups[finding.severity, finding.rule].append(finding.evidence)
     for (severity, rule), evidence in sorted(groups.items()):
-        lines += [f"  {severity.upper()} {rule}: {len(evidence)}", *(f"    {line}" for line in evidence[:3])]
+        lines += [f"  {severity.upper()} {rule}: {len(evidence)}", *(f"    {line:.1000}" for line in evidence[:3])]
     return "\n".join(lines)
 
 
@@ -82,6 +88,8 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=default_job_count, help="clusters at once (default: one for 4 cores)")
     parser.add_argument("--recheck", action="store_true", help="check the histories in output_directory again")
     options = parser.parse_args()
+    if untested_rules := find_untested_rules():
+        raise AssertionError(f"the rules {untested_rules} report no planted error")
     if not options.recheck:
         subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # Builds the jar once.
     scenarios = [scenario for scenario in SCENARIOS if not options.scenario or scenario.name in options.scenario]

@@ -201,12 +201,16 @@ class Clients:
     def start_ranking_readers(self, names: list[str], nodes: list[Node]) -> None:
         for index, node in enumerate(nodes):
             self.start_thread(self.poll_rankings, node, names)
-            self.start_thread(self.read_ranking_stream, nodes, names[index - 1])
+            self.start_thread(self.read_ranking_stream, nodes, index, names[index - 1])
 
-    def record_ranking_read(self, reader: str, name: str, resource: Resource, start_time: float, status: int, body: bytes) -> None:
+    def record_ranking_read(
+        self, reader: str, name: str, resource: Resource, start_time: float, status: int, body: bytes
+    ) -> None:
         end_time = time.monotonic()
         answer = self.answers_by_body.setdefault(body, json.loads(body)) if status == 200 else None
-        self.history.ranking_reads.append(Read(f"{reader}/{name}/{resource}", resource, start_time, end_time, status, answer, name))
+        self.history.ranking_reads.append(
+            Read(f"{reader}/{name}/{resource}", resource, start_time, end_time, status, answer, name)
+        )
 
     def poll_rankings(self, node: Node, names: list[str]) -> None:
         connection, random = open_connection(node.url, 3.0), Random(node.id)
@@ -220,8 +224,8 @@ class Clients:
             status, body = send_request(connection, f"/v1/rankings/{name}{suffix}")
             self.record_ranking_read(node.id, name, resource, start_time, status, body)
 
-    def read_ranking_stream(self, nodes: list[Node], name: str) -> None:
-        reader = StreamReader("stream", True, 0.0, path=f"/v1/rankings/{name}/stream")
+    def read_ranking_stream(self, nodes: list[Node], reader_index: int, name: str) -> None:
+        reader = StreamReader(f"stream{reader_index}", True, 0.0, path=f"/v1/rankings/{name}/stream")
         for start_time, data in self.follow_stream(reader, nodes):
             self.record_ranking_read(reader.name, name, "stream", start_time, 200, data)
 

@@ -52,7 +52,9 @@ class ClockFaults(RankingFaults):
         stored_answer = self.wait_for_answer(self.cluster.find_leader(), path)
         [node] = self.select_nodes(target)
         self.set_clock_offset(node, offset)
-        wait_until(lambda: any(site.get("clock_offset_ms") for site in self.get_ranking("recent").get("sites", [])), "clock_offset_ms")
+        wait_until(
+            lambda: any(site.get("clock_offset_ms") for site in self.get_ranking("recent").get("sites", [])), "clock_offset_ms"
+        )
         if kills_leader:
             self.restart_target("leader")
             self.history.leader_failure_times.clear()
@@ -62,7 +64,9 @@ class ClockFaults(RankingFaults):
             wait_until(lambda: self.get_ranking(name).get("status") == "live", f"{name} to be live after the correction")
         for replica in self.cluster.coordinators:
             if (answer := self.wait_for_answer(replica, path)) != stored_answer:
-                self.report_violation("history", f"{replica.id} serves version {answer['version']} in place of {stored_answer['version']}")
+                self.report_violation(
+                    "history", f"{replica.id} serves version {answer['version']} in place of {stored_answer['version']}"
+                )
 
     def wait_for_answer(self, node: Node, path: str) -> Json:
         answer: Json = {}

@@ -32,7 +32,9 @@ def check_event_times(history: History, logs: Logs) -> Findings:
             mistimed[batch.site].append(batch)
             if not history.has_wrong_clock_at_start:
                 error = get_given_time(history, batch) - batch.ack_time
-                yield Finding("safety", "event-time", f"{batch.site}: wrong by {error:.1f} s {describe_time(history, batch.ack_time)}")
+                yield Finding(
+                    "safety", "event-time", f"{batch.site}: wrong by {error:.1f} s {describe_time(history, batch.ack_time)}"
+                )
     for read in {id(read.answer): read for read in history.ranking_reads}.values():
         for site in get_counted_sites(read.answer) if read.answer and read.resource not in ("count", "period") else []:
             start_time = parse_time_ms(site.get("window_start")) / 1000 - history.wall_clock_offset

@@ -35,6 +35,12 @@ class Node:
     paused: bool = False
     is_removed: bool = False
 
+    def get_option(self, name: str) -> str:
+        return self.command[self.command.index(name) + 1]
+
+    def set_option(self, name: str, value: str) -> None:
+        self.command[self.command.index(name) + 1] = value
+
     def is_running(self) -> bool:
         return self.process.poll() is None if self.process else Path(f"/proc/{self.pid}").exists()
 

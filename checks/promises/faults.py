@@ -14,7 +14,7 @@ from random import Random
 from api import call_node, get_json
 from clients import Clients, Producer
 from cluster import Cluster, Node, wait_until
-from history import Batch, Finding, History, Interval, Severity
+from history import Batch, Finding, History, Interval, Rule, Severity
 from streams import StreamReader
 
 FaultTable = dict[str, Callable[[], None]]
@@ -64,13 +64,13 @@ class Faults:
         return faults
 
     @contextlib.contextmanager
-    def record_healthy_interval(self) -> Iterator[None]:
-        """Holds the enclosed operation to the deadlines of a cluster without faults."""
+    def record_intervals(self, intervals: list[Interval], names: list[str]) -> Iterator[None]:
+        """Appends the interval of the enclosed operation to `intervals`, once for each of `names`."""
         start_time = time.monotonic()
         yield
-        self.history.intervals.append(Interval("healthy", start_time, time.monotonic()))
+        intervals.extend(Interval(name, start_time, time.monotonic()) for name in names)
 
-    def report_violation(self, rule: str, evidence: str) -> None:
+    def report_violation(self, rule: Rule, evidence: str) -> None:
         self.history.fault_findings.append(Finding("safety", rule, evidence))
 
     def get_producers(self, site: Node) -> list[Producer]:
@@ -235,9 +235,7 @@ class Faults:
         time.sleep(2.0)
         for reader, thread in threads:
             if not thread.is_alive() or reader.last_event_id < version:
-                evidence = (
-                    f"{reader.name}: connected={thread.is_alive()}, version {reader.last_event_id} 2 s after {version}"
-                )
+                evidence = f"{reader.name}: connected={thread.is_alive()}, version {reader.last_event_id} 2 s after {version}"
                 self.history.fault_findings.append(Finding("timing", "slow-reader", evidence))
         stop_event.set()
 

@@ -44,14 +44,14 @@ class FloodFaults(RankingFaults):
         return lifetime
 
     def create_and_delete_rankings(self) -> None:
-        with self.record_healthy_interval():
+        with self.record_intervals(self.history.intervals, ["healthy"]):
             for k in range(1, 9):
                 lifetime = self.create_late_ranking("changing", {"key": ["client"], "k": k})
                 time.sleep(self.random.uniform(0.0, 2.0))
                 self.delete_ranking(lifetime)
 
     def flood_rankings(self, inject_fault: Callable[[], None] | None) -> None:
-        with self.record_healthy_interval():
+        with self.record_intervals(self.history.intervals, ["healthy"]):
             lifetimes = [self.create_late_ranking(name, {"key": ["session"], "k": 100}) for name in FLOOD_NAMES]
             entry_counts = self.sample_entry_counts(FLOOD_SECONDS)
         if inject_fault:

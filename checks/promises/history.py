@@ -5,13 +5,23 @@ import pickle
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 Json = dict[str, Any]
 Resource = Literal[
     "topk", "stream", "slow-stream", "reachable", "prefix", "current", "current-stream", "changes", "count", "history", "period"
 ]
 Severity = Literal["safety", "liveness", "timing", "limit"]
+Rule = Literal[
+    "availability", "batch-boundary", "changes", "client-error", "count-bounds", "created-at", "definition", "entry-limit",
+    "event-time", "failover", "fencing", "final-answer", "final-watermark", "first", "fork", "freshness", "generation",
+    "history", "idle-stale", "inexact-count", "input-limit", "isolated-read", "key-count", "lagging-senders", "leader-rate",
+    "link-rate", "lost-log-ack", "membership", "message-share", "no-datagrams", "no-reads", "period-abandoned",
+    "period-final", "period-grace", "period-ranking", "positions", "ranking", "ranks", "read-status", "rebuild", "recovery",
+    "refusal", "reply", "resend", "scope", "site-list", "slow-reader", "stale-flag", "state-limit", "status",
+    "stream-delay", "stream-id", "stream-order", "total", "unacknowledged", "unverified", "version-content",
+    "version-order", "view-freshness", "watermark-order", "window-length", "window-time",
+]  # fmt: skip
 
 STREAM_SOURCES: dict[Resource, Resource] = {"stream": "topk", "slow-stream": "topk", "current-stream": "current"}
 
@@ -98,8 +108,11 @@ class WanSample:
 @dataclass
 class Finding:
     severity: Severity
-    rule: str
+    rule: Rule
     evidence: str
+
+    def __post_init__(self) -> None:
+        assert self.rule in get_args(Rule), f"rule={self.rule} is missing from Rule, so no planted error is required for it"
 
 
 @dataclass
@@ -125,6 +138,8 @@ class History:
     merged_sites: set[str] = field(default_factory=set)  # Both ends of each merge.
     retired_sites: set[str] = field(default_factory=set)  # The source of each merge.
     site_outages: list[Interval] = field(default_factory=list)  # Named by the only node that is down.
+    replica_isolations: list[Interval] = field(default_factory=list)  # Named by a node that reaches no other replica.
+    unsynced_file_count: int = 0  # Files that lost writes in a power loss.
     label_changes: list[LabelChange] = field(default_factory=list)
     sender_states: list[tuple[Interval, set[int]]] = field(default_factory=list)  # A site's possible `lagging_senders`.
     has_wrong_clock_at_start: bool = False  # Only such a process may give events wrong times.

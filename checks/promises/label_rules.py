@@ -31,13 +31,16 @@ def was_member(history: History, lifetime: RankingLifetime, site: str, read: Rea
 def has_former_member(history: History, lifetime: RankingLifetime, read: Read) -> bool:
     """The last certificate of a site that has lost the labels may block the main answer for good."""
     return any(
-        was_member(history, lifetime, site, read) and not is_member_during(history, lifetime, site, read) for site in history.sites
+        was_member(history, lifetime, site, read) and not is_member_during(history, lifetime, site, read)
+        for site in history.sites
     )
 
 
 def get_join_interval(history: History, lifetime: RankingLifetime, site: str, read: Read) -> Interval:
     """Returns an interval that contains the start of the site's counting, for an answer that `read` may return."""
-    joins = [c.restart for c in list_changes(history, site, read) if "sites" in lifetime.definition and is_selected(lifetime, c.labels)]
+    joins = [
+        c.restart for c in list_changes(history, site, read) if "sites" in lifetime.definition and is_selected(lifetime, c.labels)
+    ]
     completed = [join for join in joins if join.end_time <= read.start_time]
     start_time = max([lifetime.creation.start_time, *(join.start_time for join in completed[-1:] or joins[:1])])
     return Interval("join", start_time, max([lifetime.creation.end_time, *(join.end_time for join in joins)]))

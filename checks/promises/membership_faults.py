@@ -18,16 +18,8 @@ COMMAND_TIMEOUT_SECONDS = 30.0  # Above the 25 s after which the leader answers 
 DETECTION_SECONDS = 3.0  # Above the age of the leader's view of its peers.
 
 
-def get_option(node: Node, name: str) -> str:
-    return node.command[node.command.index(name) + 1]
-
-
-def set_option(node: Node, name: str, value: str) -> None:
-    node.command[node.command.index(name) + 1] = value
-
-
 def get_raft_address(node: Node) -> str:
-    return dict(peer.split("=") for peer in get_option(node, "--peers").split(","))[node.id]
+    return dict(peer.split("=") for peer in node.get_option("--peers").split(","))[node.id]
 
 
 def format_peers(nodes: list[Node]) -> str:
@@ -61,13 +53,13 @@ class MembershipFaults(Faults):
         node = Node(f"c{number}", f"http://127.0.0.1:{port}", 0, data_directory, list(template.command))
         tls_directory = data_directory.with_name("tls")
         subprocess.check_output([LAUNCHER, "certs", "--dir", tls_directory, "--coordinator", node.id])
-        set_option(node, "--id", node.id)
-        set_option(node, "--data-dir", str(data_directory))
-        set_option(node, "--tls-dir", str(tls_directory / node.id))
-        set_option(node, "--listen", f"127.0.0.1:{port}")
-        set_option(node, "--site-listen", f"127.0.0.1:{port + 1}")
-        set_option(node, "--peers", f"{node.id}=127.0.0.1:{port + 2}")
-        set_option(node, "--peers", format_peers([*peers, node]))
+        node.set_option("--id", node.id)
+        node.set_option("--data-dir", str(data_directory))
+        node.set_option("--tls-dir", str(tls_directory / node.id))
+        node.set_option("--listen", f"127.0.0.1:{port}")
+        node.set_option("--site-listen", f"127.0.0.1:{port + 1}")
+        node.set_option("--peers", f"{node.id}=127.0.0.1:{port + 2}")
+        node.set_option("--peers", format_peers([*peers, node]))
         return node
 
     def start_replica(self, node: Node) -> None:
@@ -152,10 +144,10 @@ class MembershipFaults(Faults):
         members = self.cluster.coordinators
         members.remove(old)
         for node in members:
-            set_option(node, "--peers", format_peers(members))
+            node.set_option("--peers", format_peers(members))
         for site in self.cluster.sites:
             self.wait_for_report(site)
-            set_option(site, "--coordinators", ",".join(get_option(node, "--site-listen") for node in members))
+            set_option(site, "--coordinators", ",".join(node.get_option("--site-listen") for node in members))
         self.cluster.kill_nodes(self.cluster.sites)
         self.cluster.start_nodes(self.cluster.sites)
 

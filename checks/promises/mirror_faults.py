@@ -69,9 +69,7 @@ class MirrorFaults(Faults):
     def restore_every_mirror(self, is_old: bool) -> None:
         """No mirror can verify another, so the site waits for the operator."""
         site, mirrors = self.select_site_and_mirrors()
-        backups = [
-            self.take_backup(mirror).rename(self.cluster.directory / mirror.id) if is_old else None for mirror in mirrors
-        ]
+        backups = [self.take_backup(mirror).rename(self.cluster.directory / mirror.id) if is_old else None for mirror in mirrors]
         watermark = self.stop_mirrors(site, mirrors)
         for mirror, backup in zip(mirrors, backups):
             mirror.replace_directory(backup)
@@ -115,12 +113,15 @@ class MirrorFaults(Faults):
         site.resume_process()
         for producer in producers:
             producer.draining = False
-        time.sleep(2 * REFUSAL_SECONDS)
-        if any(producer.batches[-1].ack_time > send_time for producer in producers):
-            self.report_violation("fencing", f"the replaced process of {site.id} acknowledged a batch")
+        self.check_fencing(site, send_time)
         self.restore_node(site, replacement.data_directory)
         for node in [*mirrors[1:], *paused_nodes]:
             node.resume_process()
+
+    def check_fencing(self, site: Node, replacement_time: float) -> None:
+        time.sleep(2 * REFUSAL_SECONDS)
+        if any(producer.batches[-1].ack_time > replacement_time for producer in self.get_producers(site)):
+            self.report_violation("fencing", f"the replaced process of {site.id} acknowledged a batch")
 
     def create_replacement(self, site: Node) -> Node:
         """Returns a node with the id of `site`, another HTTP port and an empty data directory."""

@@ -37,7 +37,9 @@ class PeriodFaults(RankingFaults):
         end_seconds = int(time.time()) + PERIOD_SECONDS
         zone = "+00:{:02}:{:02}".format(*divmod(-end_seconds % 3600, 60))
         definition = {"window": "hour", "time_zone": zone, "grace": f"{GRACE_SECONDS}s", "k": 20}
-        lifetime = self.create_ranking("changing", definition | self.random.choice([{}, {"weight": "bytes"}]), is_undisturbed=True)
+        lifetime = self.create_ranking(
+            "changing", definition | self.random.choice([{}, {"weight": "bytes"}]), is_undisturbed=True
+        )
         period = datetime.fromtimestamp(end_seconds - 1, timezone.utc).strftime("%Y-%m-%dT%H:%M:%SZ")
         path = f"/v1/rankings/changing/history?period={period}"
         stop_event = threading.Event()
@@ -77,12 +79,25 @@ class PeriodFaults(RankingFaults):
         [site] = self.select_nodes("site")
         log_path = self.cluster.directory / "followed.log"
         log_path.touch()
-        command = [str(LAUNCHER), "ship", "--url", site.url, "--format", "keys", "--state-dir", str(self.cluster.directory / "ship"), str(log_path)]
+        command = [
+            str(LAUNCHER),
+            "ship",
+            "--url",
+            site.url,
+            "--format",
+            "keys",
+            "--state-dir",
+            str(self.cluster.directory / "ship"),
+            str(log_path),
+        ]
         with open(self.cluster.directory / "ship.log", "ab") as log:
             self.expect_lagging_senders(site, {0, 1})  # Until the new process has reached the end of the log.
             shipper = subprocess.Popen([*command, "--follow"], stdout=log, stderr=log)
             try:
-                wait_until(lambda: [s["lagging"] for s in get_json(site.url, "/v1/senders")["senders"]] == [False], "the shipper's report")
+                wait_until(
+                    lambda: [s["lagging"] for s in get_json(site.url, "/v1/senders")["senders"]] == [False],
+                    "the shipper's report",
+                )
                 time.sleep(FRESHNESS_SECONDS)
                 self.wait_for_lagging_senders(site, 0)
                 time.sleep(SENDER_REPORT_SECONDS)

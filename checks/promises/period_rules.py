@@ -19,7 +19,11 @@ def check_final_content(history: History, logs: Logs, lifetime: RankingLifetime,
     start_ms, end_ms = parse_time_ms(answer["period_start"]), parse_time_ms(answer["period_end"])
     grace_end_time = get_grace_end_time(history, lifetime, answer)
     if read.end_time < grace_end_time or answer["awaited_sites"]:
-        yield Finding("safety", "period-final", f"final {grace_end_time - read.end_time:.2f} s before the grace ends, awaits {answer['awaited_sites']}")
+        yield Finding(
+            "safety",
+            "period-final",
+            f"final {grace_end_time - read.end_time:.2f} s before the grace ends, awaits {answer['awaited_sites']}",
+        )
     if [site["id"] for site in get_counted_sites(answer)] != history.sites:
         yield Finding("safety", "site-list", str(answer["sites"]))
     counter, counts = WindowCounter(lifetime.definition, logs), Counter[bytes]()

@@ -1,16 +1,14 @@
-"""Plants one error at a time in a recorded history, and requires the matching rule to report it."""
+"""Errors to plant in the recorded acknowledgements and answers of the default ranking, with the rule that must report each."""
 
 import copy
 import dataclasses
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
-from history import Finding, History, Json, Read, Resource, WanSample
-from ranking_rules import check_rankings
-from rules import Logs, check_default_ranking, get_answered_reads
+from history import History, Interval, Json, Read, Rule, WanSample
+from rules import get_answered_reads
 from site_logs import build_logs
 
-PREFIX_SECONDS = 6.0  # Of the second healthy interval, which is before the first fault.
+PlantedError = tuple[Callable[[History], None], Rule]
 
 
 def get_last_poll(history: History) -> Read:
@@ -115,7 +113,52 @@ def exceed_leader_rate(history: History) -> None:
     history.wan_samples = {site: [WanSample(0.0, 0.0, 0, 0), WanSample(4.0, 4.0, 25 * 10**6, 0)] for site in history.sites}
 
 
-PLANTED_ERRORS: list[tuple[Callable[[History], None], str]] = [
+def refuse_batch(history: History) -> None:
+    history.batches[0].refusal = "409"
+
+
+def add_unacknowledged_batch(history: History) -> None:
+    history.batches.append(dataclasses.replace(history.batches[0], reply=None))
+
+
+def reject_valid_record(history: History) -> None:
+    history.batches[0].reply = (history.batches[0].reply or {}) | {"rejected": 1}
+
+
+def skip_rank(history: History) -> None:
+    edit_last_answer(history)["ranking"][-1]["rank"] += 1
+
+
+def raise_total(history: History) -> None:
+    edit_last_answer(history)["total"] += 1
+
+
+def exclude_site(history: History) -> None:
+    edit_last_answer(history)["excluded_sites"] = history.sites[:1]
+
+
+def answer_while_isolated(history: History) -> None:
+    history.replica_isolations = [Interval(get_last_poll(history).reader.split("/")[0], 0.0, float("inf"))]
+
+
+def elect_no_leader(history: History) -> None:
+    history.leader_failure_times = [history.intervals[-1].end_time]
+
+
+def drop_streams(history: History) -> None:
+    history.reads = [read for read in history.reads if read.resource != "stream"]
+
+
+def drop_final_answer(history: History) -> None:
+    history.final_answer = None
+
+
+def flag_idle_site(history: History) -> None:
+    hide_stale_site(history)
+    history.reads.append(get_last_poll(history))
+
+
+PLANTED_ERRORS: list[PlantedError] = [
     (swap_last_ranks, "ranking"),
     (raise_count_minimum, "count-bounds"),
     (shift_watermark, "batch-boundary"),
@@ -136,91 +179,46 @@ PLANTED_ERRORS: list[tuple[Callable[[History], None], str]] = [
     (delay_streams, "stream-delay"),
     (exceed_link_rate, "link-rate"),
     (exceed_leader_rate, "leader-rate"),
+    (refuse_batch, "refusal"),
+    (add_unacknowledged_batch, "unacknowledged"),
+    (reject_valid_record, "reply"),
+    (skip_rank, "ranks"),
+    (raise_total, "total"),
+    (exclude_site, "scope"),
+    (answer_while_isolated, "isolated-read"),
+    (return_server_error, "availability"),
+    (elect_no_leader, "failover"),
+    (drop_streams, "no-reads"),
+    (drop_final_answer, "final-answer"),
+    (flag_idle_site, "idle-stale"),
 ]
 
 
-def edit_ranking_answer(history: History, name: str, resource: Resource) -> Json:
-    """Like `edit_last_answer`, for a resource of a named ranking."""
-    read = [r for r in history.ranking_reads if r.answer and (r.ranking, r.resource) == (name, resource)][-1]
-    read.answer = copy.deepcopy(read.answer or {})
-    read.answer["version"] = read.answer.get("version", 0) + 10**6
-    return read.answer
+def exclude_healthy_sites(history: History) -> None:
+    view = edit_last_answer(history) | {"scope": "reachable", "excluded_sites": history.sites}
+    history.reads.append(dataclasses.replace(get_last_poll(history), resource="current", answer=view))
 
 
-def shift_window_start(history: History) -> None:
-    edit_ranking_answer(history, "recent", "topk")["sites"][0]["window_start"] = "2020-01-01T00:00:00Z"
+def omit_exited_key(history: History) -> None:
+    read, view = get_answered_reads(history, "current")[-1]
+    keys = {row["key"] for row in view["ranking"]} | {"/exited"}
+    history.reads.append(dataclasses.replace(read, resource="changes", answer=view | {"keys": keys}))
 
 
-def delay_adoption(history: History) -> None:
-    edit_ranking_answer(history, "bytes", "topk")["sites"][0]["first"] += 10**6
+def add_lagging_sender(history: History) -> None:
+    edit_last_answer(history)["sites"][0].update(stale=False, lagging_senders=1)
 
 
-def drop_first_of_prefix(history: History) -> None:
-    answer = edit_ranking_answer(history, "bytes", "prefix")
-    answer["ranking"] = [row | {"rank": row["rank"] - 1} for row in answer["ranking"][1:]]
-    answer["k"] -= 1
-
-
-def raise_key_count(history: History) -> None:
-    answer = edit_ranking_answer(history, "default", "count")
-    answer["count_min"] = answer["count_max"] = answer["count_max"] + 1
-
-
-def lose_definition(history: History) -> None:
-    read = [read for read in history.ranking_reads if (read.ranking, read.resource) == ("recent", "topk")][-1]
-    read.status, read.answer = 404, None
-
-
-PLANTED_RANKING_ERRORS: list[tuple[Callable[[History], None], str]] = [
-    (shift_window_start, "window-length"),
-    (shift_window_start, "watermark-order"),
-    (shift_window_start, "count-bounds"),
-    (delay_adoption, "first"),
-    (drop_first_of_prefix, "ranking"),
-    (raise_key_count, "key-count"),
-    (lose_definition, "definition"),
+PLANTED_VIEW_ERRORS: list[PlantedError] = [
+    (exclude_healthy_sites, "view-freshness"),
+    (omit_exited_key, "changes"),
+    (add_lagging_sender, "lagging-senders"),
 ]
 
 
-def copy_prefix(history: History) -> History:
-    """Keeps the reads of the start of the run. Answers and replies are shared, so a planter must replace them."""
-    end_time = history.intervals[1].start_time + PREFIX_SECONDS
-    reads = [copy.copy(read) for read in history.reads if read.end_time < end_time]
-    ranking_reads = [copy.copy(read) for read in history.ranking_reads if read.end_time < end_time]
-    batches = [copy.copy(history.batches[0]), *(batch for batch in history.batches[1:] if batch.send_time < end_time)]
-    intervals = history.intervals[:1]
-    intervals += [dataclasses.replace(history.intervals[1], end_time=end_time)]
-    return dataclasses.replace(
-        history,
-        reads=reads,
-        ranking_reads=ranking_reads,
-        batches=batches,
-        intervals=intervals,
-        leader_failure_times=[],
-        wan_samples={},
-        final_answer=None,
-    )
+def use_stepped_clock(history: History) -> None:
+    history.has_wrong_clock_at_start = False
+    history.batches[0].reply = (history.batches[0].reply or {}) | {"time_ms": 0}
 
 
-def find_missed_errors(history: History) -> list[str]:
-    """Returns the planted errors that add no finding of their rule."""
-    missed = find_missed(history, PLANTED_ERRORS, check_default_ranking)
-    return missed + find_missed(history, PLANTED_RANKING_ERRORS, check_rankings) if history.rankings else missed
-
-
-def find_missed(
-    history: History,
-    errors: list[tuple[Callable[[History], None], str]],
-    check: Callable[[History, Logs], Iterable[Finding]],
-) -> list[str]:
-    def count_findings(checked: History) -> Counter[str]:
-        return Counter(finding.rule for finding in check(checked, build_logs(checked)))
-
-    baseline = count_findings(copy_prefix(history))
-    missed: list[str] = []
-    for plant_error, rule in errors:
-        altered = copy_prefix(history)
-        plant_error(altered)
-        if count_findings(altered)[rule] <= baseline[rule]:
-            missed.append(f"{plant_error.__name__} ({rule})")
-    return missed
+PLANTED_CLOCK_ERRORS: list[PlantedError] = [(use_stepped_clock, "event-time")]

@@ -132,4 +132,6 @@ class MergeFaults(RankingFaults):
                 subprocess.run(command, stdout=log, stderr=log, check=True, timeout=60)
         wait_until(lambda: self.cluster.get_site_entry(retired).get("merged_into"), f"merged_into of {retired.id}")
         for name in self.definitions:
-            wait_until(lambda: self.get_ranking(name).get("status") in ("live", "degraded"), f"{name} to be proved after the merge")
+            wait_until(
+                lambda: self.get_ranking(name).get("status") in ("live", "degraded"), f"{name} to be proved after the merge"
+            )

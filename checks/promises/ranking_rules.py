@@ -77,7 +77,11 @@ def check_content(counter: WindowCounter, read: Read, answer: Json) -> Findings:
 def check_creation_time(history: History, lifetime: RankingLifetime, answer: Json) -> Findings:
     created_time = parse_time_ms(answer.get("created_at")) / 1000 - history.wall_clock_offset
     if not lifetime.creation.start_time - CLOCK_ERROR_SECONDS <= created_time <= lifetime.creation.end_time + CLOCK_ERROR_SECONDS:
-        yield Finding("safety", "created-at", f"{answer.get('created_at')} is {created_time - lifetime.creation.start_time:.3f} s after the PUT")
+        yield Finding(
+            "safety",
+            "created-at",
+            f"{answer.get('created_at')} is {created_time - lifetime.creation.start_time:.3f} s after the PUT",
+        )
 
 
 def check_first_positions(history: History, logs: Logs, lifetime: RankingLifetime, read: Read, answer: Json) -> Findings:
@@ -135,8 +139,7 @@ def check_series(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -
 def check_read(history: History, logs: Logs, read: Read) -> Findings:
     lifetimes = find_lifetimes(history, read)
     is_defined = read.resource == "count" or any(
-        lifetime.creation.end_time <= read.start_time and read.end_time <= lifetime.deletion.start_time
-        for lifetime in lifetimes
+        lifetime.creation.end_time <= read.start_time and read.end_time <= lifetime.deletion.start_time for lifetime in lifetimes
     )
     label = f"{read.reader} {describe_time(history, read.start_time)}"
     if read.status not in (0, 200, 404, 429, 503):
@@ -198,9 +201,13 @@ def check_rankings(history: History, logs: Logs) -> Findings:
             yield from check_stale_flags(history, logs, reads)
     for lifetime in history.rankings:
         if lifetime.deletion.start_time == float("inf") and history.final_answer:
-            for resource in {"topk", "reachable", "prefix", "current"} - {resource for name, resource in series if name == lifetime.name}:
+            for resource in {"topk", "reachable", "prefix", "current"} - {
+                resource for name, resource in series if name == lifetime.name
+            }:
                 yield Finding("liveness", "no-reads", f"{lifetime.name}/{resource} returned no answer")
-            for read, answer in [pair for resource in ("topk", "current") for pair in series.get((lifetime.name, resource), [])[-1:]]:
+            for read, answer in [
+                pair for resource in ("topk", "current") for pair in series.get((lifetime.name, resource), [])[-1:]
+            ]:
                 if read.series == "topk" and has_former_member(history, lifetime, read):
                     continue
                 for site in list_awaited_sites(history, logs, lifetime, read, answer):

@@ -29,9 +29,7 @@ def measure_peak_rates(history: History) -> dict[str, int]:
     return {
         "site sent": round(max(sent / seconds for seconds, sent, _ in link_windows)),
         "site received": round(max(received / seconds for seconds, _, received in link_windows)),
-        "all sites sent": round(
-            max(sent / seconds for seconds, sent, _ in list_windows(list(history.wan_samples.values())))
-        ),
+        "all sites sent": round(max(sent / seconds for seconds, sent, _ in list_windows(list(history.wan_samples.values())))),
     }
 
 

@@ -4,7 +4,7 @@ import bisect
 import itertools
 from collections.abc import Iterable, Iterator
 
-from history import STREAM_SOURCES, Finding, History, Json, Read, Resource
+from history import STREAM_SOURCES, Finding, History, Json, Read, Resource, Rule
 from rate_rules import check_rates
 from site_logs import LogId, PrefixCounter, SiteLog, build_logs, get_watermark
 
@@ -70,17 +70,16 @@ def check_acknowledgements(history: History, logs: Logs) -> Findings:
             yield Finding("liveness", "unacknowledged", label)
         elif batch.reply["rejected"] or batch.reply["duplicate"] and batch.attempt_count == 1:
             yield Finding("safety", "reply", f"{label}: {batch.reply}")
+        expected = (batch.reply or {}) | {"duplicate": True, "rankings": None}  # No ranking counts a duplicate.
         for reply in batch.resend_replies:
-            if any(reply.get(name) != value for name, value in ((batch.reply or {}) | {"duplicate": True}).items()):
+            if any(reply.get(name) != value for name, value in expected.items()):
                 yield Finding("safety", "resend", f"{label}: first {batch.reply}, then {reply}")
     for log_id, log in logs.items():
         position = 0
         for batch in log.batches:
             assert batch.reply is not None
             if (batch.reply["first"], get_watermark(batch)) != (position + 1, position + len(batch.keys)):
-                yield Finding(
-                    "safety", "positions", f"{log_id}: {len(batch.keys)} events after {position} got {batch.reply}"
-                )
+                yield Finding("safety", "positions", f"{log_id}: {len(batch.keys)} events after {position} got {batch.reply}")
             position = get_watermark(batch)
 
 
@@ -103,6 +102,14 @@ def check_version_order(history: History, reads: list[tuple[Read, Json]]) -> Fin
             if version <= stream_versions.get(read.reader, 0):
                 yield Finding("safety", "stream-order", f"{read.reader}: {version} after {stream_versions[read.reader]}")
             stream_versions[read.reader] = version
+
+
+def check_isolated_replicas(history: History) -> Findings:
+    """A replica that reaches no other cannot confirm that it is current, so it answers no request that starts meanwhile."""
+    for isolation in history.replica_isolations:
+        for read in history.reads:
+            if read.answer and read.reader.startswith(f"{isolation.name}/") and isolation.contains_read(read):
+                yield Finding("safety", "isolated-read", f"{read.reader} {describe_time(history, read.start_time)}")
 
 
 def check_structure(history: History, read: Read, answer: Json) -> Findings:
@@ -181,9 +188,7 @@ def measure_failovers(history: History) -> Iterator[tuple[float, float]]:
     logs = build_logs(history)
 
     def covers_time(answer: Json, time: float) -> bool:
-        return all(
-            s["watermark"] >= logs[s["id"], s["generation"]].get_acknowledged_watermark(time) for s in answer["sites"]
-        )
+        return all(s["watermark"] >= logs[s["id"], s["generation"]].get_acknowledged_watermark(time) for s in answer["sites"])
 
     for time in history.leader_failure_times:
         end_times = (r.end_time for r, a in reads if r.end_time > time and a["status"] == "live" and covers_time(a, time))
@@ -199,9 +204,7 @@ def check_stream_delays(history: History) -> Findings:
         versions = {r.reader: a["version"] for r, a in reads if r.resource == "stream" and r.end_time < end_time}
         for reader, version in versions.items():
             if version < expected:
-                yield Finding(
-                    "timing", "stream-delay", f"{reader}: {version} < {expected} {describe_time(history, end_time)}"
-                )
+                yield Finding("timing", "stream-delay", f"{reader}: {version} < {expected} {describe_time(history, end_time)}")
 
 
 def count_skipped_versions(history: History) -> dict[str, int]:
@@ -224,7 +227,7 @@ def check_timing(history: History, logs: Logs) -> Findings:
     for read, delay in measure_healthy_delays(history, logs):
         if delay > FRESHNESS_SECONDS or read.status != 200:
             state = f"{read.answer['status']} {read.answer.get('blocked_reason', '')}" if read.answer else read.status
-            rule = "freshness" if read.answer else "availability"
+            rule: Rule = "freshness" if read.answer else "availability"
             yield Finding("timing", rule, f"{read.reader}: {state}, {delay:.2f} s {describe_time(history, read.start_time)}")
     for time, delay in measure_failovers(history):
         if delay > FAILOVER_SECONDS:
@@ -272,6 +275,7 @@ def check_default_ranking(history: History, logs: Logs) -> list[Finding]:
         Finding("safety", "read-status", f"{r.reader}: {r.status}") for r in history.reads if r.status not in (0, 200, 503)
     ]
     findings += check_rates(history)
+    findings += check_isolated_replicas(history)
     for resource in {"topk", "stream", "slow-stream", "reachable", "current", "current-stream", "changes"} - {
         read.resource for read in history.reads if read.answer
     }:

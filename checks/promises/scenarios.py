@@ -20,7 +20,9 @@ from label_faults import LabelFaults
 from link_faults import LinkFaults
 from membership_faults import MembershipFaults
 from mirror_faults import MirrorFaults
+from partition_faults import PartitionFaults
 from period_faults import PeriodFaults
+from power_faults import PowerFaults
 from ranking_faults import MergeFaults, RankingFaults
 
 RECOVERY_SECONDS = 3.0  # Two ticks, from the moment at which every node is ready.
@@ -58,6 +60,9 @@ SCENARIOS = [
     Scenario("periods", workloads.generate_light_churn, 2, 30, fault_type=PeriodFaults),
     Scenario("clocks", workloads.generate_light_churn, 2, 30, fault_type=ClockFaults),
     Scenario("flood", workloads.generate_few_keys, 2, 10, link_kbit=512, fault_type=FloodFaults),
+    Scenario("partitions", workloads.generate_light_churn, 2, 30, fault_type=PartitionFaults),
+    Scenario("power", workloads.generate_light_churn, 2, 30, fault_type=PowerFaults),
+    Scenario("mirrored-power", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=PowerFaults),
 ]
 
 
@@ -119,7 +124,9 @@ def run_scenario(scenario: Scenario, directory: Path, base_port: int, seed: int,
             traceback.print_exc()
             statuses = [get_json(node.url, "/v1/status") for node in cluster.get_nodes()]
             (directory / "statuses.txt").write_text("\n".join(map(str, [*statuses, cluster.get_answer()])))
-            history.fault_findings.append(Finding("liveness", "recovery", f"{error!r} in {[i.name for i in history.intervals[-1:]]}"))
+            history.fault_findings.append(
+                Finding("liveness", "recovery", f"{error!r} in {[i.name for i in history.intervals[-1:]]}")
+            )
         clients.stop_clients()
     finally:
         cluster.stop_cluster()

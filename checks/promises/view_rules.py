@@ -23,7 +23,11 @@ def check_view_delays(history: History, logs: Logs) -> Findings:
             sites = {site["id"]: site for site in read.answer["sites"] if site["id"] not in read.answer["excluded_sites"]}
             for site_id in list_expected_sites(history, read):
                 site = sites.get(site_id)
-                age = logs[site_id, site["generation"]].get_omission_age(site["watermark"], read.start_time) if site else float("inf")
+                age = (
+                    logs[site_id, site["generation"]].get_omission_age(site["watermark"], read.start_time)
+                    if site
+                    else float("inf")
+                )
                 if age > FRESHNESS_SECONDS:
                     evidence = f"{read.reader}: scope {read.answer['scope']}, {site_id} {age:.2f} s"
                     yield Finding("timing", "view-freshness", f"{evidence} {describe_time(history, read.start_time)}")
