@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from cluster import Node, wait_until
-from history import Interval, LabelChange
+from history import Interval, Json, LabelChange
 from ranking_faults import RankingFaults
 from rankings import DEFINITIONS
 
@@ -57,7 +57,7 @@ class LabelFaults(RankingFaults):
 
         def shows_change(name: str) -> bool:
             sites = self.get_ranking(name).get("sites", [])
-            entry = next((entry for entry in sites if entry["id"] == site.id), {})
+            entry: Json = next((entry for entry in sites if entry["id"] == site.id), {})
             return entry.get("state") == "active" and not entry["stale"] if labels == REGION else entry.get("state") == "retired"
 
         for name in self.definitions:

@@ -147,7 +147,7 @@ class MembershipFaults(Faults):
             node.set_option("--peers", format_peers(members))
         for site in self.cluster.sites:
             self.wait_for_report(site)
-            set_option(site, "--coordinators", ",".join(node.get_option("--site-listen") for node in members))
+            site.set_option("--coordinators", ",".join(node.get_option("--site-listen") for node in members))
         self.cluster.kill_nodes(self.cluster.sites)
         self.cluster.start_nodes(self.cluster.sites)
 
