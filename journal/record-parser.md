@@ -70,3 +70,24 @@ lowercase letters. `_finishString` uses a table.
 
 That scanner would save 150 ns or more, about a fifth of an NDJSON event. It would still not reach the target while the rest
 of the site takes 450 ns, and it would be a second JSON parser that must agree with the first on every input.
+
+## A JSON parser of our own, built and removed
+
+Commit 6751529 replaced Jackson with a complete one-pass parser, and 60ad8d2 removed it. The cells are ns a line in three runs
+on an idle AMD EPYC VM: one thread, 4,000 lines in cache with hexadecimal keys, the lower quartile of 15 samples.
+
+| Parser | 3 fields, 118 bytes | 11 fields, 328 bytes |
+|---|---|---|
+| Our own, in `RecordReader` | 123-146 | 354-421 |
+| **Jackson, in `RecordReader`** | 337-386 | 754-949 |
+| Jackson's tokens alone, of the whole body: from bytes, skipping strings | 130-138 | 401-410 |
+| From bytes, finishing strings | 143-148 | 452-490 |
+| From bytes, with the non-blocking parser | 154-181 | 430-483 |
+| From characters | 172-181 | 636-723 |
+
+On a whole site (`benchmarks/ingest --seconds 8 --warmup 10 ndjson:4000:8`, alternately), our own gave 1.61, 1.79 and 1.84 million
+events a CPU-second, and Jackson 1.24, 1.25 and 1.29. Neither reaches 2.
+
+Jackson stays, at that price: JSON syntax is not this product's job, and NDJSON at 200,000 events/s costs only 0.05 core more.
+Its byte parser would save about 35 ns on a short line and 200 on a long one. It refuses the invalid UTF-8 that nginx copies from
+headers, so it would need a second parser as a fallback, or a masked copy of each line.
