@@ -40,7 +40,7 @@ final class CountReader {
     /** The most blocks that one query reads for new keys, which takes up to two seconds. More need a scan. */
     private static final int MAX_BLOCK_READS = 32_768;
 
-    /** A scan gets one step between two queries, so long queries would keep it from ending. */
+    /** A scan starts after its query and gets one step between two queries, so long ones would delay it. */
     private static final int MAX_BLOCK_READS_DURING_SCAN = 4096;
 
     /** Reading this many keys in order takes about as long as finding one by its id. */
@@ -180,24 +180,32 @@ final class CountReader {
         long tableThreshold = Math.max(0, query.threshold() - coldBound) / tables.size();
         int depth = (int) Math.min(Integer.MAX_VALUE, (long) query.limit() + KeyScan.MAX_EXTRA_KEYS);
         long unseenBound = coldBound;
+        long candidateCount = coldKeys.size();
         Stream<Key> candidates = Stream.empty(); // Lazy, because the keys can be long.
         for (TableCounts table : tables) {
             int[] ids = table.getSealedCounts().findLargest(tableThreshold, depth);
             unseenBound += ids.length < depth
                     ? tableThreshold
                     : table.getSealedCounts().getCount(ids[depth - 1]);
+            candidateCount += ids.length;
             candidates = Stream.concat(candidates, Arrays.stream(ids).mapToObj(id -> getKey(table, id)));
         }
+        boolean needsScan = scanTask != null || (unseenBound > query.threshold() && candidateCount < query.limit());
         return selectKeys(
-                view, query, Stream.concat(candidates, coldKeys.stream()).iterator(), unseenBound);
+                view,
+                query,
+                Stream.concat(candidates, coldKeys.stream()).iterator(),
+                unseenBound,
+                needsScan ? MAX_BLOCK_READS_DURING_SCAN : MAX_BLOCK_READS);
     }
 
     /** Reads no run for a key that the bound covers. Beyond a number of lookups it raises the bound instead. */
     private Cut.LargestKeys selectKeys(
-            CountView view, KeySelection.Query query, Iterator<Key> candidates, long unseenBound) throws IOException {
+            CountView view, KeySelection.Query query, Iterator<Key> candidates, long unseenBound, int maxReadCount)
+            throws IOException {
         var selection = new KeySelection(query);
         long bound = unseenBound;
-        long remainingReadCount = scanTask == null ? MAX_BLOCK_READS : MAX_BLOCK_READS_DURING_SCAN;
+        long remainingReadCount = maxReadCount;
         while (candidates.hasNext()) {
             Key key = candidates.next();
             long tableCount = getTableCount(view, key);
