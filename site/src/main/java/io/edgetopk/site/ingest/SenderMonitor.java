@@ -56,14 +56,15 @@ public final class SenderMonitor {
         this.monotonicClockMs = monotonicClockMs;
     }
 
-    /** Reads the senders of earlier runs, which have the usual time to report. Then adds the routes. */
+    /** Reads the senders of earlier runs, which lag until they report. Then adds the routes. */
     public void register(Router router, Metrics metrics) throws IOException {
         long nowMs = monotonicClockMs.getAsLong();
         try (Stream<Path> files = Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
             for (Path file : files.toList()) {
                 String id = file.getFileName().toString();
                 SenderReport report = readReport(file, id);
-                sendersById.put(id, new Sender(report.name(), report.process(), Long.MIN_VALUE, nowMs, nowMs));
+                sendersById.put(
+                        id, new Sender(report.name(), report.process(), Long.MIN_VALUE, nowMs, nowMs - MAX_LAG_MS - 1));
             }
         }
         router.addRoute("GET", "/v1/senders", AccessScope.ANY, request -> Response.ofJson(200, this::writeSenders))

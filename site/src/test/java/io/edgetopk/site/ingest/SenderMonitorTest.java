@@ -81,6 +81,7 @@ class SenderMonitorTest {
         reportLag("b", "edge2:/a", "p2", 0L);
         Files.write(directory.resolve("b"), new byte[0]);
         startMonitor();
+        assertThat(monitor.getLaggingCount()).isEqualTo(2);
         nowMs.addAndGet(11_000);
         assertThat(monitor.getLaggingCount()).isEqualTo(2);
         assertThat(send("DELETE", "/a", "").statusCode()).isEqualTo(200);
