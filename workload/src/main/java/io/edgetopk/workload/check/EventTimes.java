@@ -36,7 +36,10 @@ final class EventTimes {
         addSpan(end, timeMs, true);
     }
 
-    /** Returns the events of {@code range} from {@code startMs} on, or nothing if they are not known to be one range. */
+    /**
+     * Returns the events of {@code range} from {@code startMs} on, or nothing if they are not known to be one range. Untimed
+     * events, such as the last of a killed feeder, are no older than the batch before them.
+     */
     synchronized Optional<EventRange> selectFrom(EventRange range, long startMs) {
         int index = spans.size();
         while (spans.get(index - 1).latestTimeMs() >= startMs) {
@@ -46,7 +49,8 @@ final class EventTimes {
                 range.end(), Math.max(range.start(), spans.get(index - 1).end()));
         for (; index < spans.size() && spans.get(index - 1).end() < range.end(); index++) {
             Span span = spans.get(index);
-            if (span.end() > start && start < range.end() && (!span.isExact() || span.timeMs() < startMs)) {
+            Span lowerBound = span.isExact() ? span : spans.get(index - 1);
+            if (span.end() > start && start < range.end() && (!lowerBound.isExact() || lowerBound.timeMs() < startMs)) {
                 return Optional.empty();
             }
         }

@@ -12,15 +12,18 @@ public final class RankingChecker {
     private final EventSource events;
     private final Oracle oracle;
 
-    /** For answers that exclude sites, so that a change of scope does not count those sites' logs again. */
-    private final Oracle reachableOracle;
+    /**
+     * For answers that omit sites or ranks. They advance while the complete answer does not, and one oracle would count the
+     * events between the two again for each version.
+     */
+    private final Oracle partialOracle;
 
     private final AtomicLong skippedCount = new AtomicLong();
 
     public RankingChecker(EventSource events, int threadCount) {
         this.events = events;
         this.oracle = new Oracle(events, threadCount);
-        this.reachableOracle = new Oracle(events, threadCount);
+        this.partialOracle = new Oracle(events, threadCount);
     }
 
     /** Returns whether all events up to the watermarks of {@code answer} are known. */
@@ -52,7 +55,8 @@ public final class RankingChecker {
                 ranges.put(LogId.of(site), range.get());
             }
         }
-        Oracle selected = answer.excludedSites().isEmpty() ? oracle : reachableOracle;
+        boolean isComplete = answer.excludedSites().isEmpty() && answer.scope() != TopK.Scope.PREFIX;
+        Oracle selected = isComplete ? oracle : partialOracle;
         // A prefix can have no rank, and still has a total.
         List<Oracle.KeyCount> expected = selected.rankRanges(ranges, Math.max(1, answer.k()));
         AnswerRules.checkRanking(answer, answer.k() == 0 ? List.of() : expected).ifPresent(violations::add);
@@ -61,7 +65,7 @@ public final class RankingChecker {
     }
 
     /** Returns the number of answers that were not compared, because their window holds events of unknown time. */
-    long getSkippedCount() {
+    public long getSkippedCount() {
         return skippedCount.get();
     }
 

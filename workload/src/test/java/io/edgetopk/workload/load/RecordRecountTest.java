@@ -75,6 +75,22 @@ class RecordRecountTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1", "2, 1", "3, 0"})
+    void skipsOnlyTheWindowsThatStartAmongTheUnrecordedEventsOfAKilledFeeder(int windowStartSecond, int skippedCount) {
+        for (LogId log : LOGS) {
+            events.addBatch(new SavedBatch(log, 1, BATCH_SIZE, 0), 0);
+            events.extendLog(log, 3L * BATCH_SIZE, 2_500);
+        }
+        addBatches(3);
+        var checker = new RankingChecker(
+                events.withRanking(RankingModel.parseSpec(OBJECTS).orElseThrow()), 1);
+
+        assertThat(checker.check(createAnswer(countLines(OBJECTS, windowStartSecond, 10), 0, windowStartSecond, 10)))
+                .isEmpty();
+        assertThat(checker.getSkippedCount()).isEqualTo(skippedCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"19999, 2", "20000, 0", "23000, 0", "23001, 2"})
     void reportsAWindowThatIsTooShortOrTooLong(long readAtMs, int violationCount) {
         addBatches(0);
