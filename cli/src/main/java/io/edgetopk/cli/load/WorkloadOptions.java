@@ -44,7 +44,7 @@ public final class WorkloadOptions {
     @Option(
             names = "--single-use-share",
             paramLabel = "FRACTION",
-            description = "Share of the events whose key occurs once. Default: 0, and 0.1 for cdn.")
+            description = "Share of the events whose key occurs once. Default: 0, and 0.1 for cdn and cdn-crowd.")
     private @Nullable Double singleUseShare;
 
     @Option(
@@ -78,7 +78,7 @@ public final class WorkloadOptions {
                 zipfExponent,
                 Math.toIntExact(flashStart.toSeconds()),
                 segmentsPerSecond,
-                Objects.requireNonNullElse(singleUseShare, kind == WorkloadKind.CDN ? CDN_SINGLE_USE_SHARE : 0),
+                Objects.requireNonNullElse(singleUseShare, kind.isCdn() ? CDN_SINGLE_USE_SHARE : 0),
                 hasRecords);
         return new LoadSettings(
                 siteUrls,

@@ -1,7 +1,7 @@
 package io.edgetopk.workload.stream;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.Arrays;
+import java.util.stream.DoubleStream;
 
 /**
  * The global count that each key of the flash crowd should have at each second. Thread-safe.
@@ -19,6 +19,9 @@ final class FlashCrowdTargets {
 
     /** The expected global counts of the most popular ordinary keys after {@code targetCounts.size()} seconds. */
     private final double[] expectedCounts;
+
+    /** The final counts of the objects that have been replaced. Video segments are left out: each lasts only seconds. */
+    private final DoubleArrayList replacedCounts = new DoubleArrayList();
 
     private final DoubleArrayList targetCounts = new DoubleArrayList();
 
@@ -48,14 +51,25 @@ final class FlashCrowdTargets {
         double target = 0;
         int elapsedSeconds = second + 1 - workload.getSettings().flashStartSeconds();
         if (elapsedSeconds > 0) {
-            double[] sorted = expectedCounts.clone();
-            Arrays.sort(sorted);
+            double[] sorted = DoubleStream.concat(DoubleStream.of(expectedCounts), replacedCounts.doubleStream())
+                    .sorted()
+                    .toArray();
             double climbed = sorted[sorted.length - targetRank] * Math.min(1, (double) elapsedSeconds / CLIMB_SECONDS);
             target = Math.min(climbed, previous + MAX_TRAFFIC_SHARE * eventCount / workload.getCrowdSize());
         }
         targetCounts.add(target);
         double ordinaryEventCount = eventCount - (target - previous) * workload.getCrowdSize();
-        addShares(workload.applyDrift(globalWeights, second), ordinaryEventCount, expectedCounts);
+        NewContent content = workload.getNewContent();
+        addShares(
+                workload.applyDrift(globalWeights, second),
+                ordinaryEventCount * content.getObjectShare(),
+                expectedCounts);
+        for (int rank = 0; rank < expectedCounts.length; rank++) {
+            if (content.getGeneration(rank, second + 1) != content.getGeneration(rank, second)) {
+                replacedCounts.add(expectedCounts[rank]);
+                expectedCounts[rank] = 0;
+            }
+        }
     }
 
     /** Divides {@code amount} in proportion to {@code weights}, and adds the leading shares to {@code sums}. */

@@ -31,7 +31,7 @@ public final class NewContent {
         WorkloadKind kind = settings.kind();
         double videoShare = switch (kind) {
             case VIDEO, REPLAY -> 1;
-            case CDN -> CDN_VIDEO_SHARE;
+            case CDN, CDN_CROWD -> CDN_VIDEO_SHARE;
             case CHANNELS -> CHANNELS_VIDEO_SHARE;
             default -> 0;
         };
@@ -39,7 +39,7 @@ public final class NewContent {
                 videoShare > 0 ? settings.segmentsPerSecond() * LiveChannels.SEGMENT_SECONDS : 0,
                 kind == WorkloadKind.CHANNELS,
                 replacementPhases.derive("channel"));
-        replacedRankCount = kind == WorkloadKind.CDN ? headCount : 0;
+        replacedRankCount = kind.isCdn() ? headCount : 0;
         singleUseLimit = Math.round(settings.singleUseShare() * SHARE_SCALE);
         long videoDrawCount = Math.round(videoShare * (SHARE_SCALE - singleUseLimit));
         replayLimit = singleUseLimit + (kind == WorkloadKind.REPLAY ? Math.round(REPLAY_SHARE * videoDrawCount) : 0);
@@ -109,6 +109,11 @@ public final class NewContent {
         } else if (rank >= replacedRankCount) {
             return rank;
         }
-        return getObjectKeyId(rank, (timeMs / 1000 + getInitialAgeSeconds(rank)) / OBJECT_LIFETIME_SECONDS);
+        return getObjectKeyId(rank, getGeneration(rank, timeMs / 1000));
+    }
+
+    /** Returns how often the object of {@code rank} has been replaced by the start of {@code second}. */
+    long getGeneration(int rank, long second) {
+        return rank < replacedRankCount ? (second + getInitialAgeSeconds(rank)) / OBJECT_LIFETIME_SECONDS : 0;
     }
 }

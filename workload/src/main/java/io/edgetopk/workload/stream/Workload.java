@@ -149,7 +149,7 @@ public final class Workload {
 
     int getDriftStepCount(int second) {
         return switch (settings.kind()) {
-            case DRIFTING, CDN, CHANNELS -> second;
+            case DRIFTING, CDN, CDN_CROWD, CHANNELS -> second;
             case MIXED -> Math.max(0, second - settings.flashStartSeconds() / 2);
             default -> 0;
         };

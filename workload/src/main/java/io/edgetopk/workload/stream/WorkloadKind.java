@@ -22,6 +22,8 @@ public enum WorkloadKind {
     VIDEO,
     /** Drifting, with each popular object replaced by a new one every 10 minutes, and a tenth of live video. */
     CDN,
+    /** CDN traffic, then the flash crowd as well. */
+    CDN_CROWD,
     /** Drifting, with half live video. Audiences differ a hundredfold, and 4 of 5 channels are watched in one region. */
     CHANNELS,
     /** Live video, of which 1.5% of the requests are for a random earlier segment. */
@@ -37,7 +39,11 @@ public enum WorkloadKind {
     }
 
     public boolean hasFlashCrowd() {
-        return this == FLASH_CROWD || this == MIXED;
+        return this == FLASH_CROWD || this == MIXED || this == CDN_CROWD;
+    }
+
+    public boolean isCdn() {
+        return this == CDN || this == CDN_CROWD;
     }
 
     /** Returns the name used on the command line. */

@@ -165,6 +165,24 @@ class WorkloadTest {
     }
 
     @Test
+    void flashCrowdSettlesAcrossRankKAmongReplacedObjects() {
+        int keyCount = 100_000;
+        Workload workload = new Workload(
+                WorkloadSettings.of(WorkloadKind.CDN_CROWD, 1, 2_000, keyCount).withRecords(0.1), 1, K);
+        SiteStream stream = workload.openStream(0);
+        long eventCount = stream.getPositionAt(400_000);
+        int[] counts = new int[stream.getKeyIdLimit(eventCount)];
+        IntStream.of(readKeyIds(stream, 0, eventCount))
+                .filter(keyId -> keyId != SiteStream.SINGLE_USE)
+                .forEach(keyId -> counts[keyId]++);
+
+        assertThat(IntStream.of(counts)
+                        .filter(count -> count > counts[keyCount] + 1)
+                        .count())
+                .isBetween(70L, 90L);
+    }
+
+    @Test
     void tieHeavyTrafficTiesAcrossRankK() {
         int[] counts = countKeys(createWorkload(WorkloadKind.TIES, 1, 100_000, 100_000, 1), 0, 0, 10);
 
