@@ -107,7 +107,10 @@ public final class Oracle {
     }
 
     private List<Change> listChanges(LogId log, EventRange target) {
-        EventRange current = ranges.getOrDefault(log, new EventRange(target.start(), target.start()));
+        EventRange current = ranges.get(log);
+        if (current == null || current.start() == current.end()) {
+            return List.of(new Change(log, target.start(), target.end()));
+        }
         return List.of(new Change(log, current.end(), target.end()), new Change(log, target.start(), current.start()));
     }
 
