@@ -2,6 +2,8 @@ package io.edgetopk.cli.fault;
 
 import static io.edgetopk.cli.process.ProgramRun.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
@@ -62,6 +64,9 @@ class RollingUpgradeIT extends FaultTestBase {
             command.subList(command.indexOf("--mirror"), command.indexOf("--mirror") + 2)
                     .clear();
         }
+        if (node.id().equals("s2")) {
+            command.add("--label=region=asia");
+        }
         return PreviousRelease.withJar(node.withCommand(command), PreviousRelease.JAR);
     }
 
@@ -85,8 +90,17 @@ class RollingUpgradeIT extends FaultTestBase {
             checkSteadyState();
             upgradeCoordinators();
             createRanking("for-old-sites", "--window=10s", "--k=10");
+            cluster.runAdminCommand(cluster.waitForLeader(), "rankings", "create", "asia", "--sites=region=asia");
+            assertThat(load.waitForRanking("asia", "has an answer", any -> true).sites())
+                    .extracting(TopK.Site::id, TopK.Site::stale)
+                    .containsExactly(tuple("s2", true));
             checkSteadyState();
             upgradeMirrorsAndFedSites();
+            load.waitForRanking(
+                    "asia",
+                    "counts s2",
+                    answer -> answer.status() == TopK.Status.LIVE
+                            && !answer.ranking().isEmpty());
             restartLoad(this::checkAndDeleteNamedRankings, getFedSiteIds());
             log.setLoad(load);
             upgradeShipperAndItsSite();
@@ -111,6 +125,8 @@ class RollingUpgradeIT extends FaultTestBase {
             if (remaining.size() == 1) {
                 electLeader(upgraded);
                 createRanking("for-old-replica", "--k=10");
+                assertThatThrownBy(() -> createRanking("asia", "--sites=region=asia"))
+                        .hasMessageContaining("once every coordinator replica is upgraded");
                 emptyReplicaDisk(remaining.get(0)); // The previous release replays what the current one has logged.
                 checkSteadyState();
             }
@@ -128,6 +144,7 @@ class RollingUpgradeIT extends FaultTestBase {
                 .allMatch(ranking -> ranking.checkedVersionCount() > 0 && ranking.skippedVersionCount() == 0)
                 .extracting(RankingStatistics::name)
                 .containsAll(rankingNames);
+        rankingNames.add("asia");
         while (rankingNames.size() > 1) {
             cluster.runAdminCommand(cluster.waitForLeader(), "rankings", "delete", rankingNames.remove(1));
         }
