@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The JVM's class-data sharing (CDS) archives of the node commands, stored as {@code JAR.COMMAND.jsa}. With one, a node
@@ -31,7 +33,10 @@ public final class ClassArchives {
                 && COMMANDS.stream().anyMatch(command -> findArchive(command).isEmpty());
     }
 
-    /** Records the classes that a cluster of one coordinator and one site loads, and archives them. Returns the files. */
+    /**
+     * Records the classes that a cluster of three coordinators and one site loads, and archives them. Returns the files. A follower
+     * thus also has the leader's classes, which it would otherwise load during a failover.
+     */
     public static List<Path> createArchives() throws IOException, InterruptedException {
         if (!isCreatable()) {
             throw new IOException(JavaCommand.getClassPath() + " must be a jar in a writable directory");
@@ -40,7 +45,7 @@ public final class ClassArchives {
             recordClassLists(directory.getPath());
             var archives = new ArrayList<Path>();
             for (String command : COMMANDS) {
-                archives.add(dumpArchive(command, directory.getPath().resolve(command + ".classlist")));
+                archives.add(dumpArchive(command, mergeClassLists(command, directory.getPath())));
             }
             return archives;
         }
@@ -55,7 +60,7 @@ public final class ClassArchives {
     private static void recordClassLists(Path directory) throws IOException, InterruptedException {
         ClusterSettings settings = ClusterSettings.builder(directory)
                 .siteCount(1)
-                .coordinatorCount(1)
+                .coordinatorCount(3)
                 .basePort(0)
                 .build();
         try (var cluster = LocalCluster.start(ClusterDirectory.open(settings), spec -> addRecording(spec, directory))) {
@@ -67,8 +72,20 @@ public final class ClassArchives {
     private static NodeSpec addRecording(NodeSpec spec, Path directory) {
         var command = new ArrayList<>(spec.command());
         String name = command.get(command.indexOf(JavaCommand.MAIN_CLASS) + 1);
-        command.add(1, "-XX:DumpLoadedClassList=" + directory.resolve(name + ".classlist"));
+        command.add(1, "-XX:DumpLoadedClassList=" + directory.resolve(spec.id() + "." + name + ".classlist"));
         return spec.withCommand(command);
+    }
+
+    /** Returns a file with the union of the lists of the nodes that ran {@code command}. */
+    private static Path mergeClassLists(String command, Path directory) throws IOException {
+        Set<String> lines = new LinkedHashSet<>();
+        try (var files = Files.newDirectoryStream(directory, "*." + command + ".classlist")) {
+            for (Path file : files) {
+                // JDKs after 17 number the classes of each list.
+                Files.readAllLines(file).forEach(line -> lines.add(line.replaceFirst(" id: .*", "")));
+            }
+        }
+        return Files.write(directory.resolve(command + ".classlist"), lines);
     }
 
     /** Replaces the archive by rename, because running nodes have the old one mapped. */
