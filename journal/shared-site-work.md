@@ -23,14 +23,22 @@ Shares are from a CPU profile of those rankings before the changes.
 
 ## Results
 
-One run each on a busy 32-core machine, in intervals of 40 s of event time. The times are only indications, and the changes were
-not timed alone.
+Median and range of three runs, or six in the fifth row, on an idle 32-core AMD EPYC VM with fsync. Each row adds one change, and
+was timed alternately with the row before it. Four versions ran at a time on one disk, faster than real time, so commit latency
+was not measured. The six rankings are the benchmark's default, with `--seconds 200 --memory-limit-mib 1024 --speed 6`.
 
-| | Before | After |
-|---|---|---|
-| CPU µs an event | 11.5 to 12.8 | 4.7 to 7.1 |
-| Bytes written an event | 72 to 112 | 21 to 62 |
-| Slowest query of an interval, ms | 656 to 2,111 | 313 to 841 |
+| Version | CPU µs an event | Writer µs | Bytes written an event | Directory MB | Slowest query ms |
+|---|---|---|---|---|---|
+| 32 rankings, before | 7.3 (7.2 to 8.0) | 1.8 | 99 | 839 | 963 to 1,161 |
+| bd49e31 | 6.1 (6.1 to 6.9) | 1.6 | 99 | 840 | 726 to 854 |
+| b1be317 | 5.4 (5.0 to 5.9) | 1.6 | 99 | 833 | 756 to 809 |
+| 184e380 | 4.2 (4.2 to 4.5) | 0.8 | 37 | 627 | 725 to 990 |
+| 9bb3aeb | 3.9 (3.5 to 4.4) | 0.9 | 33 | 513 | 579 to 1,306 |
+| Six rankings, before | 2.0 (1.9 to 2.3) | 0.8 | 29 | 677 | 185 to 416 |
+| Six rankings, after | 1.6 (1.6 to 1.8) | 0.7 | 27 | 544 | 207 to 270 |
+
+The slowest query did not improve. It includes the first ticks, before the code is compiled. Part of the first gain is one spill in
+place of two. The zstd keys and shared files of f090630 and c7e066c are in every row, and were not timed alone.
 
 ## What is left
 
