@@ -30,3 +30,13 @@ bulk lane, and 985 had a rounded weight. The simulated TCP could lose keepalives
 When the two ends disagree, a frame usually fails to decode, the link is closed, and a new session starts from the committed
 certificate. Every answer stays exact. So the simulator now fails a seed in which a link is closed for that reason, and this is the
 check that catches the planted bugs in the order of the lanes.
+
+It also failed 2 of 3,000 seeds without a planted bug:
+
+| symptom | cause |
+|---|---|
+| A report with an entry index out of range | The reports of a deleted ranking had no check of their sequence number. After a lost one, the next frame was decoded against the wrong base, together with the other rankings in it |
+| A site refused its own certificate | Its border, taken from the store's bound on the omitted counts, exceeded the window's total |
+
+One planted bug was missed in 500 seeds, and is not in the script: a leader that ages a bulk report from a later tick that has
+overtaken it. It should show only if a bulk frame is late by a whole tick while datagrams arrive, and that report completes a proof.

@@ -63,10 +63,10 @@ final class SimulationContext implements ClusterObserver {
 
     /**
      * A new session repairs a disagreement of the two ends, so no answer would show it. A report can rightly be refused
-     * only after its predecessor was lost, or its generation has ended.
+     * only after its predecessor was lost, its generation has ended, or its window has expired meanwhile.
      */
     private static final Pattern PROTOCOL_ERROR =
-            Pattern.compile("malformed frame|invalid report: (?!sequence=|generation=)");
+            Pattern.compile("malformed frame|invalid report: (?!sequence=|generation=|windowStartMs=)");
 
     final Scheduler scheduler = new Scheduler();
     final ClockHistory clocks = new ClockHistory(scheduler);
