@@ -3,10 +3,11 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Answer.Scope;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * same content on every replica (journal/current-view.md).
  */
 final class CurrentView {
+    private static final Comparator<Answer.Site> BY_POSITION = Comparator.comparingInt(Answer.Site::generation)
+            .thenComparingLong(Answer.Site::watermark)
+            .thenComparingLong(Answer.Site::windowStartMs);
+
     private final Map<Scope, Publication> publications;
     private @Nullable Answer answer;
 
@@ -56,47 +61,37 @@ final class CurrentView {
     }
 
     /**
-     * Returns true if a site is stale in {@code all} and fresh in a later {@code reachable}. The main answer is blocked
-     * only once all of its sites are stale, which can be a tick later.
+     * Returns true if {@code other} has a later generation, watermark or window for one of {@code sites}. The times of
+     * two proofs do not show which is later, because the leader's wall clock can go back.
      */
-    private static boolean hasFresherSite(@Nullable Answer reachable, Answer all) {
-        if (reachable == null || reachable.asOfEpochMs() <= all.asOfEpochMs()) {
+    private static boolean isAnyBehind(Stream<Answer.Site> sites, @Nullable Answer other) {
+        if (other == null) {
             return false;
         }
-        Set<String> staleIds = all.sites().stream()
-                .filter(Answer.Site::stale)
-                .map(Answer.Site::id)
-                .collect(Collectors.toSet());
-        return reachable.sites().stream().anyMatch(site -> !site.stale() && staleIds.contains(site.id()));
+        Map<String, Answer.Site> otherSites =
+                other.sites().stream().collect(Collectors.toMap(Answer.Site::id, site -> site));
+        return sites.anyMatch(site -> BY_POSITION.compare(site, otherSites.getOrDefault(site.id(), site)) < 0);
     }
 
-    /** Returns true if a return to {@code all} would move a site's watermark or window back. */
-    private boolean isAheadOf(Answer all) {
-        if (answer == null || answer.scope() == Scope.ALL) {
-            return false;
-        }
-        Map<String, Answer.Site> shownSites =
-                answer.sites().stream().collect(Collectors.toMap(Answer.Site::id, site -> site));
-        return all.sites().stream().anyMatch(site -> {
-            Answer.Site shown = shownSites.getOrDefault(site.id(), site);
-            return shown.generation() > site.generation()
-                    || (shown.generation() == site.generation()
-                            && (shown.watermark() > site.watermark() || shown.windowStartMs() > site.windowStartMs()));
-        });
+    /** Returns the answer of {@code scope} unless it is blocked, or a change to it would move a site back. */
+    private @Nullable Answer findUsableSource(Scope scope) {
+        Answer source = findSource(scope);
+        boolean isShown = answer != null && answer.scope() == scope;
+        return source == null
+                        || source.status() == Answer.Status.BLOCKED
+                        || (!isShown && isAnyBehind(source.sites().stream(), answer))
+                ? null
+                : source;
     }
 
     /** The ranking over no site at all is proved too, but says less than any prefix. */
     private Scope selectScope() {
-        Answer all = findSource(Scope.ALL);
-        Answer reachable = findSource(Scope.REACHABLE);
-        if (all != null
-                && all.status() != Answer.Status.BLOCKED
-                && !hasFresherSite(reachable, all)
-                && !isAheadOf(all)) {
+        Answer all = findUsableSource(Scope.ALL);
+        Answer reachable = findUsableSource(Scope.REACHABLE);
+        // The main answer is blocked only once all of its sites are stale, which can be a tick after the first is.
+        if (all != null && !isAnyBehind(all.sites().stream().filter(Answer.Site::stale), reachable)) {
             return Scope.ALL;
-        } else if (reachable != null
-                && reachable.status() != Answer.Status.BLOCKED
-                && !reachable.sites().isEmpty()) {
+        } else if (reachable != null && !reachable.sites().isEmpty()) {
             return Scope.REACHABLE;
         } else if (findSource(Scope.PREFIX) != null) {
             return Scope.PREFIX;

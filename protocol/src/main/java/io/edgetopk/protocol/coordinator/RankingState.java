@@ -16,10 +16,12 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -275,9 +277,17 @@ final class RankingState {
     /** Returns the sites whose windows start later than that of {@code receiver}, which has just listed their {@code logs}. */
     List<SiteRecord> findSitesAhead(SiteRecord receiver, List<Coverage.MergedLog> logs) {
         long startMs = getSite(receiver.id).certificate.coverage().windowStartMs();
+        Set<Long> aheadLogIds = new HashSet<>();
+        for (RankedSite ranked : sites.values()) {
+            if (ranked.certificate.coverage().windowStartMs() > startMs) {
+                aheadLogIds.add(ranked.site.logId);
+                // A site that was merged into this one has been published with its window.
+                getMergedLogs(ranked.site).forEach(log -> aheadLogIds.add(log.logId()));
+            }
+        }
         return sites.values().stream()
-                .filter(ranked -> ranked.certificate.coverage().windowStartMs() > startMs)
                 .map(ranked -> ranked.site)
+                .filter(site -> aheadLogIds.contains(site.logId))
                 .filter(site -> logs.stream().anyMatch(log -> log.logId() == site.logId))
                 .toList();
     }
