@@ -176,12 +176,13 @@ public record Certificate(
         return entry.anchorProgress() == coverage.progress() ? getAnchorError(entry) : getRuleWidth(entry);
     }
 
-    /** Returns by how much a count of this draft may be rounded when it is reported: 0 or a power of two. */
+    /** Returns by how much a count of this draft is rounded: a power of two, or 0 in a second report of one cut. */
     long getRoundingError(Entry entry) {
-        if (!roundsCounts() || !entry.isReported()) {
+        if (!roundsCounts() || !entry.isReported() || entry.anchorProgress() == coverage.progress()) {
             return 0;
         }
-        long fineError = toWidth(Math.scalb(getDeviation(entry), -limits.precisionBits()));
+        // An error above the noise would hide the growth from the estimator.
+        long fineError = Math.min(getEstimate(entry) >> limits.precisionBits(), toWidth(getDeviation(entry) / 2));
         return Long.highestOneBit(Math.max(fineError, getRuleWidth(entry) / Estimator.GUARD_PER_ROUNDING_ERROR));
     }
 
@@ -461,7 +462,7 @@ public record Certificate(
                 formatVersion == 1 ? 0 : newDigest);
     }
 
-    /** A count that was rounded for a wide guard must be reported again if a round asks for it at the same cut. */
+    /** A rounded count must be reported again if a round asks for it at the same cut. */
     private EntryList clearAnchorErrors(EntryList list, List<EntryList.RuleChange> changes) {
         int[] indexes = changes.stream()
                 .mapToInt(EntryList.RuleChange::index)

@@ -36,7 +36,7 @@ final class Estimator {
      * The gain of the slope filter for a residual that noise explains, for each deviation of growth and each tick, up to the
      * second value. It is the Kalman gain of a rate that changes by this fraction in a tick.
      */
-    private static final double GAIN_PER_DEVIATION = 0.03;
+    private static final double GAIN_PER_DEVIATION = 0.045;
 
     private static final double MAX_DRIFT_GAIN = 0.35;
 
@@ -49,7 +49,7 @@ final class Estimator {
     private static final double MIN_STOPPED_TICKS = 8;
 
     /** The least gain of the filter of a key's share of expired weight. */
-    private static final double EXPIRY_GAIN = 0.5;
+    private static final double EXPIRY_GAIN = 0.3;
 
     /** The relative errors of a slope, of a share of expired weight, and of the mean share in its place. */
     private static final double RATE_ERROR = 0.05;

@@ -9,12 +9,12 @@ import io.edgetopk.protocol.Key;
  * @param capacity the most entries that the site may track, in the units of {@link #getCapacityUnits}
  * @param holdCut true if the site must keep its cut until a later plan releases it
  * @param dormancyThreshold with more units than this, the site makes keys without events dormant; 0 for never
- * @param precisionBits if not 0, a reported sum of weights is rounded to this many bits below its deviation
+ * @param precisionBits if not 0, a reported sum of weights is rounded to this many significant bits
  */
 public record Limits(long borderShare, int capacity, boolean holdCut, int dormancyThreshold, int precisionBits) {
     public static final int BYTES_PER_UNIT = 128;
     public static final int MAX_CAPACITY = 500_000;
-    public static final int MAX_PRECISION_BITS = 30;
+    public static final int MAX_PRECISION_BITS = 60;
     public static final int MAX_KEY_UNITS = 1 + Key.MAX_LENGTH / BYTES_PER_UNIT;
 
     /** The first capacity for each rank. Skewed traffic takes about 3 entries a rank, and 10 with a regional crowd. */

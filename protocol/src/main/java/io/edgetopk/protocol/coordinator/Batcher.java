@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns the leader's updates into batches, and proposes each when its most urgent update is due. One batch is in flight at a
  * time, which keeps them in order. A batch verifies only the rankings that are due, so one ranking's reports cause no
- * work in another.
+ * work in another. Bulk reports take the room that the others leave.
  */
 final class Batcher {
     private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    /** A routine report may wait for one batch of bulk reports. This many bytes of new keys are applied in about 30 ms. */
+    private static final int MAX_BULK_BYTES = 1 << 19;
+
     private static final long RETRY_DELAY_MS = 50;
 
     /** A backlog defers verification for at most this long. */
@@ -40,6 +44,7 @@ final class Batcher {
     private final long term;
     private final CoordinatorSettings settings;
     private final Deque<Update> updates = new ArrayDeque<>();
+    private final BulkQueue bulkReports = new BulkQueue();
 
     /** When each ranking with unverified reports is due, by id. */
     private final Map<Integer, Long> verifyAtMs = new TreeMap<>();
@@ -50,8 +55,6 @@ final class Batcher {
     private long proposeAtMs;
 
     private long nextVerificationMs = Long.MAX_VALUE;
-    private long deferUntilMs = Long.MAX_VALUE;
-    private boolean hasBacklog;
 
     private @Nullable Batch inFlight;
     private long proposedAtMs;
@@ -89,6 +92,16 @@ final class Batcher {
         updates.add(update);
     }
 
+    /** Adds a report that later updates may overtake. */
+    void addBulkReport(BulkQueue.Report report) {
+        bulkReports.addReport(report);
+    }
+
+    /** The site's next session resumes from what is in the log, so these reports could not follow its opening. */
+    void discardBulkReports(String siteId) {
+        bulkReports.removeSite(siteId);
+    }
+
     /** Makes a batch due that verifies one ranking. */
     void verifyBy(int rankingId, long dueMs) {
         verifyAtMs.merge(rankingId, dueMs, Math::min);
@@ -104,18 +117,14 @@ final class Batcher {
     }
 
     boolean hasQueuedReports(int rankingId) {
-        return updates.stream()
-                .anyMatch(update -> update instanceof Certify certify
-                        && certify.certificates().stream().anyMatch(next -> next.rankingId() == rankingId));
+        return bulkReports.hasReports(rankingId)
+                || updates.stream()
+                        .anyMatch(update -> update instanceof Certify certify
+                                && certify.certificates().stream().anyMatch(next -> next.rankingId() == rankingId));
     }
 
     boolean isStalled() {
         return updates.size() > MAX_QUEUED_REPORTS * (state.sites.size() + 1) * getRankingCount();
-    }
-
-    /** Returns true if the last batch had no room for all updates. */
-    boolean hasBacklog() {
-        return hasBacklog;
     }
 
     /** A stale flag changes only with a log entry, so its expiry makes a batch due too. */
@@ -123,14 +132,14 @@ final class Batcher {
         if (inFlight != null) {
             return retryAtMs;
         }
-        long dueMs = Math.min(proposeAtMs, nextVerificationMs);
+        long dueMs = bulkReports.isEmpty() ? Math.min(proposeAtMs, nextVerificationMs) : proposedAtMs;
         return state.term == term ? Math.min(dueMs, state.rankings.getNextExpiryMs()) : dueMs;
     }
 
     void runDueWork(long nowMs, Output output) {
         boolean isDue = nowMs >= getNextDeadlineMs();
         if (inFlight == null && (isDue || updates.size() >= EARLY_BATCH_SITES)) {
-            inFlight = takeBatch(nowMs);
+            inFlight = takeBatch(nowMs, output);
             proposedAtMs = nowMs;
         } else if (inFlight == null || !isDue) {
             return;
@@ -157,18 +166,21 @@ final class Batcher {
         return Optional.of(committed);
     }
 
-    private Batch takeBatch(long nowMs) {
+    private Batch takeBatch(long nowMs, Output output) {
         List<Update> taken = new ArrayList<>();
         CertifyCodec certifyCodec = new CertifyCodec(FormatVersion.LATEST);
         for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
             byteCount += CommandCodec.measureByteCount(updates.getFirst(), certifyCodec);
             taken.add(updates.removeFirst());
         }
-        hasBacklog = !updates.isEmpty();
-        boolean isDeferred = hasBacklog && nowMs < deferUntilMs;
-        deferUntilMs = isDeferred ? Math.min(deferUntilMs, nowMs + MAX_DEFERRAL_MS) : Long.MAX_VALUE;
-        List<Integer> rankingIds = isDeferred ? List.of() : takeDueRankings(nowMs);
-        if (hasBacklog) {
+        for (int byteCount = 0; updates.isEmpty() && !bulkReports.isEmpty() && byteCount < MAX_BULK_BYTES; ) {
+            BulkQueue.Report report = bulkReports.takeReport();
+            byteCount += CommandCodec.measureByteCount(report.certify(), certifyCodec);
+            taken.add(report.certify());
+            report.acknowledger().accept(output);
+        }
+        List<Integer> rankingIds = takeDueRankings(nowMs);
+        if (!updates.isEmpty()) {
             proposeBy(nowMs);
         }
         // Version 1 cannot name rankings, and has only one.
@@ -182,9 +194,11 @@ final class Batcher {
             proposeAtMs = Long.MAX_VALUE;
         }
         List<Integer> dueIds = verifyAtMs.keySet().stream()
-                .filter(id -> Objects.requireNonNull(verifyAtMs.get(id)) <= nowMs)
+                .filter(id -> Objects.requireNonNull(verifyAtMs.get(id))
+                        <= nowMs - (updates.isEmpty() && !bulkReports.hasReports(id) ? 0 : MAX_DEFERRAL_MS))
                 .toList();
         dueIds.forEach(verifyAtMs::remove);
+        dueIds.stream().filter(bulkReports::hasReports).forEach(id -> verifyAtMs.put(id, nowMs));
         nextVerificationMs = verifyAtMs.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
         return dueIds;
     }

@@ -10,27 +10,13 @@ final class FlowController {
     /** About what one core decodes. */
     private static final int MAX_BYTES_PER_SECOND = 8_000_000;
 
-    private static final int MAX_HALVING_COUNT = 5;
-
-    /** The rate doubles after this many ticks in a row without a backlog. */
-    private static final int RECOVERY_TICKS = 4;
-
     private static final int SITE_COUNT_STEPS_PER_DOUBLING = 8;
 
-    private int halvingCount;
-    private int clearTickCount;
+    private FlowController() {}
 
-    /** {@code hasBacklog} is true if the reports of the tick that has ended are still queued. */
-    void handleTick(boolean hasBacklog) {
-        clearTickCount = hasBacklog ? 0 : (clearTickCount + 1) % RECOVERY_TICKS;
-        if (clearTickCount == 0) {
-            halvingCount = hasBacklog ? Math.min(MAX_HALVING_COUNT, halvingCount + 1) : Math.max(0, halvingCount - 1);
-        }
-    }
-
-    int getSiteBytesPerSecond(int siteCount) {
+    static int getSiteBytesPerSecond(int siteCount) {
         int step = Math.max(1, Integer.highestOneBit(siteCount) / SITE_COUNT_STEPS_PER_DOUBLING);
         int shareCount = Math.max(1, (siteCount + step - 1) / step * step);
-        return (MAX_BYTES_PER_SECOND >> halvingCount) / shareCount;
+        return MAX_BYTES_PER_SECOND / shareCount;
     }
 }

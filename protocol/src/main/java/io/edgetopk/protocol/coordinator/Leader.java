@@ -62,7 +62,7 @@ final class Leader {
     private final TickSchedule schedule;
     private final ReachabilityMonitor reachability;
     private final PlanDispatcher plans;
-    private final FlowController flowController = new FlowController();
+
     private final CountCollector counts = new CountCollector();
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
@@ -133,13 +133,15 @@ final class Leader {
         } else if (message instanceof Bulk bulk
                 && session.isConfirmed()
                 && bulk.sessionNumber() == session.getNumber()) {
-            if (!(bulk.message() instanceof Report report) || report.isTick()) {
-                throw new MalformedDataException("a bulk frame of a site must be a report without a tick");
+            if (!(bulk.message() instanceof Report report)
+                    || report.isTick()
+                    || report.rankings().size() != 1) {
+                throw new MalformedDataException(
+                        "a bulk frame of a site must be a report of one ranking, without a tick");
             }
-            link.send(new BulkReceived(), Delivery.ROUTINE, output);
             handleReport(session, report, OptionalLong.of(bulk.tickTimeMs()), nowMs, output);
-        } else if (message instanceof BulkReceived && session.isConfirmed()) {
-            session.getPlanSender().handleBulkReceived();
+        } else if (message instanceof BulkReceived received && session.isConfirmed()) {
+            session.getPlanSender().handleBulkReceived(received.rankingIndex());
             plans.sendDuePlans(session, nowMs, output);
             expectNextTick(session, nowMs, output);
         } else if (message instanceof Resumed resumed && session.confirm(resumed) && resumed.logLost()) {
@@ -230,8 +232,18 @@ final class Leader {
         boolean isCurrentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
         long proposeByMs = getLateTimeMs(nowMs);
         Lane lane = bulkTickTimeMs.isPresent() ? Lane.BULK : Lane.ROUTINE;
-        for (Certify certify : session.createUpdates(report, lane, bulkTickTimeMs.orElse(session.getReportedAtMs()))) {
-            batcher.add(certify);
+        List<Certify> updates = session.createUpdates(report, lane, bulkTickTimeMs.orElse(session.getReportedAtMs()));
+        Consumer<Output> acknowledger = nextOutput -> session.getLink()
+                .send(new BulkReceived(report.rankings().get(0).rankingIndex()), Delivery.ROUTINE, nextOutput);
+        if (lane == Lane.BULK && updates.isEmpty()) {
+            acknowledger.accept(output);
+        }
+        for (Certify certify : updates) {
+            if (lane == Lane.BULK) {
+                batcher.addBulkReport(new BulkQueue.Report(certify, acknowledger));
+            } else {
+                batcher.add(certify);
+            }
             for (NextCertificate next : certify.certificates()) {
                 if (session.hasRanking(next.rankingId())) {
                     boolean isAwaited = isCurrentTick && !session.hasUnansweredUrgentPlan(next.rankingId());
@@ -300,7 +312,7 @@ final class Leader {
                 new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), keyCache, output);
         sessions.put(link.siteId(), session);
         renewHolder(session, nowMs);
-        session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
+        session.sendRateLimitIfNeeded(FlowController.getSiteBytesPerSecond(state.sites.size()), output);
         plans.startSession(session, nowMs, output);
     }
 
@@ -325,10 +337,10 @@ final class Leader {
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
                 .ifPresent(schedule::adaptTo);
-        flowController.handleTick(batcher.hasBacklog());
+
         for (Session session : sessions.values()) {
             session.sendScheduleIfNeeded(schedule, nowMs, output);
-            session.sendRateLimitIfNeeded(flowController.getSiteBytesPerSecond(state.sites.size()), output);
+            session.sendRateLimitIfNeeded(FlowController.getSiteBytesPerSecond(state.sites.size()), output);
             if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
                 plans.awaitReports(session, schedule.getCurrentTickMs());
             }
@@ -366,6 +378,7 @@ final class Leader {
         Session session = sessions.remove(siteId);
         if (session != null) {
             plans.endSession(session);
+            batcher.discardBulkReports(siteId);
         }
     }
 }

@@ -47,8 +47,8 @@ final class PlanSender {
         }
     }
 
-    void handleBulkReceived() {
-        scheduler.handleBulkReceived();
+    void handleBulkReceived(int rankingIndex) {
+        scheduler.handleBulkReceived(rankingIndex);
     }
 
     long getNextDeadlineMs() {

@@ -107,8 +107,8 @@ final class PlanStream {
     }
 
     private Plan computePlan(RankingPlanner.Decision decision) {
-        PlanBuilder.Delta delta =
-                decision.builder().computeDelta(committed.adopt(plans), decision.isUrgent(), keyByteBudget);
+        PlanBuilder.Delta delta = decision.builder()
+                .computeDelta(committed.adopt(plans), decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
         planIncomplete = !delta.complete();
         return delta.plan();
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
 import io.edgetopk.protocol.datagram.Packet.Kind;
+import io.edgetopk.protocol.link.LinkScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -318,9 +319,10 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         return new Packet(packetKind, frames.getReceivedCount(), frame.sequence, frame.bytes);
     }
 
-    /** Datagrams are not queued. While the link has a backlog, frames use TLS, whose driver paces them. */
+    /** Datagrams are not queued. While the link has more backlog than one tick may cause, frames use TLS, whose driver paces them. */
     private boolean hasCapacity(long nowMs) {
-        return (linkIdleAtMs - nowMs) * linkBytesPerSecond / 1000 <= DatagramCodec.MAX_DATAGRAM_BYTES;
+        double backlogSeconds = (linkIdleAtMs - nowMs) / 1000 - LinkScheduler.ROUTINE_SECONDS;
+        return backlogSeconds * linkBytesPerSecond <= DatagramCodec.MAX_DATAGRAM_BYTES;
     }
 
     private void occupyLink(int byteCount, long nowMs) {

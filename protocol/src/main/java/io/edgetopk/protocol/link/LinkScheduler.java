@@ -35,7 +35,7 @@ public final class LinkScheduler<T> {
     private static final double LINK_UTILIZATION = 0.85;
 
     /** The routine parts of one tick or round occupy the link for at most this long. */
-    private static final double ROUTINE_SECONDS = 0.15;
+    public static final double ROUTINE_SECONDS = 0.15;
 
     /** A bulk part should occupy the link for this long. Without datagrams, routine frames wait behind one. */
     private static final double BULK_SECONDS = 0.4;
@@ -55,18 +55,16 @@ public final class LinkScheduler<T> {
     /** A ranking that is queued or in flight. */
     private static final class BulkChannel {
         int queuedCount;
-        int inFlightCount;
+        final Deque<Integer> inFlightByteCounts = new ArrayDeque<>();
         long finishTag;
     }
-
-    private record InFlight(int channel, int byteCount) {}
 
     private final double linkBytesPerSecond;
     private final List<Waiting<T>> routineParts = new ArrayList<>();
     private final Queue<Waiting<T>> bulkParts = new PriorityQueue<>(
             Comparator.<Waiting<T>>comparingLong(Waiting::finishTag).thenComparingLong(Waiting::number));
     private final Map<Integer, BulkChannel> bulkChannels = new HashMap<>();
-    private final Deque<InFlight> inFlight = new ArrayDeque<>();
+
     private double bytesPerSecond;
     private long inFlightBytes;
     private long virtualTime;
@@ -98,7 +96,7 @@ public final class LinkScheduler<T> {
      * @param hasMoreKeys true if another part will follow as soon as the link allows
      */
     public void addPart(int channel, T part, int byteCount, boolean hasMoreKeys) {
-        if (hasMoreKeys || byteCount > MAX_FRAME_BYTES || bulkChannels.containsKey(channel)) {
+        if (hasMoreKeys || bulkChannels.containsKey(channel)) {
             addBulkPart(channel, part, byteCount);
         } else {
             routineParts.add(new Waiting<>(channel, part, byteCount, 0, 0));
@@ -134,29 +132,29 @@ public final class LinkScheduler<T> {
             Waiting<T> next = bulkParts.remove();
             BulkChannel channel = Objects.requireNonNull(bulkChannels.get(next.channel()));
             channel.queuedCount--;
-            channel.inFlightCount++;
+
             virtualTime += next.byteCount() / (bulkParts.size() + 1);
             int byteCount = sender.applyAsInt(next.part());
-            inFlight.add(new InFlight(next.channel(), byteCount));
+            channel.inFlightByteCounts.add(byteCount);
             inFlightBytes += byteCount;
             idleAtMs = Math.max(idleAtMs, (double) nowMs) + getDurationMs(byteCount);
         }
     }
 
-    /** Records that the peer has received the oldest bulk frame in flight. */
-    public void handleBulkReceived() {
-        InFlight received = inFlight.poll();
-        if (received == null) {
+    /** Records that the peer has accepted a ranking's oldest bulk frame in flight. */
+    public void handleBulkReceived(int channelId) {
+        BulkChannel channel = bulkChannels.get(channelId);
+        if (channel == null || channel.inFlightByteCounts.isEmpty()) {
             throw new MalformedDataException("the peer acknowledges a bulk frame that was not sent");
         }
-        inFlightBytes -= received.byteCount();
-        bulkChannels.computeIfPresent(
-                received.channel(),
-                (id, channel) -> --channel.inFlightCount + channel.queuedCount == 0 ? null : channel);
+        inFlightBytes -= channel.inFlightByteCounts.remove();
+        if (channel.inFlightByteCounts.isEmpty() && channel.queuedCount == 0) {
+            bulkChannels.remove(channelId);
+        }
     }
 
     public boolean hasAllBulkArrived() {
-        return inFlight.isEmpty();
+        return inFlightBytes == 0;
     }
 
     /** Returns when the link will have carried all that was sent. */

@@ -140,7 +140,7 @@ public sealed interface Message {
     record Bulk(long sessionNumber, long tickTimeMs, Message message) implements Message {}
 
     /** Either end: the session's next {@link Bulk} has arrived. */
-    record BulkReceived() implements Message {}
+    record BulkReceived(int rankingIndex) implements Message {}
 
     /**
      * Leader to site: new rules.

@@ -75,8 +75,9 @@ public final class MessageCodec {
             writer.writeUnsigned(bulk.sessionNumber());
             writer.writeLong(bulk.tickTimeMs());
             writer.writeTrailingBytes(encode(bulk.message(), version));
-        } else if (message instanceof BulkReceived) {
+        } else if (message instanceof BulkReceived received) {
             writer.writeEnum(Type.BULK_RECEIVED);
+            writer.writeUnsigned(received.rankingIndex());
         } else if (message instanceof CatalogUpdate update) {
             writer.writeEnum(Type.CATALOG_UPDATE);
             update.catalog().write(writer, version);
@@ -173,7 +174,7 @@ public final class MessageCodec {
             case CATALOG_UPDATE ->
                 new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader, version));
-            case BULK_RECEIVED -> new BulkReceived();
+            case BULK_RECEIVED -> new BulkReceived(reader.readInt("rankingIndex"));
         };
         reader.checkEnd();
         return message;

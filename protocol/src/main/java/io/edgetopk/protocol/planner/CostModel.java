@@ -5,7 +5,7 @@ import io.edgetopk.protocol.certificate.SlackLevel;
 /** Rough costs in wire bytes for an average site, with which the planner compares its options. */
 final class CostModel {
     /** A datagram takes 45 bytes, and 130 on TLS. The rest is a charge on messages and on the rounds that short horizons cause. */
-    static final double PLAN_BYTES = 130;
+    static final double PLAN_BYTES = 200;
 
     /** A gap between handles and a slack level, and in some cases a predecessor. */
     static final double ASSIGNMENT_BYTES = 1.5;

@@ -59,8 +59,12 @@ public final class PlanBuilder {
                 && targets.limits().restrictTo(draft.formatVersion()).equals(draft.limits());
     }
 
-    /** Returns the plan that gives {@code draft} the targets, with new keys up to about {@code keyByteBudget}. */
-    public Delta computeDelta(Certificate draft, boolean urgent, int keyByteBudget) {
+    /**
+     * Returns the plan that gives {@code draft} the targets, with new keys up to about {@code keyByteBudget}.
+     *
+     * @param unprovedKeys those with a rounded count get their rule again, which asks for the exact one
+     */
+    public Delta computeDelta(Certificate draft, boolean urgent, Set<Key> unprovedKeys, int keyByteBudget) {
         Limits limits = targets.limits().restrictTo(draft.formatVersion());
         List<Assignment> assignments = new ArrayList<>();
         int[] references = new int[keys.length];
@@ -69,7 +73,8 @@ public final class PlanBuilder {
             Integer index = indexes.get(entry.key());
             if (index != null) {
                 references[index] = entry.handle();
-                currentRules[index] = entry.getRule();
+                boolean isTooCoarse = draft.getAnchorError(entry) > 0 && unprovedKeys.contains(entry.key());
+                currentRules[index] = isTooCoarse ? Rule.LOCAL : entry.getRule();
             } else if (entry.isWatched()) {
                 assignments.add(new Assignment(
                         entry.handle(),

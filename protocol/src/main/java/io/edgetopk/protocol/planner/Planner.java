@@ -59,6 +59,12 @@ public final class Planner {
     private static final double MIN_PREFIX_BORDER_RATIO = 2;
 
     /**
+     * Two totals within the rounding of each other cost a round. Under Zipf's law that happens in a tick with a probability of
+     * about k squared times the relative error (journal/rounded-weights.md).
+     */
+    private static final double TICKS_PER_ROUNDING_ROUND = 25;
+
+    /**
      * The targets, which are {@code urgent} if the sites that lack them must report again at once.
      *
      * @param unprovedKeys what a round is for. If there are any, it needs only the sites that are not exact for them.
@@ -114,8 +120,8 @@ public final class Planner {
         }
 
         boolean roundNeeded = !input.isProved() && !exactKeys.stream().allMatch(this::isExact);
-        if (resolving && !(wasMonitoring && roundNeeded)) {
-            limits = limits.withPrecision(0); // What remains unproved may be within the rounding.
+        if (resolving && !wasMonitoring) {
+            limits = limits.withPrecision(0); // A tie would be within the rounding of every later cut too.
         }
         Outlook outlook = new Outlook(input, trends, forecasts, exactKeys);
         unchangedOutlook = resolving ? null : outlook;
@@ -125,9 +131,7 @@ public final class Planner {
             return new Decision(targets, !input.isProved(), exactKeys);
         }
         reviewedAtMs = input.nowMs();
-        Limits nextLimits = resolving
-                ? limits
-                : limits.withPrecision(PrecisionPolicy.choosePrecisionBits(input, limits.precisionBits()));
+        Limits nextLimits = resolving ? limits : limits.withPrecision(choosePrecisionBits(input));
         Allocation allocation = allocateSlack(outlook, nextLimits, !resolving || wasMonitoring);
         double savedBytes =
                 (createAllocator(outlook, targets.limits()).estimateCurrentBytes(trends) - allocation.reportBytes())
@@ -146,13 +150,17 @@ public final class Planner {
     public Targets refreshTargets() {
         Outlook outlook = unchangedOutlook;
         if (outlook != null && !watchListFull) {
-            Limits limits = targets.limits()
-                    .withPrecision(PrecisionPolicy.choosePrecisionBits(
-                            outlook.input(), targets.limits().precisionBits()));
+            Limits limits = targets.limits().withPrecision(choosePrecisionBits(outlook.input()));
             reviewedAtMs = outlook.input().nowMs();
             adoptAllocation(outlook, limits, allocateSlack(outlook, limits, true));
         }
         return targets;
+    }
+
+    /** An exact sum of weights takes 20 bits or more, and the order needs only enough to tell neighbors apart. */
+    private static int choosePrecisionBits(PlannerInput input) {
+        double k = input.result().k();
+        return input.isWeighted() && !input.exactCounts() ? Math.getExponent(TICKS_PER_ROUNDING_ROUND * k * k) + 1 : 0;
     }
 
     private SlackAllocator createAllocator(Outlook outlook, Limits limits) {

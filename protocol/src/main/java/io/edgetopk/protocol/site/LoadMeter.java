@@ -3,7 +3,7 @@ package io.edgetopk.protocol.site;
 import io.edgetopk.protocol.certificate.Coverage;
 
 /** Chooses a certificate's {@code progressPerTick}. It changes rarely, because a change moves every guard. */
-final class LoadMeter {
+public final class LoadMeter {
     /** The average follows about the last three ticks. */
     private static final double SMOOTHING = 0.3;
 
@@ -16,7 +16,7 @@ final class LoadMeter {
     private double average;
 
     /** Returns the value to certify after {@code progress} in {@code tickCount} ticks. */
-    long update(long certified, long progress, double tickCount) {
+    public long update(long certified, long progress, double tickCount) {
         if (progress <= 0) {
             return progress == 0 ? 0 : certified; // A window's progress has restarted.
         }

@@ -61,9 +61,10 @@ final class ReportSender {
             boolean announcesTick = isTick && index == 0;
             Report report = createReport(
                     groups.get(index), Lane.ROUTINE, tick, announcesTick, announcesTick ? status : null, nowMs);
-            // The leader expects one frame in a tick, and would not miss any other.
+            // The leader misses the first frame of a tick, and any that another follows.
+            boolean isLossDetected = announcesTick || index < groups.size() - 1;
             scheduler.recordRoutineFrame(
-                    link.sendMessage(report, announcesTick ? Delivery.ROUTINE : Delivery.URGENT), nowMs);
+                    link.sendMessage(report, isLossDetected ? Delivery.ROUTINE : Delivery.URGENT), nowMs);
         }
     }
 

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * frame a tick. A ranking that is slow follows in a later frame, and one with many keys in the bulk lane.
  */
 final class Reporter {
-    /** A frame waits this long for a certificate in progress: half of what the leader allows beyond the round trip. */
-    static final long MAX_FRAME_DELAY_MS = 50;
+    /** A frame waits this long for a certificate in progress. At 200,000 events/s one takes 30 to 100 ms. */
+    static final long MAX_FRAME_DELAY_MS = 150;
 
     /** Event counts are for operators, and are sent at most this often. */
     private static final long STATUS_INTERVAL_MS = 5000;
@@ -102,16 +102,16 @@ final class Reporter {
     }
 
     void handleBulk(Bulk bulk, long nowMs, MessageSender link) {
-        if (!(bulk.message() instanceof PlanUpdate update)) {
-            throw new MalformedDataException("a bulk frame of the leader must have plans");
+        if (!(bulk.message() instanceof PlanUpdate update) || update.plans().size() != 1) {
+            throw new MalformedDataException("a bulk frame of the leader must have one plan");
         } else if (bulk.sessionNumber() == sessionNumber) {
             handlePlans(update, Lane.BULK, nowMs);
-            link.sendMessage(new BulkReceived(), Delivery.ROUTINE);
+            link.sendMessage(new BulkReceived(update.plans().get(0).rankingIndex()), Delivery.ROUTINE);
         }
     }
 
-    void handleBulkReceived() {
-        scheduler.handleBulkReceived();
+    void handleBulkReceived(int rankingIndex) {
+        scheduler.handleBulkReceived(rankingIndex);
     }
 
     /** A plan in the bulk lane can arrive after its ranking has ended. */

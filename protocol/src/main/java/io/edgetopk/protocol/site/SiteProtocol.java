@@ -219,8 +219,8 @@ public final class SiteProtocol implements LinkProtocol {
                 reporter.handlePlans(update, Lane.ROUTINE, nowMs);
             } else if (message instanceof Bulk bulk) {
                 reporter.handleBulk(bulk, nowMs, createSender(linkId, output));
-            } else if (message instanceof BulkReceived) {
-                reporter.handleBulkReceived();
+            } else if (message instanceof BulkReceived received) {
+                reporter.handleBulkReceived(received.rankingIndex());
             } else if (message instanceof CatalogUpdate update) {
                 handleCatalogUpdate(linkId, reporter, update, output);
             } else if (message instanceof Schedule schedule) {

@@ -211,7 +211,7 @@ class GoldenFormatTest {
                             new Report(
                                     false, 0, List.of(new RankingReport(200, 0, 0)), null, PAYLOAD, List.of(PAYLOAD))),
                     new Message.Bulk(9, 0, new PlanUpdate(List.of(new RankingPlan(1, 2, PAYLOAD)), PAYLOAD)),
-                    new Message.BulkReceived()));
+                    new Message.BulkReceived(2)));
         }
         return messages;
     }

@@ -35,9 +35,9 @@ class LinkSchedulerTest {
         addPart(1, 10);
         assertThat(scheduler.takeRoutineParts()).isEmpty();
         assertThat(sendBulk(200)).containsExactly(10);
-        scheduler.handleBulkReceived();
+        scheduler.handleBulkReceived(1);
         assertThat(scheduler.hasAllBulkArrived()).isFalse();
-        scheduler.handleBulkReceived();
+        scheduler.handleBulkReceived(1);
         addPart(1, 11);
         assertThat(scheduler.takeRoutineParts()).containsExactly(11);
     }
@@ -64,7 +64,7 @@ class LinkSchedulerTest {
         List.of(1, 2, 3, 4).forEach(channel -> addPart(channel, 8500));
         List.of(0, 1000, 2000).forEach(nowMs -> assertThat(sendBulk(nowMs)).hasSize(1));
         assertThat(sendBulk(60_000)).isEmpty();
-        scheduler.handleBulkReceived();
+        scheduler.handleBulkReceived(1);
         assertThat(sendBulk(60_000)).hasSize(1);
     }
 

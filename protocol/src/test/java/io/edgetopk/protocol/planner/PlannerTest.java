@@ -152,7 +152,8 @@ class PlannerTest {
                     ? decision.unprovedKeys().isEmpty()
                             || !builder.isExactFor(site.certificate, decision.unprovedKeys())
                     : isChanged) {
-                site.addPlan(builder.computeDelta(site.certificate, decision.urgent(), Integer.MAX_VALUE)
+                site.addPlan(builder.computeDelta(
+                                site.certificate, decision.urgent(), decision.unprovedKeys(), Integer.MAX_VALUE)
                         .plan());
             }
         }
