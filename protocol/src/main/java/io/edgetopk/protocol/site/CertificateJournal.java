@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One ranking's certificates in a {@link JournalStore}, so that a restarted site continues from the committed one and
- * sends no key again. The first record is a whole certificate, and each later one a report. Used by one thread at a time.
+ * sends no key again. The first record is a whole certificate, and each later one a report. A deletion may run during a write.
  *
  * <p>Nothing here can make an answer wrong: the leader compares the digest, and the next report checks every statement.
  */
@@ -31,6 +31,7 @@ final class CertificateJournal {
     private @Nullable SiteCertificate latest = SiteCertificate.createEmpty(Certificate.FORMAT_VERSION);
 
     private int reportCount = MAX_REPORT_COUNT;
+    private boolean isDeleted;
 
     CertificateJournal(JournalStore store, int rankingId) {
         this.store = store;
@@ -54,7 +55,11 @@ final class CertificateJournal {
 
     /** Records a report before it is sent. It extends {@code base}, which is certificate {@code baseSequence}. */
     @SuppressWarnings("ReferenceEquality") // After a rewind the base is an earlier instance.
-    void addReport(long baseSequence, SiteCertificate base, List<Payload> plans, CertificateBuilder.Result result) {
+    synchronized void addReport(
+            long baseSequence, SiteCertificate base, List<Payload> plans, CertificateBuilder.Result result) {
+        if (isDeleted) {
+            return;
+        }
         BitWriter report = new BitWriter();
         report.writeList(plans, plan -> plan.write(report, Certificate.FORMAT_VERSION, report::writeKey));
         result.payload().write(report, Certificate.FORMAT_VERSION, report::writeKey);
@@ -74,7 +79,8 @@ final class CertificateJournal {
         latest = isWritten ? result.certificate() : null;
     }
 
-    void delete() {
+    synchronized void delete() {
+        isDeleted = true;
         store.writeRecords(rankingId, List.of(), JournalStore.Mode.REPLACE);
     }
 

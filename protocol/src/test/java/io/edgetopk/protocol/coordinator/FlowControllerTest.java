@@ -6,12 +6,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class FlowControllerTest {
-    private final FlowController controller = new FlowController();
 
     @Test
     void sharesSumToAtMostEightMegabytesPerSecond() {
         for (int siteCount = 1; siteCount <= SiteRegistry.MAX_SITES; siteCount++) {
-            assertThat(siteCount * controller.getSiteBytesPerSecond(siteCount))
+            assertThat(siteCount * FlowController.getSiteBytesPerSecond(siteCount))
                     .as("siteCount=%d", siteCount)
                     .isBetween(7_000_000, 8_000_000);
         }
@@ -20,7 +19,7 @@ final class FlowControllerTest {
     @Test
     void fewNewSitesChangeTheShare() {
         assertThat(IntStream.rangeClosed(2000, 4000)
-                        .map(controller::getSiteBytesPerSecond)
+                        .map(FlowController::getSiteBytesPerSecond)
                         .distinct())
                 .hasSizeLessThan(10);
     }
