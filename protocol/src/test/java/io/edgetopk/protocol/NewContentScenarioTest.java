@@ -42,6 +42,30 @@ class NewContentScenarioTest {
     }
 
     @Test
+    void requestsForOldSegmentsWakeFewOfThem() {
+        TestCluster replayed = new TestCluster(2, new CoordinatorSettings(2, false, 2000));
+        replayed.checksRestoredReplica = false;
+        int segmentCount = 0;
+        for (int second = 0; second < 200; second++) {
+            replayed.sent.removeIf(sent -> sent.timeMs() < 100_000);
+            for (; segmentCount < Math.min(1200, 15 * (second + 1)); segmentCount++) {
+                for (TestSite site : replayed.sites) {
+                    site.add(getSegment(segmentCount), 20_000 - 5 * segmentCount + random.nextInt(5));
+                }
+            }
+            for (int request = 0; request < 100; request++) {
+                replayed.sites.get(request % 2).add(getSegment(random.nextInt(segmentCount)), 1);
+            }
+            replayed.runFor(1000);
+        }
+        assertThat(replayed.getAnswer().status()).isEqualTo(Status.LIVE);
+        assertThat(replayed.coordinator.getStatistics().watchedKeys()).isLessThan(100);
+        assertThat(replayed.sent.stream().mapToInt(TestCluster.Sent::byteCount).sum())
+                .as("bytes for 10,000 requests, most of them for dormant keys")
+                .isLessThan(30_000);
+    }
+
+    @Test
     void restartResendsNoDormantOrLongKey() {
         byte[] longKey = new byte[2000];
         random.nextBytes(longKey);

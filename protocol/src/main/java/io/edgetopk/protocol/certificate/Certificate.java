@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A site's complete statement about the counts of one ranking at one cut. Immutable. It states that:
@@ -436,7 +437,7 @@ public record Certificate(
         for (int index : anchoredIndexes) {
             newDigest = anchored.get(index).mixInto(newDigest);
         }
-        List<Entry> appended = createEntries(diff.addedKeys());
+        List<Entry> appended = createEntries(diff.addedKeys(), diff.wakes());
         for (Entry entry : appended) {
             newDigest = entry.mixInto(newDigest + entry.key().hashCode());
         }
@@ -474,7 +475,11 @@ public record Certificate(
                         .withDetails(list.get(indexes[position]).expiryShare(), 0));
     }
 
-    private List<Entry> createEntries(List<AddedKey> addedKeys) {
+    private List<Entry> createEntries(List<AddedKey> addedKeys, List<IndexedCount> wakes) {
+        Map<Integer, Long> offsets = new HashMap<>();
+        if (formatVersion > 2) {
+            wakes.forEach(wake -> offsets.put(wake.index() - entries.size(), wake.count()));
+        }
         Map<Key, Integer> handles =
                 findHandles(addedKeys.stream().map(AddedKey::key).toList());
         List<Entry> created = new ArrayList<>();
@@ -488,14 +493,17 @@ public record Certificate(
                     formatVersion,
                     coverage,
                     checkRange("count", added.count(), 0, coverage.total()),
-                    added.rising() ? estimateRisingSlope(added.count()) : 0));
+                    added.rising() ? estimateRisingSlope(added.count(), offsets.get(created.size())) : 0));
         }
         return created;
     }
 
-    /** One tick ago the key was somewhere below the border, and more probably near it. */
-    private long estimateRisingSlope(long count) {
-        double growth = count - Estimator.RISING_START_SHARE * Math.min(count, getPlannedBorder());
+    /** One tick ago the key was somewhere below the border, and more probably near it, or at its {@code offset}. */
+    private long estimateRisingSlope(long count, @Nullable Long offset) {
+        // The first event beyond an offset says nothing about the rate.
+        double growth = offset != null
+                ? count - offset - 1.0
+                : count - Estimator.RISING_START_SHARE * Math.min(count, getPlannedBorder());
         return Math.max(1, FixedPointRatio.divide(growth, (double) progressPerTick));
     }
 

@@ -14,10 +14,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,6 +53,9 @@ public final class DormantKeys {
 
     /** Keys with the same holders have the same borders in their bounds, so their order is that of their totals. */
     private final Map<BitSet, NavigableSet<DormantKey>> groups = new HashMap<>();
+
+    /** The same groups by their first key, so that a verification visits only the highest. */
+    private final NavigableMap<DormantKey, NavigableSet<DormantKey>> sortedGroups = new TreeMap<>(RANKING_ORDER);
 
     private final SiteOffsets siteOffsets = new SiteOffsets();
     private long capacityUnits;
@@ -198,9 +203,9 @@ public final class DormantKeys {
         return record.total() - siteOffsets.sumOffsets(record.key(), excludedSiteIndexes);
     }
 
-    /** Returns the keys of each set of holders, by descending total and then by key. */
+    /** Returns the keys of each set of holders, by descending total and then by key, in the order of their first keys. */
     Collection<NavigableSet<DormantKey>> getGroups() {
-        return groups.values();
+        return sortedGroups.values();
     }
 
     private static void writeGroup(Supplier<BitWriter> writers, List<DormantKey> group) {
@@ -220,8 +225,7 @@ public final class DormantKeys {
         if (old != null) {
             holders.or(old.holders());
             capacityUnits -= Limits.getCapacityUnits(key);
-            groups.computeIfPresent(
-                    old.holders(), (unused, group) -> group.remove(old) && group.isEmpty() ? null : group);
+            removeFromGroup(old);
         }
         int siteIndex = siteIndexes.computeIfAbsent(siteId, unused -> siteIndexes.size());
         holders.set(siteIndex, isHolder);
@@ -233,11 +237,26 @@ public final class DormantKeys {
         }
     }
 
+    private void removeFromGroup(DormantKey record) {
+        NavigableSet<DormantKey> group = Objects.requireNonNull(groups.get(record.holders()));
+        sortedGroups.remove(group.first());
+        group.remove(record);
+        if (group.isEmpty()) {
+            groups.remove(record.holders());
+        } else {
+            sortedGroups.put(group.first(), group);
+        }
+    }
+
     private void add(Key key, long total, BitSet holders) {
         NavigableSet<DormantKey> group = groups.computeIfAbsent(holders, unused -> new TreeSet<>(RANKING_ORDER));
         DormantKey record = new DormantKey(
                 key, total, group.isEmpty() ? holders : group.first().holders());
+        if (!group.isEmpty()) {
+            sortedGroups.remove(group.first());
+        }
         group.add(record);
+        sortedGroups.put(group.first(), group);
         records.put(key, record);
         capacityUnits += Limits.getCapacityUnits(key);
     }

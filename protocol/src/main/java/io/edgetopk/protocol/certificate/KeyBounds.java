@@ -158,7 +158,9 @@ final class KeyBounds {
             boolean isTooLow = highest.size() == limit
                     && group.first().total() + borderSum + dormantExcessSum
                             < highest.element().upper();
-            if (isTooLow || !holders.intersects(countedSites)) {
+            if (isTooLow) {
+                break;
+            } else if (!holders.intersects(countedSites)) {
                 continue;
             }
             long margin = borderSum + getAdjustment(holders);

@@ -109,7 +109,10 @@ public final class PlanCodec {
     static void writeRule(BitWriter writer, Rule rule, int reference, int version) {
         writer.writeBits(rule.guard(), SlackLevel.BITS);
         if (version > 1 && rule.guard() == SlackLevel.LOCAL) {
-            writer.writeBoolean(rule.equals(Rule.DORMANT));
+            writer.writeBoolean(rule.isDormant());
+            if (version > 2 && rule.isDormant()) {
+                writer.writeBits(rule.slack(), SlackLevel.BITS);
+            }
             return;
         }
         writer.writeBoolean(rule.predecessor() != Rule.NO_PREDECESSOR);
@@ -122,13 +125,19 @@ public final class PlanCodec {
     static Rule readRule(BitReader reader, int reference, int newKeyCount, int version) {
         int guard = (int) reader.readBits(SlackLevel.BITS);
         if (version > 1 && guard == SlackLevel.LOCAL) {
-            return reader.readBoolean() ? Rule.DORMANT : Rule.LOCAL;
+            if (!reader.readBoolean()) {
+                return Rule.LOCAL;
+            }
+            return version > 2 ? new Rule(guard, Rule.NO_PREDECESSOR, readSlack(reader)) : Rule.DORMANT;
         } else if (!reader.readBoolean()) {
             return new Rule(guard, Rule.NO_PREDECESSOR, 0);
         }
         int predecessor = checkReference(reference + reader.readSigned(PREDECESSOR_ORDER), newKeyCount);
-        return new Rule(
-                guard, predecessor, (int) checkRange("slack", reader.readBits(SlackLevel.BITS), 0, SlackLevel.MAX));
+        return new Rule(guard, predecessor, readSlack(reader));
+    }
+
+    private static int readSlack(BitReader reader) {
+        return (int) checkRange("slack", reader.readBits(SlackLevel.BITS), 0, SlackLevel.MAX);
     }
 
     private static int checkReference(long reference, int newKeyCount) {

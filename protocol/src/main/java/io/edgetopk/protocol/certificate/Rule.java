@@ -6,12 +6,36 @@ package io.edgetopk.protocol.certificate;
  * @param guard the {@link SlackLevel} by which the count may differ from its estimate
  * @param predecessor handle of the entry that must stay ahead of this one, or {@link #NO_PREDECESSOR} if the guards
  *     keep the order by themselves
- * @param slack the {@link SlackLevel} by which this entry may gain on its predecessor, relative to their estimates
+ * @param slack the {@link SlackLevel} by which this entry may gain on its predecessor, relative to their estimates; for an
+ *     unwatched key, the level of its {@link #getHeadroom headroom}
  */
 public record Rule(int guard, int predecessor, int slack) {
     public static final int NO_PREDECESSOR = 0;
     public static final Rule LOCAL = new Rule(SlackLevel.LOCAL, NO_PREDECESSOR, 0);
 
-    /** Version 2: asks the site to make the key dormant, so that its bound stays tight even below the border. */
+    /** Asks the site to make the key dormant with its count as the offset, so that its bound stays tight even below the border. */
     public static final Rule DORMANT = new Rule(SlackLevel.LOCAL, NO_PREDECESSOR, 1);
+
+    /** The headroom of the highest level is the count divided by 2 to this power, and each level below halves it. */
+    private static final int MIN_HEADROOM_SHIFT = 3;
+
+    /** Version 3: like {@link #DORMANT}, but the offset exceeds the count by up to {@code maxHeadroomRatio} of it. */
+    public static Rule createDormant(double maxHeadroomRatio) {
+        int level = SlackLevel.MAX + Math.min(0, Math.getExponent(maxHeadroomRatio) + MIN_HEADROOM_SHIFT);
+        return new Rule(SlackLevel.LOCAL, NO_PREDECESSOR, Math.max(DORMANT.slack, level));
+    }
+
+    public boolean isDormant() {
+        return guard == SlackLevel.LOCAL && predecessor == NO_PREDECESSOR && slack > 0;
+    }
+
+    /** Returns by how much the offset exceeds {@code count} under a rule that {@link #isDormant}. */
+    public long getHeadroom(long count) {
+        return equals(DORMANT) ? 0 : count >> (SlackLevel.MAX - slack + MIN_HEADROOM_SHIFT);
+    }
+
+    /** Returns what a stream of {@code formatVersion} can express of this rule. */
+    public Rule restrictTo(int formatVersion) {
+        return formatVersion < 3 && isDormant() ? DORMANT : this;
+    }
 }

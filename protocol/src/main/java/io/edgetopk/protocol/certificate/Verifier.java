@@ -115,7 +115,8 @@ public final class Verifier {
         Set<Key> unproved = new LinkedHashSet<>();
         for (int index = 0; index < candidates.size(); index++) {
             Bounds bounds = candidates.get(index);
-            if (index > 0) {
+            // If the k-th estimate is that of a dormant key, its lower bound of 0 precedes no candidate.
+            if (index > 0 && (index < k || bounds.upper() >= threshold)) {
                 Bounds predecessor = candidates.get(Math.min(index, k) - 1);
                 if (!isOrderProved(predecessor, bounds)) {
                     unproved.add(predecessor.key());

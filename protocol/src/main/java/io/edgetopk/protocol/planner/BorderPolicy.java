@@ -47,6 +47,9 @@ final class BorderPolicy {
     /** The border's share changes once it is wrong by this factor, because each change costs a plan. */
     private static final double SHARE_TOLERANCE = 1.25;
 
+    /** From this age on, a falling share is corrected sooner where keys become dormant. Each correction then sends about 2 kB. */
+    private static final double FULL_TOLERANCE_TICKS = 80;
+
     /** The borders fall for the lost sites' sake by at most this factor, which multiplies the entries about as much. */
     private static final int MAX_REDUCTION_FOR_LOST_SITES = 16;
 
@@ -107,14 +110,25 @@ final class BorderPolicy {
             return new Limits(0, CapacityPolicy.chooseColdStartCapacity(input), holdCut);
         }
         long share = FixedPointRatio.divide(ratio * chooseBorderLimit(input), input.getReachableTotal());
-        boolean isClose =
-                share * SHARE_TOLERANCE > current.borderShare() && share < SHARE_TOLERANCE * current.borderShare();
+        boolean isClose = share * getFallTolerance(input, current) > current.borderShare()
+                && share < SHARE_TOLERANCE * current.borderShare();
         return new Limits(
                 isClose ? current.borderShare() : share,
                 CapacityPolicy.chooseCapacity(input, current.capacity()),
                 holdCut,
                 CapacityPolicy.chooseDormancyThreshold(input, current.dormancyThreshold()),
                 current.precisionBits());
+    }
+
+    /**
+     * Where new keys replace old ones, the total outgrows the k-th count, and the share keeps falling. Each correction sends
+     * the keys that have ended between the two borders since the last one: in proportion to the age and the squared tolerance.
+     */
+    private static double getFallTolerance(PlannerInput input, Limits current) {
+        double scale = current.dormancyThreshold() > 0
+                ? Math.sqrt(FULL_TOLERANCE_TICKS / Math.max(FULL_TOLERANCE_TICKS, input.getAgeTicks()))
+                : 1;
+        return 1 + (SHARE_TOLERANCE - 1) * scale;
     }
 
     /** The ratio doubles only if the cost of naming would stay below its limit at twice the rate. */

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** The future of one ranking, over all sites or over the reachable ones: how close each key comes to another. */
 final class Forecast {
@@ -41,6 +42,10 @@ final class Forecast {
                 .toList();
         k = Math.min(result.k(), order.size());
         this.includeLost = includeLost;
+    }
+
+    List<Trend> findTrends(Set<Key> keys) {
+        return order.stream().filter(trend -> keys.contains(trend.key)).toList();
     }
 
     List<Trend> getRanking() {

@@ -76,11 +76,10 @@ public final class PlanBuilder {
                 boolean isTooCoarse = draft.getAnchorError(entry) > 0 && unprovedKeys.contains(entry.key());
                 currentRules[index] = isTooCoarse ? Rule.LOCAL : entry.getRule();
             } else if (entry.isWatched()) {
-                assignments.add(new Assignment(
-                        entry.handle(),
-                        limits.dormancyThreshold() > 0 && targets.quietKeys().contains(entry.key())
-                                ? Rule.DORMANT
-                                : Rule.LOCAL));
+                Rule rule = limits.dormancyThreshold() > 0
+                        ? targets.quietKeys().getOrDefault(entry.key(), Rule.LOCAL)
+                        : Rule.LOCAL;
+                assignments.add(new Assignment(entry.handle(), rule.restrictTo(draft.formatVersion())));
             }
         }
 

@@ -2,6 +2,7 @@ package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.Rule;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.codec.WireAccounting;
@@ -257,12 +258,12 @@ public final class Planner {
     }
 
     /** Returns the keys that leave the watch list on the assumption that their bounds stay tight. */
-    private Set<Key> findQuietKeys(Map<Key, Target> nextWatchList, Map<Key, Trend> trends) {
+    private Map<Key, Rule> findQuietKeys(Map<Key, Target> nextWatchList, Map<Key, Trend> trends) {
         return targets.watchList().keySet().stream()
-                .filter(key -> !nextWatchList.containsKey(key)
-                        && trends.containsKey(key)
-                        && Objects.requireNonNull(trends.get(key)).growth == 0)
-                .collect(Collectors.toSet());
+                .filter(key -> !nextWatchList.containsKey(key))
+                .map(trends::get)
+                .filter(trend -> trend != null && trend.isQuiet)
+                .collect(Collectors.toMap(trend -> trend.key, Trend::getDormantRule));
     }
 
     private static boolean isDormant(Key key, Map<Key, Trend> trends) {

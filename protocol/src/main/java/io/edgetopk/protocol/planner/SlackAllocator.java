@@ -53,6 +53,7 @@ final class SlackAllocator {
      * A watch list with its expected cost.
      *
      * @param truncated true if more keys needed watching than the list may hold
+     * @param newKeysPerSite the keys that the plan names because a border bounds them. Lower borders spare no dormant key.
      */
     record Allocation(
             Map<Key, Target> watchList,
@@ -114,8 +115,10 @@ final class SlackAllocator {
     private Allocation allocateForHorizon(Constraints constraints, int horizonTicks) {
         Map<Trend, Integer> widestGuards = new LinkedHashMap<>();
         Set<Key> requiredKeys = new HashSet<>(constraints.exactKeys());
-        // If the list is truncated, it keeps the ranked keys of every ranking.
+        // If the list is truncated, it keeps the ranked keys of every ranking, and then the unproved ones.
         forecasts.forEach(forecast -> forecast.getRanking().forEach(trend -> widestGuards.put(trend, SlackLevel.MAX)));
+        forecasts.forEach(forecast ->
+                forecast.findTrends(constraints.exactKeys()).forEach(trend -> widestGuards.put(trend, SlackLevel.MAX)));
         List<RankGap> gaps = List.of();
         for (Forecast forecast : forecasts) {
             gaps = forecast.computeGaps(horizonTicks);
@@ -123,7 +126,8 @@ final class SlackAllocator {
                 RankGap gap = gaps.get(index);
                 Key key = gap.trend().key;
                 boolean watched = current.containsKey(key);
-                boolean needsRule = !gap.trend().isExactUnwatched();
+                boolean needsRule = !gap.trend().isExactUnwatched()
+                        && !(watched && gap.trend().fitsInHeadroom());
                 if (index < k || (watched && needsRule && !constraints.mayWiden())) {
                     requiredKeys.add(key);
                 }
@@ -137,6 +141,7 @@ final class SlackAllocator {
         Map<Key, Target> watchList = new LinkedHashMap<>();
         int remainingCapacity = constraints.capacity();
         double newKeysPerSite = 0;
+        double untrackedKeysPerSite = 0;
         double reportBytes = 0;
         double planBytes = CostModel.PLAN_BYTES;
         for (Map.Entry<Trend, Integer> entry : widestGuards.entrySet()) {
@@ -152,6 +157,7 @@ final class SlackAllocator {
                 int guard = chooseGuard(trend, entry.getValue(), horizonTicks, constraints.mayWiden());
                 watchList.put(trend.key, new Target(guard, null, 0));
                 newKeysPerSite += newShare;
+                untrackedKeysPerSite += trend.isDormant && trend.untracked == 0 ? 0 : newShare;
                 reportBytes += estimateBytes(trend, guard);
                 planBytes += newShare * trend.key.getLength() * CostModel.KEY_COMPRESSION_RATIO;
             }
@@ -160,7 +166,8 @@ final class SlackAllocator {
         for (Map.Entry<Key, Target> entry : watchList.entrySet()) {
             planBytes += entry.getValue().equals(current.get(entry.getKey())) ? 0 : CostModel.ASSIGNMENT_BYTES;
         }
-        return new Allocation(watchList, remainingCapacity < 0, horizonTicks, newKeysPerSite, reportBytes, planBytes);
+        return new Allocation(
+                watchList, remainingCapacity < 0, horizonTicks, untrackedKeysPerSite, reportBytes, planBytes);
     }
 
     private int findWidestGuard(List<RankGap> gaps, int index) {

@@ -5,7 +5,6 @@ import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Rule;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * The rules that every site should have. A site's plan is the difference between these and its certificate.
  *
  * @param watchList the most important keys first
- * @param quietKeys keys without events that have left the watch list, and should become dormant
+ * @param quietKeys the rule of each key that has left the watch list and should become dormant
  */
-public record Targets(Limits limits, Map<Key, Target> watchList, Set<Key> quietKeys) {
-    public static final Targets NONE = new Targets(Limits.NONE, Map.of(), Set.of());
+public record Targets(Limits limits, Map<Key, Target> watchList, Map<Key, Rule> quietKeys) {
+    public static final Targets NONE = new Targets(Limits.NONE, Map.of(), Map.of());
 
     /** Returns the keys whose counts are in every report. */
     public Stream<Key> findExactKeys() {

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Rule;
 
 /** One key's sums over the sites, from which the planner projects its total. Rates are per tick. */
 final class Trend {
@@ -21,6 +22,15 @@ final class Trend {
 
     /** True if the key is awake, except at lost sites. Its total would be too high again if it became dormant. */
     boolean hasLostOffsets;
+
+    /** By how much the offsets of all sites together may exceed the counts. It is not positive for a ranked key. */
+    double headroom = Double.POSITIVE_INFINITY;
+
+    /** The most headroom that the sites that track the key would give it without a rule. */
+    double siteHeadroom;
+
+    /** True if the key would stay dormant for long, so that it should become so when it leaves the watch list. */
+    boolean isQuiet;
 
     /** The weight that a tick adds, and its variance. */
     double growth;
@@ -58,7 +68,16 @@ final class Trend {
 
     /** Returns true if the sites keep the key's total exact without a rule. */
     boolean isExactUnwatched() {
-        return unwatchedSlack == 0 && untracked == 0 && !hasLostOffsets;
+        return unwatchedSlack == 0 && untracked == 0 && !hasLostOffsets && siteHeadroom <= Math.max(0, headroom);
+    }
+
+    /** Returns true if offsets can replace the rule of this watched key. */
+    boolean fitsInHeadroom() {
+        return isQuiet && headroom > 0 && !hasLostOffsets;
+    }
+
+    Rule getDormantRule() {
+        return Rule.createDormant(Math.max(0, headroom) / Math.max(1, estimate));
     }
 
     /** Returns about the weight of one event. */

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
 import io.edgetopk.protocol.certificate.KeyTable;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
 import java.util.HashMap;
@@ -26,6 +27,12 @@ final class TrendTracker {
     /** Keys further below rank k than this have no history, and take the median volatility. */
     private static final int MAX_HISTORIES_BELOW_K = 1300;
 
+    /** The offsets of a key get this part of its distance from rank k. The rest is for the sites at which it wakes. */
+    private static final double HEADROOM_SHARE = 0.5;
+
+    /** A key is quiet if its headroom lasts for this part of the counts' age. A steady key near rank k never is. */
+    private static final double MIN_DORMANT_AGE_SHARE = 0.25;
+
     /** A key's share of all progress at the last sample, and the mean square of its relative change. */
     private record History(double share, double volatility) {}
 
@@ -38,7 +45,10 @@ final class TrendTracker {
     Map<Key, Trend> update(PlannerInput input, boolean allowsDormancy) {
         Map<Key, Trend> trends = new HashMap<>();
         for (VerificationResult result : List.of(input.result(), input.reachableResult())) {
-            result.candidates().forEach(bounds -> trends.computeIfAbsent(bounds.key(), Trend::new));
+            for (Bounds bounds : result.candidates()) {
+                Trend trend = trends.computeIfAbsent(bounds.key(), Trend::new);
+                trend.headroom = Math.min(trend.headroom, HEADROOM_SHARE * (result.getKthEstimate() - bounds.upper()));
+            }
         }
         Trend[] trendsById = new Trend[input.keys().getIdLimit()];
         for (Trend trend : trends.values()) {
@@ -70,7 +80,12 @@ final class TrendTracker {
         }
         double borderSum = input.getReachableBorderSum();
 
+        double minDormantTicks = MIN_DORMANT_AGE_SHARE * input.getAgeTicks();
         for (Trend trend : trends.values()) {
+            // Only a key with rare events can become dormant, and only such events cause headroom.
+            boolean hasRareEvents = trend.growth > 0 && trend.growth < trend.trackingSiteCount * trend.getDispersion();
+            trend.siteHeadroom = allowsDormancy && hasRareEvents ? trend.siteHeadroom : 0;
+            trend.isQuiet = allowsDormancy && trend.growth * minDormantTicks <= Math.max(0, trend.headroom);
             trend.untracked = Math.max(0, trend.untracked + borderSum);
             trend.untrackedVelocity = Math.max(0, trend.untrackedVelocity + borderVelocity);
             trend.lostUpper += lostBorderSum;
@@ -112,6 +127,7 @@ final class TrendTracker {
             }
             trend.deviationSum += deviation;
             trend.untracked -= border;
+            trend.siteHeadroom += Limits.MAX_HEADROOM_BORDER_RATIO * border;
             trend.untrackedVelocity -= borderVelocity;
             trend.unwatchedSlack += Math.max(border - estimate, (double) certificate.getUnwatchedGuardWidth(entry));
         }

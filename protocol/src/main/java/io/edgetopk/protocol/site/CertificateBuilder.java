@@ -54,19 +54,10 @@ public final class CertificateBuilder {
     /** Noise of this many events does not make a key rising. */
     private static final int RISING_MARGIN = 3;
 
-    /**
-     * A key that wakes by itself costs its bytes again. So each one lets this many more entries stay awake, and that
-     * reserve halves in 700 ticks.
-     */
-    private static final int RESERVED_UNITS_PER_WAKE = 4;
-
-    private static final double RESERVE_RETENTION_PER_TICK = 0.999;
-
     private final LoadMeter loadMeter = new LoadMeter();
     private final LargeKeyFinder finder = new LargeKeyFinder();
+    private final DormancyPolicy dormancy = new DormancyPolicy();
     private SiteCertificate latest;
-
-    private double reservedUnits;
 
     /** The part of the total that the latest certificate has no entry or offset for, and its growth in the last tick. */
     private long untrackedTotal;
@@ -123,7 +114,8 @@ public final class CertificateBuilder {
     private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, KeyBudget budget) {
         DormantOffsets offsets = latest.offsets();
         EntrySelection selection =
-                new EntrySelection(draft, offsets, cut, finder, budget.reportBytes(), (int) reservedUnits);
+                new EntrySelection(draft, offsets, cut, finder, budget.reportBytes(), dormancy.getReservedUnits());
+        dormancy.recordGrowth(selection.grownDormantCount, offsets.getKeyCount(), elapsedTicks);
         long[] counts = selection.counts;
         BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
         List<Integer> evicted = new ArrayList<>();
@@ -132,7 +124,8 @@ public final class CertificateBuilder {
         List<IndexedCount> wakes = new ArrayList<>();
         for (int index = 0; index < counts.length; index++) {
             if (selection.sleeping.get(index)) {
-                sleeps.add(new IndexedCount(index, counts[index]));
+                sleeps.add(new IndexedCount(
+                        index, dormancy.chooseOffset(draft, draft.entries().get(index), counts[index])));
             } else if (!selection.retained.get(index)) {
                 evicted.add(index);
             } else if (violations.get(index)) {
@@ -145,17 +138,17 @@ public final class CertificateBuilder {
         }
         long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
         List<AddedKey> addedKeys = new ArrayList<>();
+        int wakeCount = 0;
         for (KeyCount added : selection.addedKeys) {
             long offset = offsets.find(added.key());
             if (offset != DormantOffsets.NONE) {
                 wakes.add(new IndexedCount(counts.length + addedKeys.size(), offset));
-                reservedUnits += RESERVED_UNITS_PER_WAKE;
+                wakeCount++;
             }
             boolean rising = offset != DormantOffsets.NONE || added.count() >= minRisingCount;
             addedKeys.add(new AddedKey(added.key(), added.count(), rising));
         }
-        reservedUnits =
-                Math.min(Limits.MAX_CAPACITY, reservedUnits * Math.pow(RESERVE_RETENTION_PER_TICK, elapsedTicks));
+        dormancy.recordAddedKeys(wakeCount, addedKeys.size() - wakeCount);
         measureUntrackedTotal(draft, selection, elapsedTicks);
         Backlog backlog = new Backlog(
                 selection.raisedBorder,

@@ -5,7 +5,6 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
-import io.edgetopk.protocol.certificate.Rule;
 import io.edgetopk.protocol.site.Cut.LargestKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -46,6 +45,7 @@ final class EntrySelection {
     Key tieKey;
 
     long dormantExcess;
+    final int grownDormantCount;
 
     private final Certificate draft;
     private final DormantOffsets offsets;
@@ -78,6 +78,7 @@ final class EntrySelection {
         selectSleepingEntries(reservedUnits);
         int maxNewKeys = (int) Math.max(0, Math.min(remainingCapacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
+        grownDormantCount = found.grownDormantCount();
         wakeKeys(found.exceedingKeys());
         selectLargestKeys(found.largest());
         retainKeysNearBorder();
@@ -106,7 +107,7 @@ final class EntrySelection {
                 index = retained.nextClearBit(index + 1)) {
             Entry entry = draft.entries().get(index);
             boolean isSurplus = excessUnits > 0 && isNearBorder(index) && isQuiet(entry, counts[index]);
-            if (entry.isReported() && (isSurplus || entry.getRule().equals(Rule.DORMANT))) {
+            if (entry.isReported() && (isSurplus || entry.getRule().isDormant())) {
                 sleeping.set(index);
                 excessUnits -= Limits.getCapacityUnits(entry.key());
             }

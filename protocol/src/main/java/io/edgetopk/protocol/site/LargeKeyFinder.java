@@ -33,8 +33,9 @@ final class LargeKeyFinder {
      *
      * @param largest has no dormant key, and its bound does not cover them
      * @param exceedingKeys the dormant keys whose counts exceed their offsets
+     * @param grownDormantCount the number of dormant keys that are known to have grown since the previous cut
      */
-    record Result(LargestKeys largest, List<KeyCount> exceedingKeys) {}
+    record Result(LargestKeys largest, List<KeyCount> exceedingKeys, int grownDormantCount) {}
 
     /** Invariant: at {@link #coverage}, these have every key above {@link #bound} that is not dormant. */
     private final Map<Key, KeyCount> largeKeys = new HashMap<>();
@@ -43,6 +44,7 @@ final class LargeKeyFinder {
     private final Map<Key, KeyCount> exceedingKeys = new LinkedHashMap<>();
     private @Nullable Coverage coverage;
     private long bound;
+    private int grownDormantCount;
 
     /**
      * Returns the keys of {@code cut} above the planned border of {@code draft}.
@@ -58,8 +60,9 @@ final class LargeKeyFinder {
         long maxBytes = entryKeys.stream().mapToLong(Key::getLength).sum() + maxNewBytes;
         if (offsets.getKeyCount() == 0) {
             clear();
-            return new Result(cut.findLargest(border, limit, maxBytes), List.of());
+            return new Result(cut.findLargest(border, limit, maxBytes), List.of(), 0);
         }
+        grownDormantCount = 0;
         boolean needsMoreKeys = bound > border && largeKeys.size() <= entryKeys.size();
         if (needsMoreKeys || !update(cut, border, offsets)) {
             reload(cut, border, offsets, limit, maxBytes);
@@ -71,7 +74,10 @@ final class LargeKeyFinder {
             exceedingKeys.remove(entryKeys.get(index));
             putLargeKey(new KeyCount(entryKeys.get(index), entryCounts[index]));
         }
-        return new Result(takeLargest(offsets, entryKeySet, limit, maxBytes), List.copyOf(exceedingKeys.values()));
+        return new Result(
+                takeLargest(offsets, entryKeySet, limit, maxBytes),
+                List.copyOf(exceedingKeys.values()),
+                grownDormantCount);
     }
 
     /** Returns false if the counts cannot be updated from the previous cut. */
@@ -84,7 +90,9 @@ final class LargeKeyFinder {
         Optional<List<KeyCount>> grown = next.progress() == coverage.progress()
                 ? Optional.of(List.of())
                 : cut.findGrown(coverage.progress(), Math.min(bound, offsets.getFloor()), MAX_GROWN_KEYS);
-        grown.ifPresent(keys -> keys.forEach(key -> putKey(key, offsets)));
+        for (KeyCount key : grown.orElse(List.of())) {
+            grownDormantCount += putKey(key, offsets) ? 1 : 0;
+        }
         return grown.isPresent();
     }
 
@@ -126,13 +134,15 @@ final class LargeKeyFinder {
         return new LargestKeys(keys, bound, false);
     }
 
-    private void putKey(KeyCount key, DormantOffsets offsets) {
+    /** Returns true if the key is dormant. */
+    private boolean putKey(KeyCount key, DormantOffsets offsets) {
         long offset = offsets.find(key.key());
         if (offset == DormantOffsets.NONE) {
             putLargeKey(key);
         } else if (key.count() > offset) {
             exceedingKeys.put(key.key(), key);
         }
+        return offset != DormantOffsets.NONE;
     }
 
     private void putLargeKey(KeyCount key) {

@@ -112,7 +112,10 @@ final class CertifiedSite {
             int guard = random.nextInt(random.nextBoolean() ? 3 : SlackLevel.LOCAL);
             int predecessor = random.nextBoolean() ? reference + 1 : random.nextInt(-newKeys.size(), 5);
             Rule watch = new Rule(guard, predecessor, predecessor == 0 ? 0 : random.nextInt(4));
-            Rule release = random.nextBoolean() ? Rule.DORMANT : Rule.LOCAL;
+            Rule release = random.nextBoolean()
+                    ? Rule.createDormant(0.125 * random.nextInt(2))
+                            .restrictTo(getCertificate().formatVersion())
+                    : Rule.LOCAL;
             assignments.add(new Plan.Assignment(reference, random.nextInt(100) < unwatchedPercent ? release : watch));
         }
         long borderShare = random.nextBoolean() ? 0 : FixedPointRatio.ONE >> random.nextInt(8);

@@ -177,21 +177,29 @@ public final class RankingInvariants {
     }
 
     /**
-     * An offset is an earlier count. So a sum above the true counts has the offsets of a site that has left, which block
-     * every near-tie of the key. The coordinator can subtract those while it has room for single offsets, up to 2^24.
+     * The offsets of a site that has left would block every near-tie of the key. If a total still has them, they are part
+     * of the sum over any one holder, so those sums add up to too much. The coordinator can subtract them while it has
+     * room for single offsets, up to 2^24.
      */
     public void checkOffsetSums(Verification verification) {
         Set<String> siteIds = verification.certificates().keySet();
-        verification.dormantKeys().sumOffsets(siteIds).forEach((key, offsetSum) -> {
-            long trueCount = siteIds.stream()
-                    .mapToLong(siteId ->
-                            Objects.requireNonNull(certificates.get(siteId)).getTrueCount(key))
-                    .sum();
-            if (offsetSum > trueCount) {
-                throw new PromiseViolation("liveness: key=" + key + " has offsetSum=" + offsetSum + " at " + siteIds
-                        + ", above its true count=" + trueCount);
-            }
-        });
+        Map<Key, Long> expectedSums = new HashMap<>();
+        for (String siteId : siteIds) {
+            verification.dormantKeys().sumOffsets(Set.of(siteId)).forEach((key, offset) -> {
+                long maxOffset =
+                        Objects.requireNonNull(certificates.get(siteId)).getMaxOffset(key);
+                if (offset > maxOffset) {
+                    throw new PromiseViolation("liveness: key=" + key + " has offset=" + offset + " at site=" + siteId
+                            + ", above its true count with headroom=" + maxOffset);
+                }
+                expectedSums.merge(key, offset, Long::sum);
+            });
+        }
+        Map<Key, Long> sums = verification.dormantKeys().sumOffsets(siteIds);
+        if (!sums.equals(expectedSums)) {
+            throw new PromiseViolation(
+                    "liveness: offsetSums=" + sums + " at " + siteIds + ", expected " + expectedSums);
+        }
     }
 
     /** The view is the first of the three answers that is not blocked. It may leave a main answer that is no longer proved earlier. */

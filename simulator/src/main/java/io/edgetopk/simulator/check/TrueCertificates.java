@@ -26,6 +26,7 @@ final class TrueCertificates {
     private boolean hasDormantKeys;
     private boolean hasHadRoundedCount;
     private long[] counts;
+    private long maxBorder;
 
     TrueCertificates(
             String siteId,
@@ -50,9 +51,10 @@ final class TrueCertificates {
         return hasHadRoundedCount;
     }
 
-    /** Returns the true count of {@code key} at the latest certificate's cut. */
-    long getTrueCount(Key key) {
-        return counts[Objects.requireNonNull(keyIds.get(key))];
+    /** Returns the true count of {@code key} at the latest certificate's cut, plus the most headroom: an eighth of it or of a border. */
+    long getMaxOffset(Key key) {
+        long count = counts[Objects.requireNonNull(keyIds.get(key))];
+        return count + Math.max(count, maxBorder) / 8;
     }
 
     @SuppressWarnings("ReferenceEquality") // It only saves the work of checking an immutable value twice.
@@ -61,6 +63,7 @@ final class TrueCertificates {
             return;
         }
         checked = certificate;
+        maxBorder = Math.max(maxBorder, certificate.getPlannedBorder());
         hasDormantKeys = false;
         counts = computeCounts(certificate.coverage());
         var tracked = new boolean[keys.size()];
