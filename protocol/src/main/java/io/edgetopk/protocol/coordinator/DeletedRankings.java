@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.message.MessageCodec;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -19,15 +20,15 @@ final class DeletedRankings {
     /** Longer than TCP's timeout, and shorter than the delay of the snapshot that erases a deleted ranking from the disks. */
     private static final long RETENTION_MS = 5000;
 
-    private record Deleted(long expiresAtMs, SortedMap<String, Certificate> certificates) {}
+    private record Deleted(long expiresAtMs, SortedMap<String, StreamEnd> ends) {}
 
     /** By ranking id. */
     private final SortedMap<Integer, Deleted> rankings = new TreeMap<>();
 
     void add(RankingState ranking, long monotonicMs) {
-        SortedMap<String, Certificate> certificates = new TreeMap<>();
-        ranking.sites.forEach((siteId, site) -> certificates.put(siteId, site.certificate));
-        rankings.put(ranking.id, new Deleted(monotonicMs + RETENTION_MS, certificates));
+        SortedMap<String, StreamEnd> ends = new TreeMap<>();
+        ranking.sites.forEach((siteId, site) -> ends.put(siteId, site.getStreamEnd()));
+        rankings.put(ranking.id, new Deleted(monotonicMs + RETENTION_MS, ends));
     }
 
     boolean isEmpty() {
@@ -38,9 +39,9 @@ final class DeletedRankings {
         return rankings.containsKey(rankingId);
     }
 
-    /** Returns the ranking's certificates by site id, which the caller keeps current. */
-    SortedMap<String, Certificate> getCertificates(int rankingId) {
-        return Objects.requireNonNull(rankings.get(rankingId)).certificates();
+    /** Returns the ranking's streams by site id, which the caller keeps current. */
+    SortedMap<String, StreamEnd> getStreamEnds(int rankingId) {
+        return Objects.requireNonNull(rankings.get(rankingId)).ends();
     }
 
     long getNextExpiryMs() {
@@ -58,8 +59,12 @@ final class DeletedRankings {
         writer.writeList(rankings.entrySet(), entry -> {
             writer.writeUnsigned(entry.getKey());
             writer.writeLong(entry.getValue().expiresAtMs());
-            writer.writeList(entry.getValue().certificates().keySet(), writer::writeString);
-            certificates.addAll(entry.getValue().certificates().values());
+            writer.writeList(entry.getValue().ends().entrySet(), site -> {
+                writer.writeString(site.getKey());
+                MessageCodec.writeStreamId(writer, site.getValue().streamId());
+                writer.writeUnsigned(site.getValue().sequence());
+                certificates.add(site.getValue().certificate());
+            });
         });
         return () -> RankingSnapshotCodec.encodeCertificates(writer, certificates, formatVersion);
     }
@@ -69,14 +74,22 @@ final class DeletedRankings {
         for (int remaining = reader.readInt("ranking count"); remaining > 0; remaining--) {
             int rankingId = reader.readInt("ranking id");
             Deleted deleted = new Deleted(reader.readLong(), new TreeMap<>());
-            reader.readList(reader::readString)
-                    .forEach(siteId -> deleted.certificates().put(siteId, Certificate.EMPTY));
+            for (int siteCount = reader.readInt("site count"); siteCount > 0; siteCount--) {
+                deleted.ends()
+                        .put(
+                                reader.readString(),
+                                new StreamEnd(
+                                        MessageCodec.readStreamId(reader), reader.readUnsigned(), Certificate.EMPTY));
+            }
             rankings.put(rankingId, deleted);
-            certificateCount += deleted.certificates().size();
+            certificateCount += deleted.ends().size();
         }
         Iterator<Certificate> certificates = RankingSnapshotCodec.readCertificates(
                         reader, certificateCount, formatVersion)
                 .iterator();
-        rankings.values().forEach(deleted -> deleted.certificates().replaceAll((siteId, empty) -> certificates.next()));
+        rankings.values()
+                .forEach(deleted -> deleted.ends()
+                        .replaceAll(
+                                (siteId, end) -> new StreamEnd(end.streamId(), end.sequence(), certificates.next())));
     }
 }

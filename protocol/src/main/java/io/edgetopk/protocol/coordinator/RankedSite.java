@@ -43,8 +43,11 @@ final class RankedSite {
 
     /** Returns true if {@code next} starts from the stored certificate, and not from the empty one. */
     boolean isContinuedBy(StreamId next, int formatVersion) {
-        boolean isRestored = formatVersion > 1 && next.number() == StreamId.RESTORED_NUMBER;
-        return sequence > 0 && (next.equals(streamId) || (isRestored && certificate.canUpgradeTo(formatVersion)));
+        return getStreamEnd().isContinuedBy(next, formatVersion);
+    }
+
+    StreamEnd getStreamEnd() {
+        return new StreamEnd(streamId, sequence, certificate);
     }
 
     /** Rejects the rest of the stream, so that the site's next session starts from the empty certificate. */

@@ -10,7 +10,6 @@ import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.MalformedDataException;
-import io.edgetopk.protocol.coordinator.Command.Certify;
 import io.edgetopk.protocol.coordinator.Command.NextCertificate;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
@@ -188,24 +187,7 @@ final class RankingState {
     }
 
     /**
-     * Returns the certificate that {@code next} extends.
-     *
-     * @throws MalformedDataException if it does not follow the stored one
-     */
-    Certificate getBase(Certify certify, NextCertificate next) {
-        RankedSite site = getSite(certify.siteId());
-        if (next.sequence() == 1) {
-            return Certificate.createEmpty(certify.formatVersion());
-        } else if (!site.isContinuedBy(next.streamId(), certify.formatVersion())
-                || next.sequence() != site.sequence + 1) {
-            throw new MalformedDataException(
-                    "sequence=" + next.sequence() + " does not follow sequence=" + site.sequence);
-        }
-        return site.certificate.upgradeTo(certify.formatVersion());
-    }
-
-    /**
-     * Stores a site's next certificate, which {@code step} has derived from {@link #getBase}.
+     * Stores a site's next certificate, which {@code step} has derived from {@link StreamEnd#getBase}.
      *
      * @throws MalformedDataException if it contradicts the stored certificate, which then stays
      */

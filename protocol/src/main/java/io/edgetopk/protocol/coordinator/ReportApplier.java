@@ -124,16 +124,15 @@ final class ReportApplier {
         RankingState ranking = state.rankings.find(next.rankingId());
         int version = report.certify.formatVersion();
         if (ranking != null) {
-            report.bases.add(ranking.getBase(report.certify, next));
+            report.bases.add(ranking.getSite(report.site.id).getStreamEnd().getBase(next, version));
         } else if (!state.rankings.deleted.contains(next.rankingId())) {
             throw new MalformedDataException("ranking id=" + next.rankingId() + " no longer exists");
         } else {
-            Certificate stored =
-                    state.rankings.deleted.getCertificates(next.rankingId()).get(report.site.id);
-            report.bases.add(
-                    stored == null || next.sequence() == 1
-                            ? Certificate.createEmpty(version)
-                            : stored.upgradeTo(version));
+            report.bases.add(state.rankings
+                    .deleted
+                    .getStreamEnds(next.rankingId())
+                    .getOrDefault(report.site.id, StreamEnd.NONE)
+                    .getBase(next, version));
         }
         report.interners.add(
                 ranking == null
@@ -151,7 +150,10 @@ final class ReportApplier {
                 DiffCodec.Step step = report.steps.get(index);
                 RankingState ranking = state.rankings.find(next.rankingId());
                 if (ranking == null) {
-                    state.rankings.deleted.getCertificates(next.rankingId()).put(report.site.id, step.certificate());
+                    state.rankings
+                            .deleted
+                            .getStreamEnds(next.rankingId())
+                            .put(report.site.id, new StreamEnd(next.streamId(), next.sequence(), step.certificate()));
                 } else {
                     List<Coverage.MergedLog> previousLogs = ranking.getMergedLogs(report.site);
                     ranking.applyReport(report.site.id, next, step, state.featureLevel, state.monotonicMs);

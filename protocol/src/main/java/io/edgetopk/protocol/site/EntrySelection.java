@@ -137,7 +137,8 @@ final class EntrySelection {
                     .reversed()
                     .thenComparing(key -> !indexes.containsKey(key.key())));
         }
-        long omittedCount = largest.maxOmittedCount();
+        // The store's bound on the omitted counts can exceed the total.
+        long omittedCount = Math.min(largest.maxOmittedCount(), draft.coverage().total());
         KeyCount last = null;
         for (KeyCount key : keys) {
             Integer index = indexes.get(key.key());
