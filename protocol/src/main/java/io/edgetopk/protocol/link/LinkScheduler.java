@@ -96,7 +96,7 @@ public final class LinkScheduler<T> {
      * @param hasMoreKeys true if another part will follow as soon as the link allows
      */
     public void addPart(int channel, T part, int byteCount, boolean hasMoreKeys) {
-        if (hasMoreKeys || bulkChannels.containsKey(channel)) {
+        if (hasMoreKeys || byteCount > getRoutineBytes() || bulkChannels.containsKey(channel)) {
             addBulkPart(channel, part, byteCount);
         } else {
             routineParts.add(new Waiting<>(channel, part, byteCount, 0, 0));
@@ -105,10 +105,10 @@ public final class LinkScheduler<T> {
 
     /** Returns the parts to send now, in the order of their addition. If they are too many, the largest become bulk. */
     public List<T> takeRoutineParts() {
-        double maxBytes = Math.min(bytesPerSecond, Math.max(MAX_FRAME_BYTES, ROUTINE_SECONDS * linkBytesPerSecond));
+
         for (long byteCount =
                         routineParts.stream().mapToLong(Waiting::byteCount).sum();
-                byteCount > maxBytes; ) {
+                byteCount > getRoutineBytes(); ) {
             Waiting<T> largest = Collections.max(routineParts, Comparator.comparingInt(Waiting::byteCount));
             routineParts.removeIf(waiting -> waiting.channel() == largest.channel());
             addBulkPart(largest.channel(), largest.part(), largest.byteCount());
@@ -174,6 +174,10 @@ public final class LinkScheduler<T> {
         channel.queuedCount++;
         channel.finishTag = Math.max(channel.finishTag, virtualTime) + byteCount;
         bulkParts.add(new Waiting<>(channelId, part, byteCount, channel.finishTag, partCount++));
+    }
+
+    private double getRoutineBytes() {
+        return Math.min(bytesPerSecond, Math.max(MAX_FRAME_BYTES, ROUTINE_SECONDS * linkBytesPerSecond));
     }
 
     private double getDurationMs(int byteCount) {

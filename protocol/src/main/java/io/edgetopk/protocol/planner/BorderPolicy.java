@@ -23,7 +23,7 @@ final class BorderPolicy {
     private static final long MAX_RECOVERY_MS = 120_000;
 
     /** Young counts settle in a time that is proportional to their age, so the interval is at most this part of it. */
-    private static final double RECOVERY_AGE_SHARE = 0.125;
+    private static final double RECOVERY_AGE_SHARE = 0.5;
 
     /**
      * Under Zipf's law, halving the ratio makes a site send about {@code k / ratio} more keys. That is done once plans

@@ -33,6 +33,9 @@ final class RankingReporter {
     /** Fewer key bytes than this in a report do not show how well keys compress. */
     private static final int MIN_SAMPLE_BYTES = 4096;
 
+    /** On a fast link, waiting keys would otherwise keep a core building certificates. */
+    private static final long MIN_BUILD_INTERVAL_MS = 50;
+
     final int index;
     final RankingCatalog.Entry ranking;
     final CountResponder counts;
@@ -120,9 +123,7 @@ final class RankingReporter {
         } else if (pendingTick != null || (hasUrgentPlan && cut != null)) {
             return builtAtMs;
         }
-        return hasWaitingKeys
-                ? Math.max(scheduler.getIdleAtMs(), builtAtMs + Reporter.MAX_FRAME_DELAY_MS)
-                : Long.MAX_VALUE;
+        return hasWaitingKeys ? Math.max(scheduler.getIdleAtMs(), builtAtMs + MIN_BUILD_INTERVAL_MS) : Long.MAX_VALUE;
     }
 
     /** Returns the latest cut. While the stream is busy, only its coverage and its event counts may be read. */
