@@ -32,7 +32,8 @@ Three more causes came from real processes. Their gains were not measured alone.
 - A certificate takes 20 to 65 ms on average at a loaded site, and the benchmark allows 20. A frame waited 50 ms, so up to half of a
   large site's ticks had a second frame, which shares no increments. It now waits up to 150 ms.
 - Plans name many keys in a ranking's first seconds, which lowered its border, and that recovered by one doubling in two minutes. The
-  real run had 1.1 million entries until a new leader started afresh, and then 0.8. The recovery time now follows the counts' age.
+  real run had 1.1 million entries until a new leader started afresh, and then 0.8. A recovery time that follows the counts' age kept borders from falling
+  where they should, and was reverted. This is not fixed.
 - Any part above one datagram was bulk. Simulated video at 40 sites then took 2.02 messages/s, and 0.97 with the routine budget as the limit.
 
 Options for the site's end, on 40 simulated sites with five new rankings. Longest delay of `default` in four seeds:

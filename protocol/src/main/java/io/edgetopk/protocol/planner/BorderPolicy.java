@@ -20,10 +20,7 @@ final class BorderPolicy {
     private static final double MIN_RATIO = MAX_RATIO / 64;
 
     /** A lowered ratio doubles at most at this interval, and keys that were named count for about twice as long. */
-    private static final long MAX_RECOVERY_MS = 120_000;
-
-    /** Young counts settle in a time that is proportional to their age, so the interval is at most this part of it. */
-    private static final double RECOVERY_AGE_SHARE = 0.5;
+    private static final long RATIO_RECOVERY_MS = 120_000;
 
     /**
      * Under Zipf's law, halving the ratio makes a site send about {@code k / ratio} more keys. That is done once plans
@@ -57,7 +54,7 @@ final class BorderPolicy {
     private static final double MAX_COUNTED_KEYS = 10;
 
     private double ratio = MAX_RATIO;
-    private double recoveryMs = MAX_RECOVERY_MS;
+
     private long ratioChangedAtMs;
     private double recentlyNamedKeys;
     private long namedAtMs;
@@ -134,17 +131,14 @@ final class BorderPolicy {
     /** The ratio doubles only if the cost of naming would stay below its limit at twice the rate. */
     private void adaptRatio(PlannerInput input) {
         long nowMs = input.nowMs();
-        if (input.getAgeTicks() > 0) {
-            recoveryMs =
-                    Math.min(MAX_RECOVERY_MS, Math.max(1, RECOVERY_AGE_SHARE * input.getAgeTicks()) * input.tickMs());
-        }
+
         double maxNamedKeys =
                 NAMING_COST_RATIO * Math.max(MIN_COST_K, input.result().k()) / ratio;
         if (ratio > MIN_RATIO && getRecentlyNamedKeys(nowMs) > maxNamedKeys) {
             setRatio(ratio / 2, nowMs);
         } else if (ratio < MAX_RATIO
                 && input.reachableResult().isProved()
-                && nowMs - ratioChangedAtMs > recoveryMs
+                && nowMs - ratioChangedAtMs > RATIO_RECOVERY_MS
                 && 2 * getRecentlyNamedKeys(nowMs) < maxNamedKeys / 2) {
             setRatio(ratio * 2, nowMs);
         }
@@ -157,7 +151,9 @@ final class BorderPolicy {
     }
 
     private double getRecentlyNamedKeys(long nowMs) {
-        return recentlyNamedKeys == 0 ? 0 : recentlyNamedKeys * Math.exp((namedAtMs - nowMs) / (2 * recoveryMs));
+        return recentlyNamedKeys == 0
+                ? 0
+                : recentlyNamedKeys * Math.exp((namedAtMs - nowMs) / (2.0 * RATIO_RECOVERY_MS));
     }
 
     /**
