@@ -342,6 +342,7 @@ class LinkTest {
             socket.send(new DatagramPacket(new byte[30], 30));
 
             var reply = new DatagramPacket(new byte[100], 100);
+            socket.setSoTimeout(30_000); // JUnit's timeout cannot interrupt a receive.
             socket.receive(reply);
             assertThat(reply.getLength()).isOne();
             socket.setSoTimeout(200);
