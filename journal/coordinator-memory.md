@@ -53,3 +53,11 @@ Raft log, and no real cluster was driven to this state. One verification of it t
 
 A snapshot followed every 2 s spent on entries. At 4,000 sites that wrote 19 MB about every 3 s, and took 0.17 cores. The
 interval is now at least ten times the encoding time. This was not timed alone.
+
+## Six rankings at 400 real sites
+
+A flight recording of the leader (aa749a3, 55 s, 1.1 million entries) has 89% of its Java samples in the protocol's threads, 4% in
+snapshots, 3% in Raft and 2% in HTTP. By thread CPU time, which includes the kernel, the protocol has 52%, Raft 18%, HTTP 11% and links 9%.
+
+The live heap was 0.65 to 0.75 GB, and G1 had committed 2.7 GB. Marking starts at 45% of the heap, so over half of it is never in use,
+and nothing shrinks it after a burst.

@@ -61,3 +61,24 @@ fails if the old leader is paused: its link stays open and says nothing, so it r
 
 With two sites on one machine, each without one of the followers in its list, the answer was live again 1.7, 1.8 and 1.7 s after
 the leader's kill, one site through a relay. At 400 sites it was not measured again: there the new replica won none of three elections.
+
+## Dropped connections, lost keepalives and a missing replica
+
+Reports in datagrams leave TCP idle, which had two effects in release 0.2. A failover took 10 s or more after a NAT had dropped
+the connections. And one lost keepalive ended a session, because Linux counts the user timeout from the last received segment.
+The timeout now applies only while a socket writes (`KeepaliveTest`). A new UDP address makes the site probe all links, and a
+second connection tells a dropped link from a slow peer. Retries of a missing replica slow down while the site has a leader.
+
+With and without these changes, by the [same method](power-loss.md#results) as for a loss of power:
+
+| Seconds between fresh answers | Without | With |
+|---|---|---|
+| A NAT restarts, and the leader is killed two ticks later | 9.4, 10.6, 13.8 | 1.1, 1.9, 2.1 |
+| The same, but paused | 9.4, 13.1, 14.5 | 0.9, 1.5, 1.9 |
+
+A follower that is down costs a site 2.6 IP bytes/s, against 84.3 in release 0.2 (`benchmarks/failover --sites 6 replica-down`, one
+run each). All sites were linked again within 0.1 s of its first read.
+
+**Not solved:** a firewall drops only TCP, and the leader fails before the next idle probe. That took 7.4 s after a kill and 10.9 s
+after a pause (one run each, on a busy machine). No replica can reach the site, so it would have to miss an acknowledgement of each
+report. That was not built: it would cost about 30 bytes/s and double the messages, and the new handshake would still pass 2 s.

@@ -82,3 +82,20 @@ Each election was quick, and the sites then needed 7 to 11 s until all had repor
 gap also includes their 4,000 handshakes with the restarted replica. A profile of another pause shows 16 CPU-seconds in the
 four threads that model all sites, 4.2 in the new leader's protocol thread, and 15 in its JIT compiler, since a follower has
 never run the leader's code. Real sites report in parallel, so these figures do not isolate the coordinator.
+
+## An election after one timeout
+
+A tick of 1.5 s leaves 0.5 s of the 2 s, and detection took 0.4 s. The first follower now campaigns after 300 ms, and a pre-vote is granted
+after 200 ms. Seconds from the fault until all six rankings are fresh, by the [same method](power-loss.md#results) as for a loss of power:
+
+| Fault, in this order | Before | After |
+|---|---|---|
+| Kill | 0.95, 0.96, 1.30 | 0.82, 0.92, 0.92 |
+| Pause | 0.79, 0.85, 0.88 | 0.77, 0.79, 0.99 |
+| Pause | 0.60, 0.60, 0.69 | 0.49, 0.52, 0.57 |
+
+The benchmark aims each fault at the end of a tick, so the floor of the gap is 1.8 s and a round trip. It was 1.45 to 2.42 s.
+A replica's first term is the slow one: in one trace it loaded about 580 classes, over half of them lambdas, in the half second
+after its election. `edgetopk cds` now trains on three replicas, so that its archive also has those of elections and peer calls.
+
+With 400 real sites (aa749a3) the election took 0.43 s, the new leader another 1.15 s until its first answer, and the gap was 2.6 to 2.85 s.

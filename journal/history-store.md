@@ -58,3 +58,9 @@ keys of a history file, and store scope and total", alternately on an idle 32-co
 | Watermarks | 17.28 million | 20 | 42 |
 
 Only dropping data would leave room, and without the watermarks a stored answer could not be recounted.
+
+## Sampling during an upgrade
+
+Release 0.3 stores the answer that stood at the whole minute, and 0.2 the first one after it. `RollingUpgradeIT` found that replicas of
+the two then gave different answers to one query, and `ReleasedDirectoryIT` that replaying an old log added points. The first guess was
+that the second test was too strict. The cause of both was that the rule changed with the build, and it now changes with the feature level.

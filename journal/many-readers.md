@@ -71,3 +71,9 @@ and each `limit`, has its own. With k = 10,000, 200 stalled scrapes or 1,000 str
 
 A write that the socket takes at once never enters the budget. A pending one is also charged the 128 KiB that its connection can
 hold in direct memory. The cached encodings of a version are soft references, since 16 versions of 64 rankings can have nine each.
+
+## Large scrapes
+
+The bound on pending responses did not cover a scrape while it was built. With 20 MB of text on each of four I/O threads, the growing
+buffers exhausted a heap of 512 MB in both runs of `StalledReadersIT`. The text is now formatted twice, first to measure it, and a scrape
+that is too large for the heap is refused.
