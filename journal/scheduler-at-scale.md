@@ -16,6 +16,7 @@ Each case ran once, on VMs whose speed varies up to twofold, and `15f7ca6` was n
 ## Run 1: `aa749a3`, seed 7302
 
 The five were created at 30 s, and the leader was killed at 455 s. It ran a flight recording from 28 to 58 s and from 390 to 445 s.
+All 17,081 versions matched the recount.
 
 | Seconds | Longest delay | IP bytes/s a site | Messages/s | Rounds/s | Leader: cores, GB | Entries, millions |
 |---|---|---|---|---|---|---|
@@ -33,9 +34,50 @@ The five were created at 30 s, and the leader was killed at 455 s. It ran a flig
 - **The leader's profile** with full windows was 28% decoding, 20% verification and 16% trends. Its live heap was 0.75 GB.
 - **Failover.** The successor led after 0.43 s, but published first 1.15 s later.
 
+## Run 2: `f27d037`, seed 7306
+
+[Performance](../docs/performance.md#full-scale) has its table. The protocol module is that of run 1. The five were created at 182 s, without a flight
+recording, and again took 14 to 38 s, so the recording was not the cause. All 15,941 versions matched the recount.
+
+- With full windows there were 0.04 rounds a second, and 1.04 to 1.11 million entries.
+- `errors` passed 2 s in 9 of the 10 half-minutes from 300 s on, `heavy` in 4, and `default` in 1.
+- The leader took 1.2 to 1.3 cores, and a follower 0.6 to 0.7.
+- One follower had `-XX:InitiatingHeapOccupancyPercent=70 -XX:MinHeapFreeRatio=20 -XX:MaxHeapFreeRatio=30`. It peaked at 2.53 GB and ended
+  at 2.17, against 2.44 for the other, with 0.66 against 0.63 core.
+
+## 32 rankings: `f27d037`, seed 7307
+
+400 sites at 5,000 events/s on 20 VMs, with the same links, for 240 s. From 20 s on, a ranking was created every 2 s: paths, bytes, clients
+and failing paths, each over eight windows.
+
+| Seconds | `default`'s longest delay | IP bytes/s a site | Rounds/s | Entries, millions | Leader: cores, GB |
+|---|---|---|---|---|---|
+| 30 to 60 | 12 s | 10,700 | 11 | 2.7 | 3.9, 2.6 |
+| 60 to 150 | 90 s, at `state_limit` | 5,500 to 8,200 | 14 to 22 | 3.5 to 4.1 | 4.1, 3.6 |
+| 150 to 240 | 50 s | 6,700 to 7,600 | 13 to 17 | 3.7 | 4.0, 3.7 |
+
+New rankings filled the shared entry limit, and that blocked `default` too. No version was wrong. **The check failed for 21 rankings,** whose
+last answer, 12 s after the last event, still omitted events. The busiest site VM was at 6 to 8 of its 8 cores, which adds to the delays, and
+the low rate makes counts small. A higher `--max-tracked-entries` was not tried.
+
+## An hour of old segments: `237dd68`, seed 7305
+
+`load --workload replay --segment-rate 30 --rate 5000` with 18 sites and `default`, on one machine of 32 cores. Other work kept its load average
+at 58 to 96 from minute 15 to 45, so the delays are upper bounds. All 8,611 versions matched the recount.
+
+| Five minutes up to minute | Entries, thousands | Leader's cores | Events later than 2 s | Longest delay |
+|---|---|---|---|---|
+| 5 | 71 | 0.38 | None | 1.8 s |
+| 10 | 280 | 0.29 | 3% | 6.2 s |
+| 30 | 544 | 0.97 | 24% | 19.8 s |
+| 40 | 956 | 1.03 | 93% | 38.6 s |
+| 60 | 1,024 | 1.30 | 99% | 16.6 s |
+
+`15f7ca6` had 397,000 entries after 35 minutes of such traffic, from another generator.
+
 ## Small cases: `237dd68`, seed 7304
 
-Round trips were 80 ms, without loss.
+Round trips were 80 ms, without loss. Every version matched the recount.
 
 | Case | Result |
 |---|---|
@@ -45,10 +87,14 @@ Round trips were 80 ms, without loss.
 | `default` alone, 8 sites at 200,000 events/s | 132 to 168 IP bytes/s in the third minute |
 | The same with a follower down | 127 to 133 IP bytes/s, of which 33 to 38 are not socket bytes, against 26 to 31 before |
 
+On `f27d037` with seed 7308, two sites on loopback fed 5,000 single-use keys/s each into 4 and into 8 rankings. These said `link_limit`, no site
+was called unreachable in `default`, and it stayed within 1.64 and 1.68 s. Only `default` was recounted: the checker has no condition on the path.
+
 ## What failed
 
 - A rehearsal on 16 sites upgraded every node from `15f7ca6` under load, and then killed, paused and emptied replicas. A restarted replica
   was ready after 2.9 to 4.7 s. The machines were released before the reader's history was copied, so no answer of it was checked.
 - The first floods used `time` as a key field. Records have no such field, so all were skipped, and those runs say nothing.
-- The first recount of run 1 was stopped after 20 minutes, with three rankings unfinished. While a ranking is blocked its prefix advances,
-  and one oracle moved back and forth between the two for each version. Prefixes now use the oracle of the reachable answers.
+- The first recount of run 1 was stopped after 20 minutes, with four rankings unfinished. While a ranking is blocked its prefix advances,
+  and one oracle moved back and forth between the two for each version. Prefixes now use the oracle of the reachable answers,
+  and events from before a ranking's creation are not counted. Each of the four then took 4 to 6 minutes on 8 cores.
