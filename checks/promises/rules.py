@@ -71,6 +71,8 @@ def check_acknowledgements(history: History, logs: Logs) -> Findings:
         elif batch.reply["rejected"] or batch.reply["duplicate"] and batch.attempt_count == 1:
             yield Finding("safety", "reply", f"{label}: {batch.reply}")
         expected = (batch.reply or {}) | {"duplicate": True, "rankings": None}  # No ranking counts a duplicate.
+        if history.label_changes:
+            expected.pop("untimed", None)  # A site that has lost its last window no longer states it.
         for reply in batch.resend_replies:
             if any(reply.get(name) != value for name, value in expected.items()):
                 yield Finding("safety", "resend", f"{label}: first {batch.reply}, then {reply}")
