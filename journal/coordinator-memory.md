@@ -61,3 +61,7 @@ snapshots, 3% in Raft and 2% in HTTP. By thread CPU time, which includes the ker
 
 The live heap was 0.65 to 0.75 GB, and G1 had committed 2.7 GB. Marking starts at 45% of the heap, so over half of it is never in use,
 and nothing shrinks it after a burst.
+
+*Wrong guess:* that `InitiatingHeapOccupancyPercent=70` with `MinHeapFreeRatio=20` and `MaxHeapFreeRatio=30` would remove that half. In one run
+at 400 real sites, a follower with them peaked at 2,526 MB and fell to about 2,150, and the other stayed at 2,420 to 2,444. Its longest pause was
+95 ms against 49, though it also led at the end. The options are unchanged.
