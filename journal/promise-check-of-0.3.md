@@ -1,0 +1,42 @@
+# The promise check of release 0.3
+
+The black-box check gained seven scenarios, and now has 21, with 62 rules. [Its README](../checks/promises/README.md) maps the promises
+to the rules, and lists what is not covered. Its author wrote no product code, but read parts of it to find causes.
+
+## How to model a power loss
+
+| Option | Verdict |
+|---|---|
+| SIGKILL alone | The page cache survives, so a missing sync passes |
+| A loop device or FUSE | Closer to a real disk, but needs privileges in CI. Not built |
+| **A preloaded library that records each sync** | Chosen. A site built without its file sync failed the check at the first power loss |
+
+It assumes ordered directory operations and an honest disk, and tests neither the kernel nor the hardware.
+
+## Runs
+
+The machine has 32 cores and was shared, so delays are upper bounds. Answers are responses, of which many repeat a version.
+The delay is that of `default`, from 3 s after every node was ready.
+
+| Code | Seed | Scenarios | Faults | Events | Answers | Load average | Largest delay |
+|---|---|---|---|---|---|---|---|
+| f27d037 | 2027 | All 21, with `--duration 180`, which left out 101 faults | 137 | 20.9 million | 668,801 | 35-129 | 2.50 s in `links`, otherwise 1.80 s |
+| An earlier form of 9f26dd6 | 2028 | `rankings`, `merge`, `flood`, `fast-links` | 17 | 2.9 million | 114,621 | 86-129 | 16.6 s (finding 3), otherwise 1.95 s |
+
+No ranking, count or total was wrong, no acknowledged event was lost, and no version went back. In the first run, the longest failover
+took 1.89 s, stable rankings took at most 0.033% as many messages as events, and power losses dropped writes from 70 files.
+
+## Findings
+
+1. For 10 s after a site's restart, live answers had `lagging_senders` 0 although its shipper had stopped. Fixed in f27d037.
+2. Once, on 2d92a74 at a load average of 110, a leader that was killed during a burst had not caught up 45 s after its restart. The
+   other replicas kept answering. It did not recur, and the cause was not isolated.
+3. Once, after a kill of every node, answers stayed stale for the last 10 s of the run, although the sites had found the leader.
+   The leader had closed a link with "invalid report: sequence=74 does not follow sequence=0". The cause was not isolated.
+4. After a kill of every node, the new leader refuses sites for about a second with "another process of site s1 is running", although
+   none is. The sites refuse events for that time.
+
+Three rules were wrong. `resend` required a duplicate's reply to repeat `rankings`, and `untimed` after the site had lost its windows;
+only the positions and the time are promised. The latter failed twice in the first run above, whose record passes the corrected rule.
+`stream-order` took two readers with one name for one. `view-freshness` still applies when one site fails before another has reconnected,
+and can then report a delay that is not promised.
