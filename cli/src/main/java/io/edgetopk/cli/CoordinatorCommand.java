@@ -55,7 +55,8 @@ final class CoordinatorCommand implements Callable<Integer> {
     @Option(
             names = "--max-tracked-entries",
             paramLabel = "N",
-            description = "Limit on (site, key) entries; past it the answer is blocked. Default: ${DEFAULT-VALUE}.")
+            description = "Limit on the (site, key) entries of all rankings together; a ranking that needs more than"
+                    + " its share is blocked. Default: ${DEFAULT-VALUE}.")
     private int maxTrackedEntries = CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES;
 
     @Option(
