@@ -3,7 +3,6 @@ package io.edgetopk.benchmarks.wan.baseline;
 import io.edgetopk.benchmarks.wan.traffic.Projection;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,27 +16,24 @@ import java.util.Map;
  */
 final class Floor {
     private final Links links;
-    private final KeyEncoding keys;
-    private final BitSet namedKeys = new BitSet();
+    private final List<LinkEncoding> encodings;
     private final double[] pendingBits;
 
-    Floor(Links links, KeyEncoding keys, int siteCount) {
+    Floor(Links links) {
         this.links = links;
-        this.keys = keys;
-        pendingBits = new double[siteCount];
+        encodings = links.createEncodings();
+        pendingBits = new double[encodings.size()];
     }
 
     void runTick(List<RankingCounts> rankings) {
         Map<Projection, Int2DoubleMap> resolutions = new HashMap<>();
         Map<Projection, RankingCounts> sources = new HashMap<>();
-        int nameBytes = 0;
         for (RankingCounts ranking : rankings) {
             sources.putIfAbsent(ranking.projection, ranking);
             addResolutions(
                     ranking, resolutions.computeIfAbsent(ranking.projection, unused -> new Int2DoubleOpenHashMap()));
             for (int key : ranking.getTrueRanking(ranking.k + 1)) {
-                nameBytes += namedKeys.get(key) ? 0 : keys.getCompressedLength(key);
-                namedKeys.set(key);
+                encodings.forEach(encoding -> encoding.addName(key));
             }
         }
         resolutions.forEach(
@@ -46,7 +42,7 @@ final class Floor {
         for (int site = 0; site < pendingBits.length; site++) {
             long byteCount = (long) (pendingBits[site] / Byte.SIZE);
             pendingBits[site] -= (double) (byteCount * Byte.SIZE);
-            links.sendUp(site, byteCount + nameBytes);
+            links.sendUp(site, byteCount);
         }
     }
 

@@ -16,7 +16,8 @@ import java.util.function.BiFunction;
  */
 public final class Lockstep {
     public static final String FLOOR = "floor";
-    public static final String SHARED_ZERO_SLACK = "shared zero slack";
+    private static final String SHARED_ZERO_SLACK = "shared zero slack";
+    private static final String INCREMENT_STREAMS = "increment streams";
     private static final String FORWARDING = "forwarding";
     private static final String TICK_DELTAS = "per-tick deltas";
 
@@ -28,7 +29,7 @@ public final class Lockstep {
     private final Map<String, BiFunction<RankingCounts, Links, Baseline>> factories = new LinkedHashMap<>();
     private final List<RankingCounts> rankings = new ArrayList<>();
     private final List<Instance> instances = new ArrayList<>();
-    private final SharedStreams sharedStreams;
+    private final IncrementStreams incrementStreams;
     private final Forwarding forwarding;
     private final TickDeltas tickDeltas;
     private final Floor floor;
@@ -38,17 +39,17 @@ public final class Lockstep {
     public Lockstep(Traffic traffic, TrafficSpec spec) {
         this.traffic = traffic;
         siteCount = spec.siteCount;
-        sharedStreams = new SharedStreams(new KeyEncoding(traffic.getKeyTable(), siteCount));
         forwarding = new Forwarding(getLinks(FORWARDING));
         tickDeltas = new TickDeltas(getLinks(TICK_DELTAS), spec);
         factories.put("TPUT", Tput::new);
         factories.put("textbook offsets", TextbookOffsets::new);
-        factories.put("zero slack", (ranking, sink) -> new ZeroSlack(ranking, sink, new SeparateEncoding(ranking)));
-        factories.put(
-                SHARED_ZERO_SLACK,
-                (ranking, sink) -> new ZeroSlack(ranking, sink, sharedStreams.createEncoding(ranking)));
+        factories.put("zero slack", (ranking, sink) -> new ZeroSlack(ranking, sink, sink.createEncodings()));
         factories.keySet().forEach(this::getLinks);
-        floor = new Floor(getLinks(FLOOR), new KeyEncoding(traffic.getKeyTable(), siteCount), siteCount);
+        List<LinkEncoding> sharedEncodings = getLinks(SHARED_ZERO_SLACK).createEncodings();
+        factories.put(SHARED_ZERO_SLACK, (ranking, sink) -> new ZeroSlack(ranking, sink, sharedEncodings));
+        incrementStreams = new IncrementStreams(getLinks(INCREMENT_STREAMS));
+        factories.put(INCREMENT_STREAMS, (ranking, sink) -> incrementStreams.createBaseline(ranking));
+        floor = new Floor(getLinks(FLOOR));
     }
 
     /** Adds a ranking from {@code nowEpochMs} on. One that the traffic has counted from the start keeps its history. */
@@ -64,8 +65,11 @@ public final class Lockstep {
 
     /** Throws an {@link IllegalStateException} on a wrong ranking. */
     public void runTick(long nowEpochMs) {
+        if (rankings.isEmpty()) {
+            return;
+        }
         rankings.forEach(ranking -> ranking.advanceTo(nowEpochMs));
-        sharedStreams.startTick(nowEpochMs);
+        incrementStreams.startTick(nowEpochMs);
         for (Instance instance : instances) {
             getLinks(instance.name()).startRanking();
             RankingCounts ranking = instance.ranking();
@@ -74,12 +78,11 @@ public final class Lockstep {
                         + " at second=" + traffic.toRunSeconds(nowEpochMs));
             }
         }
-        if (!rankings.isEmpty()) {
-            forwarding.runTick(rankings);
-            tickDeltas.runTick(rankings);
-            floor.runTick(rankings);
-        }
-        links.values().forEach(Links::finishTick);
+        forwarding.runTick(rankings);
+        tickDeltas.runTick(rankings);
+        floor.runTick(rankings);
+        incrementStreams.finishTick();
+        links.values().forEach(sink -> sink.finishTick(nowEpochMs));
     }
 
     /** Leaves the ticks so far out of {@link #getTotals()}. */
@@ -96,6 +99,6 @@ public final class Lockstep {
     }
 
     private Links getLinks(String name) {
-        return links.computeIfAbsent(name, unused -> new Links(siteCount));
+        return links.computeIfAbsent(name, unused -> new Links(traffic.getKeyTable(), siteCount));
     }
 }

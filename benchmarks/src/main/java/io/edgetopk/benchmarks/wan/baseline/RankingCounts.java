@@ -70,6 +70,10 @@ final class RankingCounts {
         return rank(candidates, values, k);
     }
 
+    ModelledCut getCut(int site) {
+        return cuts[site];
+    }
+
     Coverage getCoverage(int site) {
         return cuts[site].getCoverage();
     }

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.codec.BitWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,6 +26,7 @@ final class TextbookOffsets implements Baseline {
     private final int siteCount;
     private final int keyCount;
     private final int k;
+    private final List<LinkEncoding> linkEncodings;
     private final CountEncoding encoding;
     private final long[][] offsets;
     private final long[] coordinatorValues;
@@ -36,7 +38,8 @@ final class TextbookOffsets implements Baseline {
         siteCount = counts.siteCount;
         keyCount = counts.keyCount;
         k = counts.k;
-        encoding = new SeparateEncoding(counts);
+        linkEncodings = links.createEncodings();
+        encoding = CountEncoding.create(counts, linkEncodings);
         offsets = new long[siteCount][keyCount];
         coordinatorValues = new long[keyCount];
         int[] keys = IntStream.range(0, keyCount).filter(counts.keys::hasKey).toArray();
@@ -93,20 +96,22 @@ final class TextbookOffsets implements Baseline {
     }
 
     private BitWriter encodeReport(int site, BitSet keys, BitSet ranked) {
-        BitWriter report = encoding.startReport(site);
+        BitWriter report = new BitWriter();
         return keys.isEmpty() ? report : writeCounts(writeKeyList(report, site, keys, ranked), site, keys);
     }
 
     /** Both ends know the ranking, so only the other keys are named. */
     private BitWriter writeKeyList(BitWriter message, int site, BitSet keys, BitSet ranked) {
-        keys.stream().filter(key -> !ranked.get(key)).forEach(key -> encoding.writeKey(message, site, key));
+        keys.stream()
+                .filter(key -> !ranked.get(key))
+                .forEach(key -> linkEncodings.get(site).writeKey(message, key));
         return message;
     }
 
     /** Writes the site's border and counts. */
     private BitWriter writeCounts(BitWriter message, int site, BitSet keys) {
         message.writeBits(0, CountEncoding.SHARE_BITS);
-        keys.stream().forEach(key -> encoding.writeCount(message, site, key));
+        keys.stream().forEach(key -> encoding.sendCount(site, key));
         return message;
     }
 

@@ -3,6 +3,7 @@ package io.edgetopk.benchmarks.wan.baseline;
 import io.edgetopk.protocol.codec.BitWriter;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -18,6 +19,7 @@ final class Tput implements Baseline {
     private final int siteCount;
     private final int keyCount;
     private final int k;
+    private final List<LinkEncoding> linkEncodings;
     private final CountEncoding encoding;
     private final long[] localKthCounts;
     private BitSet[] previouslySent;
@@ -30,7 +32,8 @@ final class Tput implements Baseline {
         siteCount = counts.siteCount;
         keyCount = counts.keyCount;
         k = counts.k;
-        encoding = new SeparateEncoding(counts);
+        linkEncodings = links.createEncodings();
+        encoding = CountEncoding.create(counts, linkEncodings);
         localKthCounts = new long[siteCount];
         previouslySent = createKeySets();
         sent = createKeySets();
@@ -63,7 +66,7 @@ final class Tput implements Baseline {
                 ranking = counts.rank(IntStream.range(0, keyCount), siteCounts);
             }
             localKthCounts[site] = ranking.length == k ? siteCounts[ranking[k - 1]] : 0;
-            links.sendUp(site, encodeCounts(encoding.startReport(site), site, ranking));
+            links.sendUp(site, encodeCounts(new BitWriter(), site, ranking));
         }
     }
 
@@ -102,13 +105,15 @@ final class Tput implements Baseline {
                     Arrays.stream(candidates).filter(key -> !sentKeys.get(key)).toArray();
             if (missing.length > 0) {
                 links.sendDown(site, encodeKeys(new BitWriter(), site, missing));
-                links.sendUp(site, addCounts(new BitWriter(), site, missing));
+                links.sendUp(site, 0);
+                sendCounts(site, missing);
             }
         }
     }
 
     private BitWriter encodeCounts(BitWriter message, int site, int[] keys) {
-        return addCounts(encodeKeys(message, site, keys), site, keys);
+        sendCounts(site, keys);
+        return encodeKeys(message, site, keys);
     }
 
     private BitWriter encodeKeys(BitWriter message, int site, int[] keys) {
@@ -116,20 +121,19 @@ final class Tput implements Baseline {
             if (previouslySent[site].get(key)) {
                 message.writeBoolean(true);
             } else {
-                encoding.writeKey(message, site, key);
+                linkEncodings.get(site).writeKey(message, key);
             }
         }
         return message;
     }
 
-    /** Adds the counts of {@code keys} to the partial sums and to {@code message}. */
-    private BitWriter addCounts(BitWriter message, int site, int[] keys) {
+    /** Sends the counts of {@code keys}, and adds them to the partial sums. */
+    private void sendCounts(int site, int[] keys) {
         for (int key : keys) {
-            encoding.writeCount(message, site, key);
+            encoding.sendCount(site, key);
             partialSums[key] += counts.counts[site][key];
             sent[site].set(key);
         }
-        return message;
     }
 
     private long findKthPartialSum() {

@@ -3,6 +3,7 @@ package io.edgetopk.benchmarks.wan.baseline;
 import io.edgetopk.protocol.codec.BitWriter;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +23,7 @@ final class ZeroSlack implements Baseline {
     private final int siteCount;
     private final int keyCount;
     private final int k;
+    private final List<LinkEncoding> linkEncodings;
     private final CountEncoding encoding;
     private final BitSet watched = new BitSet();
     private final long[] totals;
@@ -31,7 +33,12 @@ final class ZeroSlack implements Baseline {
 
     private double borderShare;
 
-    ZeroSlack(RankingCounts counts, Links links, CountEncoding encoding) {
+    ZeroSlack(RankingCounts counts, Links links, List<LinkEncoding> linkEncodings) {
+        this(counts, links, linkEncodings, CountEncoding.create(counts, linkEncodings));
+    }
+
+    ZeroSlack(RankingCounts counts, Links links, List<LinkEncoding> linkEncodings, CountEncoding encoding) {
+        this.linkEncodings = linkEncodings;
         this.counts = counts;
         this.links = links;
         siteCount = counts.siteCount;
@@ -49,8 +56,7 @@ final class ZeroSlack implements Baseline {
             Arrays.stream(counts.getTrueRanking(k)).forEach(watched::set);
         }
         Arrays.fill(totals, 0);
-        var reports = new BitWriter[siteCount];
-        Arrays.setAll(reports, site -> addCounts(encoding.startReport(site), site, watched));
+        IntStream.range(0, siteCount).forEach(site -> sendCounts(site, watched));
         long kthTotal = findKthTotal();
         double kthShare = (double) kthTotal / Math.max(1, counts.sumTotals());
         if (borderShare == 0) {
@@ -58,7 +64,7 @@ final class ZeroSlack implements Baseline {
         }
         var bounds = new double[keyCount];
         for (int site = 0; site < siteCount; site++) {
-            links.sendUp(site, updateCaps(reports[site], site, bounds));
+            links.sendUp(site, updateCaps(new BitWriter(), site, bounds));
         }
         if (borderShare > MAX_BORDER_RATIO * kthShare || borderShare < BORDER_RATIO * BORDER_RATIO * kthShare) {
             borderShare = BORDER_RATIO * kthShare;
@@ -89,7 +95,7 @@ final class ZeroSlack implements Baseline {
             if ((siteCounts[key] > bound || loose) && !watched.get(key)) {
                 caps[key] = CAP_HEADROOM * siteCounts[key] / total;
                 bound = Math.max(caps[key], borderShare) * total;
-                encoding.writeKey(message, site, key);
+                linkEncodings.get(site).writeKey(message, key);
                 message.writeBits(0, CountEncoding.SHARE_BITS);
             }
             bounds[key] += bound;
@@ -105,10 +111,11 @@ final class ZeroSlack implements Baseline {
             var request = new BitWriter();
             for (int key : IntStream.concat(challengers.stream(), Arrays.stream(evicted))
                     .toArray()) {
-                encoding.writeKey(request, site, key);
+                linkEncodings.get(site).writeKey(request, key);
             }
             links.sendDown(site, request);
-            links.sendUp(site, addCounts(new BitWriter(), site, challengers));
+            links.sendUp(site, 0);
+            sendCounts(site, challengers);
         }
         watched.or(challengers);
         Arrays.stream(evicted).forEach(watched::clear);
@@ -122,13 +129,12 @@ final class ZeroSlack implements Baseline {
                 .sum();
     }
 
-    /** Adds the counts of {@code keys} to the totals and to {@code message}. */
-    private BitWriter addCounts(BitWriter message, int site, BitSet keys) {
+    /** Sends the counts of {@code keys}, and adds them to the totals. */
+    private void sendCounts(int site, BitSet keys) {
         for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
             totals[key] += counts.counts[site][key];
-            encoding.writeCount(message, site, key);
+            encoding.sendCount(site, key);
         }
-        return message;
     }
 
     private long findKthTotal() {

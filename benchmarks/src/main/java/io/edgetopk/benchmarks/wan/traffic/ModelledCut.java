@@ -129,6 +129,25 @@ public final class ModelledCut implements Cut {
         return end.getCount(keyIndex) - earlier.end.getCount(keyIndex);
     }
 
+    /** Returns the count of a recurring key since the site began to count its projection. */
+    public long getCumulativeCount(int keyIndex) {
+        return end.getCount(keyIndex);
+    }
+
+    /** Returns the coverage of the {@link #getCumulativeCount cumulative counts}. */
+    public Coverage getCumulativeCoverage() {
+        return new Coverage(
+                1,
+                coverage.watermark(),
+                end.weight(),
+                end.weight(),
+                coverage.weighted(),
+                false,
+                Coverage.NO_WINDOW,
+                Coverage.NO_WINDOW,
+                List.of());
+    }
+
     private KeyCount revealKey(long id, KeyCount key) {
         if (id < 0) {
             ranking.counter.revealedIds.putIfAbsent(key.key(), id);
