@@ -33,6 +33,25 @@ bound was not built, so the memory is linear: about 200 bytes a key by estimate,
   again, and after 3 s the sites held their cuts. `video-lost-1` at 6 sites: 2,603 bytes a tick, 43 rounds and 4.8 s of delay
   in the main answer. Such keys now stay awake, and beyond 1,000 the planner gives up the reachable ranking: 394 bytes, 3 rounds, 1.6 s.
 
+## Requests for old segments
+With 1.5% of the requests going to random old segments, nothing stayed dormant. An offset was the exact count, so one request woke the key,
+and each wake let four more entries stay. A slow key above 0.8 of the k-th count also stayed watched for ever. At 6 sites and 880 s,
+each had 15,500 entries, 7,300 of them watched, and sent about 20 kB/s.
+
+The coordinator uses offsets only as upper bounds, so they can have headroom. Each row adds to those above, at 4 sites and seed 1:
+
+| change | result |
+|---|---|
+| Headroom: from the site's mean rate of dormant keys, or from a plan, at half the distance from rank k | 4,000 entries a site, 170 watched, about one wake a second |
+| Waking a key does not count toward lower borders; a woken key's slope starts from its offset, not from the border | The border at 600 s was 373, not 159; wakes at 1,200 s fell from 3.5 to 1.2 a second |
+| A candidate below the k-th lower bound is never unproved | A dormant k-th estimate had made 4,800 keys unproved at once. No plan added over 150 afterwards |
+| Keys that a site's own headroom would lift over rank k are watched first | 0.16 rounds/s fell to 0.01; at 18 sites, from 0.29 |
+| A falling border share is corrected sooner as the counts age (2 sites) | Ends bursts that grew with the age, to 150 kB at 6,300 s. Plain video at 40 sites costs 8% more |
+
+A fixed headroom of an eighth of the border was rejected without a run: with equal audiences it lifts every segment over rank k.
+Delays of 2.1 to 3.6 s remain, in some 20-minute intervals; their cause was not traced. The longest completed run was 2 hours. A day has 2.6
+million segments, which is above the default limit of 2 million dormant keys.
+
 ## Restart
 | option | verdict |
 |---|---|

@@ -100,6 +100,23 @@ of each tick in which a pane ends must be split. With steps of 2 s that costs mo
 The floor is far below everything because it sends counts only to the resolution that the gaps need, and knows the gaps in advance.
 It shows the headroom in the counts, not a reachable figure.
 
+### With the coding of format 3
+The lockstep baselines had copies of the old estimator and Golomb code. They now drive a real `Certificate` with exact rules, `DiffCodec` and
+`KeyNames`. That gives both ways to send an increment once. IP bytes/s, seed 9301, 40 sites (12 for 32 rankings):
+
+| | product | zero slack | shared: increments predict each ranking's counts | increment streams: the coordinator remembers them |
+|---|---|---|---|---|
+| Drifting, 1 min | 152 | **142** | **142** | 170 |
+| Six rankings | **411** | 729 | 594 | 586 |
+| Four windows | 563 | 689 | 560 | **499** |
+| 32 rankings | 3,223 | 5,276 | 3,177 | **2,645** |
+
+Neither way is always cheaper, so both stay. Remembering wins with many windows over one key.
+
+About 35 scenarios at 40 sites compared b093684 with 15f7ca6. One was much worse: a report above one datagram went to the bulk lane, so video
+with 30 segments/s took 2.02 messages/s and 2.03 s, against 0.87 and 1.74 s in the commit before. Without that rule it takes 0.97 and 1.77 s. Three small
+losses were left: 1 to 2 bytes/s under drift, 7 in a stable 1-minute window (repairs), and 3 at Zipf 1.2 in three of four seeds.
+
 ## Scenarios that were dropped
 The old generator also had identical sites, keys that are large at one site only, evenly spread keys, a fixed number of ties, a staggered
 start and the end of a flash crowd. `load` cannot generate these, and they went with it. Commit 15f7ca6 has them.
