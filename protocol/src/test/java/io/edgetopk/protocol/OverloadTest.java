@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.Hello;
-import io.edgetopk.protocol.message.Message.RateLimit;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -29,27 +28,50 @@ class OverloadTest {
         cluster.logBytesPerMs = 540;
         cluster.checksRestoredReplica = false; // Each snapshot would have 20 MB.
         Random random = new Random(1);
-        byte[] bytes = new byte[RANDOM_BYTES_PER_KEY];
-        for (TestSite site : cluster.sites) {
-            for (int index = 0; index < KEYS_PER_SITE; index++) {
-                random.nextBytes(bytes);
-                site.add(HexFormat.of().formatHex(bytes), 1);
-            }
-        }
+        cluster.sites.forEach(site -> addKeys(site, random));
         cluster.sent.clear();
     }
 
     @Test
     void sitesAreThrottledAndKeepTheirSessions() {
+        long startMs = cluster.getNowMs();
         cluster.runFor(60_000);
         assertAllEventsCounted();
         assertThat(cluster.sent).noneMatch(sent -> sent.message() instanceof Hello);
-        List<Integer> limits = cluster.sent.stream()
-                .filter(sent -> sent.site() == cluster.sites.get(0) && sent.message() instanceof RateLimit)
-                .map(sent -> ((RateLimit) sent.message()).bytesPerSecond())
-                .toList();
-        assertThat(limits).anyMatch(limit -> limit * SITE_COUNT < 1000 * cluster.logBytesPerMs);
-        assertThat(limits).last().as("the limit after the overload").matches(limit -> limit > 20_000);
+        assertThat(sumSentBytes(startMs + 5000, startMs + 10_000) / 5000)
+                .as("bytes per ms once the windows of the bulk lanes are full")
+                .isBetween(cluster.logBytesPerMs / 4L, (long) cluster.logBytesPerMs);
+
+        addKeys(cluster.sites.get(0), new Random(2));
+        long recoveryMs = cluster.getNowMs();
+        cluster.runFor(6000);
+        assertThat(cluster.getAnswer().sites().get(0).watermark()).isEqualTo(2 * KEYS_PER_SITE);
+        long firstMs = cluster.sent.stream()
+                .filter(sent -> sent.timeMs() >= recoveryMs && sent.message() instanceof Bulk)
+                .findFirst()
+                .orElseThrow()
+                .timeMs();
+        assertThat(sumSentBytes(firstMs, firstMs + 4000) / 4)
+                .as("one site's bytes per second after the overload")
+                .isGreaterThan(20_000);
+    }
+
+    private long sumSentBytes(long fromMs, long untilMs) {
+        return cluster.sent.stream()
+                .filter(sent -> sent.isFromSite()
+                        && sent.message() instanceof Bulk
+                        && sent.timeMs() >= fromMs
+                        && sent.timeMs() < untilMs)
+                .mapToLong(TestCluster.Sent::byteCount)
+                .sum();
+    }
+
+    private static void addKeys(TestSite site, Random random) {
+        byte[] bytes = new byte[RANDOM_BYTES_PER_KEY];
+        for (int index = 0; index < KEYS_PER_SITE; index++) {
+            random.nextBytes(bytes);
+            site.add(HexFormat.of().formatHex(bytes), 1);
+        }
     }
 
     @ParameterizedTest

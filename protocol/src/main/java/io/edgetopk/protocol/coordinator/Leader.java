@@ -13,7 +13,6 @@ import io.edgetopk.protocol.coordinator.Command.Open;
 import io.edgetopk.protocol.coordinator.Command.Reset;
 import io.edgetopk.protocol.coordinator.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.Command.Update;
-import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.Bulk;
@@ -233,22 +232,21 @@ final class Leader {
         long proposeByMs = getLateTimeMs(nowMs);
         Lane lane = bulkTickTimeMs.isPresent() ? Lane.BULK : Lane.ROUTINE;
         List<Certify> updates = session.createUpdates(report, lane, bulkTickTimeMs.orElse(session.getReportedAtMs()));
-        Consumer<Output> acknowledger = nextOutput -> session.getLink()
-                .send(new BulkReceived(report.rankings().get(0).rankingIndex()), Delivery.ROUTINE, nextOutput);
         if (lane == Lane.BULK && updates.isEmpty()) {
-            acknowledger.accept(output);
+            session.acknowledgeBulk(report, output);
         }
         for (Certify certify : updates) {
             if (lane == Lane.BULK) {
-                batcher.addBulkReport(new BulkQueue.Report(certify, acknowledger));
+                batcher.addBulkReport(
+                        new BulkQueue.Report(certify, nextOutput -> session.acknowledgeBulk(report, nextOutput)));
             } else {
                 batcher.add(certify);
             }
             for (NextCertificate next : certify.certificates()) {
                 if (session.hasRanking(next.rankingId())) {
-                    boolean isAwaited = isCurrentTick && !session.hasUnansweredUrgentPlan(next.rankingId());
+                    boolean isReply = !session.hasUnansweredUrgentPlan(next.rankingId());
                     proposeByMs = plans.getRanking(next.rankingId())
-                            .handleReport(siteId, isAwaited, schedule.getLateDelayMs(), nowMs);
+                            .handleReport(siteId, isReply, isCurrentTick, schedule, nowMs);
                     batcher.verifyBy(next.rankingId(), proposeByMs);
                 }
             }
@@ -348,7 +346,7 @@ final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
-        reachability.expireSites(plans.isWaitingForCounts(), getLateTimeMs(nowMs), nowMs);
+        reachability.expireSites(plans.isWaitingForCounts(nowMs), getLateTimeMs(nowMs), nowMs);
         plans.retainAwaited(reachability::isReachable);
         for (Session session : List.copyOf(sessions.values())) {
             if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {

@@ -83,8 +83,8 @@ final class PlanDispatcher {
         return Objects.requireNonNull(rankings.get(rankingId));
     }
 
-    boolean isWaitingForCounts() {
-        return rankings.values().stream().anyMatch(ranking -> ranking.planner.isWaitingForCounts());
+    boolean isWaitingForCounts(long nowMs) {
+        return rankings.values().stream().anyMatch(ranking -> ranking.planner.isWaitingForCounts(nowMs));
     }
 
     long getNextDeadlineMs() {
@@ -94,11 +94,15 @@ final class PlanDispatcher {
     /** Starts and ends rankings in {@code sessions}. A new ranking has nothing to report before the next tick. */
     void updateCatalog(Collection<Session> sessions, long nowMs, Output output) {
         followCatalog(nowMs);
+        Set<RankingLeader> started = new LinkedHashSet<>();
         for (Session session : sessions) {
-            session.updateCatalog(registry, output)
-                    .forEach(rankingId -> addFirstPlan(session, getRanking(rankingId), false));
+            for (int rankingId : session.updateCatalog(registry, output)) {
+                addFirstPlan(session, getRanking(rankingId), false);
+                started.add(getRanking(rankingId));
+            }
             sendDuePlans(session, nowMs, output);
         }
+        started.forEach(ranking -> startRound(ranking, sessions, schedule.getNextTickMs()));
     }
 
     void endSession(Session session) {
@@ -240,14 +244,27 @@ final class PlanDispatcher {
         if (!run.plans.isEmpty() && run.decision.isUrgent()) {
             run.plans.keySet().forEach(session -> awaitReport(run.ranking, session, nowMs));
             roundCount++;
-            run.ranking.startRound();
+            startRound(run.ranking, run.plans.keySet(), nowMs);
         } else if (!run.plans.isEmpty()) {
             planCount++;
         }
     }
 
+    private void startRound(RankingLeader ranking, Collection<Session> sessions, long startMs) {
+        ranking.startRound(
+                sessions.stream()
+                        .filter(session -> canReport(ranking, session))
+                        .map(Session::getSiteId)
+                        .toList(),
+                startMs + schedule.getReportTimeoutMs());
+    }
+
+    private boolean canReport(RankingLeader ranking, Session session) {
+        return session.hasRanking(ranking.state.id) && reachability.isReachable(session.getSiteId());
+    }
+
     private void awaitReport(RankingLeader ranking, Session session, long startMs) {
-        if (session.hasRanking(ranking.state.id) && reachability.isReachable(session.getSiteId())) {
+        if (canReport(ranking, session)) {
             ranking.awaitSite(session.getSiteId(), startMs + schedule.getReportTimeoutMs());
         }
     }

@@ -33,6 +33,8 @@ final class RankingPlanner {
     /** True while the planner has given up the ranking over the reachable sites because of lost sites' offsets. */
     private boolean ignoresOffsets;
 
+    private long provedAtMs = Long.MIN_VALUE;
+
     RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry, int tickMs, long nowMs) {
         this.registry = registry;
         ranking = registry.get(entry.id());
@@ -46,10 +48,16 @@ final class RankingPlanner {
         return new Decision(builder, true, isUrgent, Set.of());
     }
 
-    /** Returns true if the ranking over the reachable sites waits for a round's replies, not for new keys. */
-    boolean isWaitingForCounts() {
+    /**
+     * Returns true if the ranking over the reachable sites waits for a round's replies, not for new keys, and its last
+     * proof is recent. One that is new or late already gains nothing from excluding a slow site sooner.
+     */
+    boolean isWaitingForCounts(long nowMs) {
         VerificationResult result = ranking.getReachableScope().result();
-        return !result.isProved() && result.borderProved() && !ignoresOffsets;
+        return !result.isProved()
+                && result.borderProved()
+                && !ignoresOffsets
+                && nowMs - Publication.MAX_FRESH_AGE_MS < provedAtMs;
     }
 
     Targets getTargets() {
@@ -58,7 +66,9 @@ final class RankingPlanner {
 
     /** {@code sharedKeys} are exact in another ranking of the same events. */
     Decision update(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
-        Planner.Decision decision = planner.update(createPlannerInput(settings, sharedKeys, tickMs, nowMs));
+        PlannerInput input = createPlannerInput(settings, sharedKeys, tickMs, nowMs);
+        provedAtMs = input.reachableResult().isProved() ? nowMs : provedAtMs;
+        Planner.Decision decision = planner.update(input);
         return createDecision(decision.targets(), decision.urgent(), decision.unprovedKeys());
     }
 

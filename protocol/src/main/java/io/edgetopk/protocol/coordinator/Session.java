@@ -12,6 +12,7 @@ import io.edgetopk.protocol.coordinator.Command.NextCertificate;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.message.Message.BulkReceived;
 import io.edgetopk.protocol.message.Message.CatalogUpdate;
 import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.RateLimit;
@@ -206,6 +207,10 @@ final class Session {
                         link.getWireVersion() > 2 ? certificates : List.of(certificates.get(index)),
                         new Payload(report.diffs().get(index), keys)))
                 .toList();
+    }
+
+    void acknowledgeBulk(Report report, Output output) {
+        link.send(new BulkReceived(report.rankings().get(0).rankingIndex()), Delivery.ROUTINE, output);
     }
 
     void handleCommitted(RankingState ranking) {

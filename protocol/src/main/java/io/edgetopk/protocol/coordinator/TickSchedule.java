@@ -6,12 +6,17 @@ import io.edgetopk.protocol.message.Message.Schedule;
  * When the sites seal their cuts, on the leader's clock.
  *
  * <p>An event that just misses a cut waits one tick. Its report and two resolution rounds then take at most three
- * round trips, so the tick is what remains of the 2 s limit after those and a margin for commits.
+ * round trips, so the tick is what remains of the 2 s limit after those and a margin for commits. It is
+ * never shorter than a commit, because an overloaded leader would then fall further behind with each tick.
  */
 final class TickSchedule {
     private static final int MIN_TICK_MS = 1000;
     private static final int MAX_TICK_MS = 1500;
     private static final int TICK_STEP_MS = 250;
+
+    /** Half of the silence after which a session ends. */
+    private static final int MAX_OVERLOADED_TICK_MS = 5000;
+
     private static final int MIN_MARGIN_MS = 150;
 
     /** The margin allows for this many commits, at the time that they take now. */
@@ -19,7 +24,7 @@ final class TickSchedule {
 
     private static final double COMMIT_SMOOTHING = 0.2;
 
-    /** The tick grows only with this much to spare, because each change costs one message a site. */
+    /** The tick grows only with this much margin, because each change costs one message a site. */
     private static final int HYSTERESIS_MS = 50;
 
     /** The longest round trip that lets the tick grow to its maximum. */
@@ -45,6 +50,10 @@ final class TickSchedule {
     private int tickMs = MIN_TICK_MS;
     private int shortTickCount;
     private double commitMs;
+
+    /** Since the last tick began. */
+    private long longestCommitMs;
+
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
     TickSchedule(long nowMs) {
@@ -78,7 +87,11 @@ final class TickSchedule {
         roundTripMs = longestRoundTripMs;
         double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
         double availableMs = Publication.MAX_FRESH_AGE_MS - marginMs - 3 * roundTripMs;
-        while (tickMs > MIN_TICK_MS && tickMs > availableMs) {
+        int minTickMs = (int) Math.max(
+                MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (longestCommitMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
+        longestCommitMs = 0;
+        tickMs = Math.max(tickMs, minTickMs);
+        while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {
             tickMs -= TICK_STEP_MS;
         }
         shortTickCount = canGrowWithin(availableMs) ? shortTickCount + 1 : 0;
@@ -90,6 +103,7 @@ final class TickSchedule {
     /** Records how long a batch took from its proposal until it was verified. */
     void addCommitSample(long durationMs) {
         commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
+        longestCommitMs = Math.max(longestCommitMs, durationMs);
     }
 
     Schedule createMessage(long maxRewindMs, long nowMs) {

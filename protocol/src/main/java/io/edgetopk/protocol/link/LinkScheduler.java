@@ -46,7 +46,7 @@ public final class LinkScheduler<T> {
     /** Compressing the keys of such a part takes a few milliseconds, during which a site acknowledges nothing. */
     private static final int MAX_BULK_BYTES = 1 << 17;
 
-    /** The bulk lane stops with this much unacknowledged, as on a link that is slower than stated. It exceeds any round trip. */
+    /** The bulk lane stops with this much unacknowledged, as with a slow link or a slow replicated log. It exceeds any round trip. */
     private static final double MAX_IN_FLIGHT_SECONDS = 2;
 
     /** {@code finishTag} is the bulk lane's virtual time, in bytes, at which a fair share would have sent the part. */
@@ -164,7 +164,7 @@ public final class LinkScheduler<T> {
 
     /** Returns when a bulk part is due, or {@link Long#MAX_VALUE} if none is queued or the peer must acknowledge first. */
     public long getNextDeadlineMs() {
-        return bulkParts.isEmpty() || inFlightBytes > MAX_IN_FLIGHT_SECONDS * linkBytesPerSecond
+        return bulkParts.isEmpty() || inFlightBytes > MAX_IN_FLIGHT_SECONDS * bytesPerSecond
                 ? Long.MAX_VALUE
                 : getIdleAtMs();
     }
