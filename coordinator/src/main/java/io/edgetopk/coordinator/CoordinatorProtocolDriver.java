@@ -123,7 +123,7 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
 
     @Override
     public byte[] createBarrierCommand(boolean isAfterStart) {
-        return isAfterStart ? Commands.barrierAfterRestart() : Commands.barrier();
+        return isAfterStart ? Commands.createBarrierAfterRestart() : Commands.createBarrier();
     }
 
     @Override

@@ -30,7 +30,7 @@ class DormantOffsetsScenarioTest {
     }
 
     @Test
-    void reachableRankingIsProvedWithoutWakingAllKeys() {
+    void reachableRankingIsProvedWithoutReactivatingAllKeys() {
         TestCluster cluster = playSegmentsAndLoseFirstSite(3);
         cluster.failOver();
         cluster.runFor(3000);

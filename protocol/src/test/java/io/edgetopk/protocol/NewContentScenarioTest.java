@@ -42,7 +42,7 @@ class NewContentScenarioTest {
     }
 
     @Test
-    void requestsForOldSegmentsWakeFewOfThem() {
+    void requestsForOldSegmentsReactivateFewOfThem() {
         TestCluster replayed = new TestCluster(2, new CoordinatorSettings(2, false, 2000));
         replayed.checksRestoredReplica = false;
         int segmentCount = 0;

@@ -115,7 +115,7 @@ class ProtocolScenarioTest {
     @Test
     void sitesProbeTheirLinksAfterReplicaRestart() {
         cluster.sent.clear();
-        cluster.commit(Commands.barrierAfterRestart());
+        cluster.commit(Commands.createBarrierAfterRestart());
         cluster.runFor(100);
         // One request to each site, and one probe on each site's only link.
         assertThat(cluster.sent)

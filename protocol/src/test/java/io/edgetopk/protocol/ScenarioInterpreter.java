@@ -169,7 +169,7 @@ final class ScenarioInterpreter {
     }
 
     private List<String> describeAnswer(String name, Function<RankingStatus, Answer> resource) {
-        cluster.commit(Commands.barrier());
+        cluster.commit(Commands.createBarrier());
         RankingStatus ranking = cluster.coordinator.getRankings().get(name);
         if (ranking == null || resource.apply(ranking) == null) {
             return List.of(ranking == null ? "no such ranking" : cluster.coordinator.getUnavailableReason());

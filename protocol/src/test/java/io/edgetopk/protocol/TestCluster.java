@@ -94,7 +94,7 @@ final class TestCluster {
     }
 
     Answer getAnswer() {
-        commit(Commands.barrier());
+        commit(Commands.createBarrier());
         return coordinator.getAnswer().orElseThrow();
     }
 

@@ -338,7 +338,7 @@ public record Certificate(
         EntryList extended = getEntryList().splice(new BitSet(), appended);
         IntUnaryOperator resolveHandle = reference -> reference < 0 ? newKeyHandles[-1 - reference] : reference;
         List<EntryList.RuleChange> changes = new ArrayList<>();
-        long newDigest = Estimator.mix(digest, plan.newKeys().hashCode());
+        long newDigest = Estimator.extendDigest(digest, plan.newKeys().hashCode());
         for (Plan.Assignment assignment : plan.assignments()) {
             Rule rule = assignment.rule();
             int index = extended.findIndex(resolveHandle.applyAsInt(assignment.reference()));
@@ -351,7 +351,7 @@ public record Certificate(
             if (index >= 0) {
                 changes.add(new EntryList.RuleChange(index, new Rule(rule.guard(), predecessor, slack)));
                 for (int value : new int[] {index, rule.guard(), predecessor, slack}) {
-                    newDigest = Estimator.mix(newDigest, value);
+                    newDigest = Estimator.extendDigest(newDigest, value);
                 }
             }
         }
@@ -421,9 +421,9 @@ public record Certificate(
         long newDigest = digest;
         BitSet removed = new BitSet();
         diff.evictedIndexes().forEach(removed::set);
-        for (IndexedCount sleep : diff.sleeps()) {
-            removed.set(sleep.index());
-            newDigest = Estimator.mix(newDigest, checkRange("offset", sleep.count(), 0, total));
+        for (IndexedCount deactivation : diff.deactivations()) {
+            removed.set(deactivation.index());
+            newDigest = Estimator.extendDigest(newDigest, checkRange("offset", deactivation.count(), 0, total));
         }
         List<IndexedCount> exactCounts = diff.exactCounts();
         int[] anchoredIndexes =
@@ -435,18 +435,18 @@ public record Certificate(
                                 getEntryList().get(anchoredIndexes[position]),
                                 checkRange("count", exactCounts.get(position).count(), 0, total)));
         for (int index : anchoredIndexes) {
-            newDigest = anchored.get(index).mixInto(newDigest);
+            newDigest = anchored.get(index).addToDigest(newDigest);
         }
-        List<Entry> appended = createEntries(diff.addedKeys(), diff.wakes());
+        List<Entry> appended = createEntries(diff.addedKeys(), diff.reactivations());
         for (Entry entry : appended) {
-            newDigest = entry.mixInto(newDigest + entry.key().hashCode());
+            newDigest = entry.addToDigest(newDigest + entry.key().hashCode());
         }
         EntryList updated = anchored.splice(removed, appended);
         checkRange("entry count", updated.size(), 0, 2L * Limits.MAX_CAPACITY);
         for (long value : new long[] {
             watermark(), coverage.progress(), total, progressPerTick, getPlannedBorder(), removed.hashCode()
         }) {
-            newDigest = Estimator.mix(newDigest, value);
+            newDigest = Estimator.extendDigest(newDigest, value);
         }
 
         return new Certificate(
@@ -475,10 +475,11 @@ public record Certificate(
                         .withDetails(list.get(indexes[position]).expiryShare(), 0));
     }
 
-    private List<Entry> createEntries(List<AddedKey> addedKeys, List<IndexedCount> wakes) {
+    private List<Entry> createEntries(List<AddedKey> addedKeys, List<IndexedCount> reactivations) {
         Map<Integer, Long> offsets = new HashMap<>();
         if (formatVersion > 2) {
-            wakes.forEach(wake -> offsets.put(wake.index() - entries.size(), wake.count()));
+            reactivations.forEach(
+                    reactivation -> offsets.put(reactivation.index() - entries.size(), reactivation.count()));
         }
         Map<Key, Integer> handles =
                 findHandles(addedKeys.stream().map(AddedKey::key).toList());

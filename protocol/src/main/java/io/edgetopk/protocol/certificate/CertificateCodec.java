@@ -91,9 +91,9 @@ public final class CertificateCodec {
      */
     public static int computeDigest(Certificate certificate) {
         if (certificate.formatVersion() > 2) {
-            return (int) Estimator.mix(mixDeltaBases(certificate), Estimator.FINGERPRINT);
+            return (int) Estimator.extendDigest(mixDeltaBases(certificate), Estimator.FINGERPRINT);
         } else if (certificate.formatVersion() > 1) {
-            return (int) Estimator.mix(certificate.digest(), Version2Estimator.FINGERPRINT);
+            return (int) Estimator.extendDigest(certificate.digest(), Version2Estimator.FINGERPRINT);
         }
         BitWriter writer = new BitWriter();
         writeCertificate(
@@ -118,10 +118,11 @@ public final class CertificateCodec {
             coverage.stopped() ? 1 : 0,
             Objects.hashCode(certificate.backlog().tieKey())
         }) {
-            digest = Estimator.mix(digest, value);
+            digest = Estimator.extendDigest(digest, value);
         }
         for (Coverage.MergedLog log : coverage.mergedLogs()) {
-            digest = Estimator.mix(Estimator.mix(Estimator.mix(digest, log.logId()), log.first()), log.watermark());
+            digest = Estimator.extendDigest(
+                    Estimator.extendDigest(Estimator.extendDigest(digest, log.logId()), log.first()), log.watermark());
         }
         return digest;
     }

@@ -8,8 +8,8 @@ import java.util.List;
  * What a report changes in a certificate. Indexes refer to the entries before the change, in ascending order.
  *
  * @param exactCounts new anchors
- * @param sleeps entries that become dormant, with their offsets
- * @param wakes dormant keys that get an entry, with their old offsets. The indexes continue into {@code addedKeys}.
+ * @param deactivations entries that become dormant, with their offsets
+ * @param reactivations dormant keys that get an entry, with their old offsets. The indexes continue into {@code addedKeys}.
  */
 public record CertificateDiff(
         Coverage coverage,
@@ -18,8 +18,8 @@ public record CertificateDiff(
         List<Integer> evictedIndexes,
         List<IndexedCount> exactCounts,
         List<AddedKey> addedKeys,
-        List<IndexedCount> sleeps,
-        List<IndexedCount> wakes) {
+        List<IndexedCount> deactivations,
+        List<IndexedCount> reactivations) {
     /** A count for the entry at {@code index}. */
     public record IndexedCount(int index, long count) {}
 
@@ -39,22 +39,22 @@ public record CertificateDiff(
                 List.of());
     }
 
-    /** Returns the key and the offset of each of {@link #sleeps}. {@code draft} is what this diff applies to. */
-    public List<KeyCount> getSleepingKeys(Certificate draft) {
-        return resolveKeys(sleeps, draft.getKeys());
+    /** Returns the key and the offset of each of {@link #deactivations}. {@code draft} is what this diff applies to. */
+    public List<KeyCount> getDeactivatedKeys(Certificate draft) {
+        return resolveKeys(deactivations, draft.getKeys());
     }
 
-    /** Returns the key and the old offset of each of {@link #wakes}. */
-    public List<KeyCount> getWakingKeys(Certificate draft) {
-        return resolveKeys(wakes, draft.getKeys());
+    /** Returns the key and the old offset of each of {@link #reactivations}. */
+    public List<KeyCount> getReactivatedKeys(Certificate draft) {
+        return resolveKeys(reactivations, draft.getKeys());
     }
 
     boolean changesKeys() {
         return !(backlog.isEmpty()
                 && evictedIndexes.isEmpty()
                 && addedKeys.isEmpty()
-                && sleeps.isEmpty()
-                && wakes.isEmpty());
+                && deactivations.isEmpty()
+                && reactivations.isEmpty());
     }
 
     private List<KeyCount> resolveKeys(List<IndexedCount> counts, List<Key> keys) {

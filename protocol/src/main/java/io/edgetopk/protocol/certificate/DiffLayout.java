@@ -104,15 +104,15 @@ final class DiffLayout {
         BitSet removed = changesKeys ? readIndexes(reader, entries.size()) : new BitSet();
         List<Integer> evicted = removed.stream().boxed().toList();
         List<AddedKey> added = changesKeys ? readAddedKeys(reader, draft, keys, interner) : List.of();
-        List<IndexedCount> sleeps = new ArrayList<>();
-        List<IndexedCount> wakes = new ArrayList<>();
+        List<IndexedCount> deactivations = new ArrayList<>();
+        List<IndexedCount> reactivations = new ArrayList<>();
         if (changesKeys && base.formatVersion() > 1 && reader.readBoolean()) {
             readIndexes(reader, entries.size()).stream()
-                    .forEach(index -> sleeps.add(
+                    .forEach(index -> deactivations.add(
                             new IndexedCount(index, draft.getEstimate(entries.get(index)) + reader.readSigned(0))));
-            sleeps.forEach(sleep -> removed.set(sleep.index()));
+            deactivations.forEach(deactivation -> removed.set(deactivation.index()));
             readIndexes(reader, entries.size() + added.size()).stream()
-                    .forEach(index -> wakes.add(new IndexedCount(
+                    .forEach(index -> reactivations.add(new IndexedCount(
                             index, reader.readUnsigned(DiffCodec.getOrder(draft.getPlannedBorder())))));
         }
         BitSet reported = readIndexes(reader, entries.size());
@@ -130,7 +130,14 @@ final class DiffLayout {
             }
         }
         CertificateDiff diff = new CertificateDiff(
-                draft.coverage(), draft.progressPerTick(), backlog, evicted, packed, added, sleeps, wakes);
+                draft.coverage(),
+                draft.progressPerTick(),
+                backlog,
+                evicted,
+                packed,
+                added,
+                deactivations,
+                reactivations);
         return new DiffLayout(base, draft, diff, dueIndexes.toIntArray(), new long[dueIndexes.size()]);
     }
 
@@ -167,8 +174,8 @@ final class DiffLayout {
                 diff.evictedIndexes(),
                 counts,
                 diff.addedKeys(),
-                diff.sleeps(),
-                diff.wakes());
+                diff.deactivations(),
+                diff.reactivations());
         return new Step(base, draft, complete, draft.apply(complete));
     }
 
@@ -246,20 +253,25 @@ final class DiffLayout {
     }
 
     private static void writeDormantKeys(BitWriter writer, CertificateDiff diff, Certificate draft) {
-        boolean hasChanges = !diff.sleeps().isEmpty() || !diff.wakes().isEmpty();
+        boolean hasChanges =
+                !diff.deactivations().isEmpty() || !diff.reactivations().isEmpty();
         writer.writeBoolean(hasChanges);
         if (hasChanges) {
             List<Entry> entries = draft.entries();
-            writeIndexes(writer, diff.sleeps().stream().map(IndexedCount::index).toList(), entries.size());
-            diff.sleeps()
-                    .forEach(sleep ->
-                            writer.writeSigned(sleep.count() - draft.getEstimate(entries.get(sleep.index())), 0));
             writeIndexes(
                     writer,
-                    diff.wakes().stream().map(IndexedCount::index).toList(),
+                    diff.deactivations().stream().map(IndexedCount::index).toList(),
+                    entries.size());
+            diff.deactivations()
+                    .forEach(deactivation -> writer.writeSigned(
+                            deactivation.count() - draft.getEstimate(entries.get(deactivation.index())), 0));
+            writeIndexes(
+                    writer,
+                    diff.reactivations().stream().map(IndexedCount::index).toList(),
                     entries.size() + diff.addedKeys().size());
-            diff.wakes()
-                    .forEach(wake -> writer.writeUnsigned(wake.count(), DiffCodec.getOrder(draft.getPlannedBorder())));
+            diff.reactivations()
+                    .forEach(reactivation ->
+                            writer.writeUnsigned(reactivation.count(), DiffCodec.getOrder(draft.getPlannedBorder())));
         }
     }
 

@@ -88,32 +88,34 @@ public final class DormantKeys {
     public void applyReport(
             String siteId,
             boolean startsStream,
-            List<KeyCount> wakes,
-            List<KeyCount> sleeps,
+            List<KeyCount> reactivations,
+            List<KeyCount> deactivations,
             boolean keepsSiteOffsets) {
-        for (KeyCount wake : wakes) {
+        for (KeyCount reactivation : reactivations) {
             checkRange(
                     "offset",
-                    wake.count(),
+                    reactivation.count(),
                     0,
-                    startsStream ? -1 : findOffsetBound(siteId, wake.key()).orElse(-1));
+                    startsStream
+                            ? -1
+                            : findOffsetBound(siteId, reactivation.key()).orElse(-1));
         }
-        for (KeyCount sleep : sleeps) {
-            DormantKey record = records.get(sleep.key());
-            checkRange("offset", sleep.count(), 0, Verifier.MAX_TOTAL - (record == null ? 0 : record.total()));
-            if (!startsStream && findOffsetBound(siteId, sleep.key()).isPresent()) {
+        for (KeyCount deactivation : deactivations) {
+            DormantKey record = records.get(deactivation.key());
+            checkRange("offset", deactivation.count(), 0, Verifier.MAX_TOTAL - (record == null ? 0 : record.total()));
+            if (!startsStream && findOffsetBound(siteId, deactivation.key()).isPresent()) {
                 throw new MalformedDataException("the report gives a dormant key a second offset");
             }
         }
         if (startsStream) {
             removeHolder(siteId);
         }
-        wakes.forEach(wake -> update(wake.key(), -wake.count(), siteId, false));
-        for (KeyCount sleep : sleeps) {
-            if (keepsSiteOffsets && !records.containsKey(sleep.key())) {
-                siteOffsets.addKey(sleep.key());
+        reactivations.forEach(reactivation -> update(reactivation.key(), -reactivation.count(), siteId, false));
+        for (KeyCount deactivation : deactivations) {
+            if (keepsSiteOffsets && !records.containsKey(deactivation.key())) {
+                siteOffsets.addKey(deactivation.key());
             }
-            update(sleep.key(), sleep.count(), siteId, true);
+            update(deactivation.key(), deactivation.count(), siteId, true);
         }
     }
 

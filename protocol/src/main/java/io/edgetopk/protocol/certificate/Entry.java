@@ -100,11 +100,11 @@ public record Entry(
     }
 
     /** Returns {@code digest} extended by the state of the estimate. */
-    long mixInto(long digest) {
+    long addToDigest(long digest) {
         long details = (long) (Float.floatToIntBits(expiryShare) ^ Float.floatToIntBits(UNKNOWN_SHARE)) << Integer.SIZE
                 | errorWidth;
-        long mixed = Estimator.mix(Estimator.mix(digest, anchorCount), slope) + details;
-        return Estimator.mix(
+        long mixed = Estimator.extendDigest(Estimator.extendDigest(digest, anchorCount), slope) + details;
+        return Estimator.extendDigest(
                 mixed, ((long) Float.floatToIntBits(dispersion) << Integer.SIZE) + handle + exactAllowance);
     }
 }

@@ -218,7 +218,7 @@ final class Estimator {
     }
 
     /** Returns {@code digest} extended by {@code value}. Every bit of the result depends on every bit of both. */
-    static long mix(long digest, long value) {
+    static long extendDigest(long digest, long value) {
         long mixed = (digest + value + 1) * 0x9E3779B97F4A7C15L;
         mixed = (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
         return mixed ^ (mixed >>> 29);
@@ -241,7 +241,7 @@ final class Estimator {
             SCALE_MAX_SAMPLES,
             SCALE_MAX_STEP
         }) {
-            digest = mix(digest, Double.doubleToLongBits(constant));
+            digest = extendDigest(digest, Double.doubleToLongBits(constant));
         }
         Entry entry = startEntry(
                 Entry.createUnreported(1, Key.of("k")), 3, Coverage.createAllTime(1000), 10, FixedPointRatio.ONE / 50);
@@ -254,7 +254,7 @@ final class Estimator {
                     subtractExpired(entry, coverage.progress(), 300 * (step % 2), draft.expiredShare()),
                     draft,
                     7 * step * step);
-            digest = entry.mixInto(
+            digest = entry.addToDigest(
                     digest + Double.doubleToLongBits(getGrowthVariance(entry, 9) + getExpiryVariance(entry, draft)));
         }
         return digest;

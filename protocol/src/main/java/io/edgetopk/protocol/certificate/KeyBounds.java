@@ -20,7 +20,7 @@ import java.util.function.IntToLongFunction;
  * and the offsets of the sites without one. There can be millions of keys, so only the selected ones become objects.
  */
 final class KeyBounds {
-    /** Beyond k, this many dormant keys are candidates. That limits the keys that one round wakes. */
+    /** Beyond k, this many dormant keys are candidates. That limits the keys that one round reactivates. */
     private static final int EXTRA_DORMANT_CANDIDATES = 200;
 
     private static final Comparator<Bounds> BY_ESTIMATE =

@@ -1,6 +1,8 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.coordinator.log.Command;
+import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
@@ -11,7 +13,7 @@ public final class Commands {
     private Commands() {}
 
     /** A replica that has applied this command has an answer at least as new as any that was read before it. */
-    public static byte[] barrier() {
+    public static byte[] createBarrier() {
         return CommandCodec.encode(new Command.Barrier(false), FormatVersion.FIRST);
     }
 
@@ -19,7 +21,7 @@ public final class Commands {
      * The barrier of a replica that has just started. If its machine lost power, the sites have not noticed that their
      * idle links to it are dead, so the leader tells them to probe their links.
      */
-    public static byte[] barrierAfterRestart() {
+    public static byte[] createBarrierAfterRestart() {
         return CommandCodec.encode(new Command.Barrier(true), FormatVersion.FIRST);
     }
 

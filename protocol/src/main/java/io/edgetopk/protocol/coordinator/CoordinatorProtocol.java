@@ -6,9 +6,16 @@ import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.codec.MalformedDataException;
-import io.edgetopk.protocol.coordinator.Command.Batch;
-import io.edgetopk.protocol.coordinator.Command.SetReachable;
-import io.edgetopk.protocol.coordinator.Command.Update;
+import io.edgetopk.protocol.coordinator.leader.Batcher;
+import io.edgetopk.protocol.coordinator.leader.Leader;
+import io.edgetopk.protocol.coordinator.leader.SiteLink;
+import io.edgetopk.protocol.coordinator.log.Command.Batch;
+import io.edgetopk.protocol.coordinator.log.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.log.Command.Update;
+import io.edgetopk.protocol.coordinator.log.CommandCodec;
+import io.edgetopk.protocol.coordinator.state.RankingState;
+import io.edgetopk.protocol.coordinator.state.ReplicatedState;
+import io.edgetopk.protocol.coordinator.state.SnapshotCodec;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -172,7 +179,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     public int getFeatureLevel() {
-        return state.featureLevel;
+        return state.getFeatureLevel();
     }
 
     /** Applies the next committed entry. */
@@ -199,12 +206,12 @@ public final class CoordinatorProtocol implements LinkProtocol {
     /** Returns the rankings by name. */
     public SortedMap<String, RankingStatus> getRankings() {
         SortedMap<String, RankingStatus> views = new TreeMap<>();
-        state.rankings.catalog.listRankings().forEach(entry -> views.put(entry.name(), getStatus(entry)));
+        state.rankings.getCatalog().listRankings().forEach(entry -> views.put(entry.name(), getStatus(entry)));
         return views;
     }
 
     public RankingCatalog getCatalog() {
-        return state.rankings.catalog;
+        return state.rankings.getCatalog();
     }
 
     /** {@code entry} is one of the catalog's {@link RankingCatalog#entries()}. */
@@ -218,10 +225,10 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return state.sites.getAll().stream()
                 .map(site -> new RegisteredSite(
                         site.id,
-                        site.state,
-                        site.reachable,
-                        site.wireVersion,
-                        site.status.clockOffsetMs(),
+                        site.getState(),
+                        site.isReachable(),
+                        site.getWireVersion(),
+                        site.getStatus().clockOffsetMs(),
                         site.getLabels()))
                 .toList();
     }
@@ -250,7 +257,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     /** Returns why there is no answer yet. */
     public String getUnavailableReason() {
-        if (state.clusterId == 0) {
+        if (state.getClusterId() == 0) {
             return "the cluster is not initialized: run 'edgetopk init'";
         }
         List<String> awaited = state.sites.getAwaitedIds();
@@ -268,20 +275,20 @@ public final class CoordinatorProtocol implements LinkProtocol {
     public Optional<Certificate> getCertificate(String rankingName, String siteId) {
         return findRanking(rankingName)
                 .map(ranking -> ranking.sites.get(siteId))
-                .map(site -> site.certificate);
+                .map(site -> site.getCertificate());
     }
 
     /** Returns the verifications over all sites and over the reachable ones, unless they are deferred. */
     public List<Verification> listVerifications(String rankingName) {
-        return findRanking(rankingName).filter(ranking -> !ranking.needsVerification).stream()
+        return findRanking(rankingName).filter(ranking -> !ranking.needsVerification()).stream()
                 .flatMap(ranking -> Stream.of(ranking.getAllScope(), ranking.getReachableScope())
                         .map(scope -> new Verification(
-                                RankingState.getCertificates(scope.sites()), ranking.dormantKeys, scope.result())))
+                                RankingState.getCertificates(scope.sites()), ranking.getDormantKeys(), scope.result())))
                 .toList();
     }
 
     public OptionalLong getClusterId() {
-        return state.clusterId == 0 ? OptionalLong.empty() : OptionalLong.of(state.clusterId);
+        return state.getClusterId() == 0 ? OptionalLong.empty() : OptionalLong.of(state.getClusterId());
     }
 
     public ProtocolStatistics getStatistics() {
@@ -316,7 +323,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     private Optional<RankingState> findRanking(String name) {
-        return state.rankings.catalog.findEntry(name).map(entry -> state.rankings.get(entry.id()));
+        return state.rankings.getCatalog().findEntry(name).map(entry -> state.rankings.get(entry.id()));
     }
 
     private Output runStep(long nowMs, Consumer<Output> step) {

@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.coordinator.state.EntryShares;
+
 /**
  * The ranking's settings. The leader's take effect on all replicas.
  *

@@ -1,6 +1,8 @@
 package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.state.RankedSite;
+import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
@@ -28,9 +30,9 @@ public record RankingStatus(
         EventCounts eventCounts = EventCounts.ZERO;
         boolean adopted = true;
         for (RankedSite site : ranking.sites.values()) {
-            EventCounts reported = site.site.status.eventCounts().get(ranking.id);
+            EventCounts reported = site.site.getStatus().eventCounts().get(ranking.id);
             eventCounts = eventCounts.add(reported == null ? deriveEventCounts(site) : reported);
-            adopted &= !site.isReachable() || site.sequence > 0;
+            adopted &= !site.isReachable() || site.getSequence() > 0;
         }
         return new RankingStatus(
                 ranking.id,
@@ -49,10 +51,10 @@ public record RankingStatus(
      * So this is a lower bound, and the sum never falls. Version 2 omits weighted rankings too.
      */
     private static EventCounts deriveEventCounts(RankedSite site) {
-        Coverage coverage = site.certificate.coverage();
+        Coverage coverage = site.getCertificate().coverage();
         EventCounts complete = EventCounts.createComplete(coverage);
         if (coverage.weighted()) {
-            return site.site.wireVersion > 2 ? EventCounts.ZERO : complete;
+            return site.site.getWireVersion() > 2 ? EventCounts.ZERO : complete;
         }
         return new EventCounts(Math.min(coverage.progress(), complete.counted()), 0, 0);
     }

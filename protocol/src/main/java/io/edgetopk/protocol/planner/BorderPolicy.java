@@ -47,7 +47,7 @@ final class BorderPolicy {
     /** From this age on, a falling share is corrected sooner where keys become dormant. Each correction then sends about 2 kB. */
     private static final double FULL_TOLERANCE_TICKS = 80;
 
-    /** The borders fall for the lost sites' sake by at most this factor, which multiplies the entries about as much. */
+    /** The borders fall because of lost sites by at most this factor, which multiplies the entries about as much. */
     private static final int MAX_REDUCTION_FOR_LOST_SITES = 16;
 
     /** One plan counts as at most this many keys: a burst, as at a cold start, is over before lower borders can help. */

@@ -38,10 +38,10 @@ final class CapacityPolicy {
     static int chooseCapacity(PlannerInput input, int current) {
         int initial = getBaseUnits(input);
         int needed = Integer.highestOneBit(Math.max(initial, HEADROOM * getMaxUnits(input)));
-        boolean isFlooded = current > initial / 2 && input.isFlooded();
+        boolean hasGrowingBacklog = current > initial / 2 && input.hasGrowingBacklog();
         boolean isTieDecided = input.isProved()
                 && input.getReachableBorderSum() >= input.reachableResult().getKthEstimate();
-        boolean grows = needed > current && !isFlooded && !isTieDecided;
+        boolean grows = needed > current && !hasGrowingBacklog && !isTieDecided;
         return Math.min(input.maxSiteCapacity(), grows || needed < current / SHRINK_RATIO ? needed : current);
     }
 
@@ -49,7 +49,9 @@ final class CapacityPolicy {
     static int chooseDormancyThreshold(PlannerInput input, int current) {
         int threshold = Math.min(getBaseUnits(input), input.maxSiteCapacity() / 2);
         boolean isNeeded = current > 0 || getMaxUnits(input) > threshold;
-        return isNeeded && !input.isFlooded() && input.hasDormantCapacity() && !input.hasWindow() ? threshold : 0;
+        return isNeeded && !input.hasGrowingBacklog() && input.hasDormantCapacity() && !input.hasWindow()
+                ? threshold
+                : 0;
     }
 
     /** Returns the first capacity, which is also the dormancy threshold. */

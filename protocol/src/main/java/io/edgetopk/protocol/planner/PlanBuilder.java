@@ -77,7 +77,7 @@ public final class PlanBuilder {
                 currentRules[index] = isTooCoarse ? Rule.LOCAL : entry.getRule();
             } else if (entry.isWatched()) {
                 Rule rule = limits.dormancyThreshold() > 0
-                        ? targets.quietKeys().getOrDefault(entry.key(), Rule.LOCAL)
+                        ? targets.dormantRules().getOrDefault(entry.key(), Rule.LOCAL)
                         : Rule.LOCAL;
                 assignments.add(new Assignment(entry.handle(), rule.restrictTo(draft.formatVersion())));
             }

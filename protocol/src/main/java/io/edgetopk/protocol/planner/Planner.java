@@ -106,7 +106,7 @@ public final class Planner {
                 || input.getReachableCertificates().isEmpty()) {
             state = State.LOWERING_BORDERS;
             // Which keys matter at rank k shows only when the borders are down.
-            targets = new Targets(limits, addPrefixKeys(input, limits), targets.quietKeys());
+            targets = new Targets(limits, addPrefixKeys(input, limits), targets.dormantRules());
             return new Decision(targets, resolving, Set.of());
         }
         List<VerificationResult> results = selectResults(input);
@@ -189,10 +189,11 @@ public final class Planner {
         Map<Key, Trend> trends = outlook.trends();
         unchangedOutlook = null;
         if (borderPolicy.prefersLowerBorder(input, limits, allocation.newKeysPerSite())) {
-            targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList(), targets.quietKeys());
+            targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList(), targets.dormantRules());
         } else {
-            targets = new Targets(limits, allocation.watchList(), findQuietKeys(allocation.watchList(), trends));
-            // A list that wakes dormant keys is one step of several, after each of which its keys become dormant again.
+            targets = new Targets(limits, allocation.watchList(), findDormantRules(allocation.watchList(), trends));
+            // A list that reactivates dormant keys is one step of several, after each of which its keys become dormant
+            // again.
             watchListFull = allocation.truncated()
                     && allocation.watchList().keySet().stream().noneMatch(key -> isDormant(key, trends));
             borderPolicy.recordPlan(allocation.newKeysPerSite(), input.nowMs());
@@ -236,7 +237,7 @@ public final class Planner {
     /** While a site cannot lower its border, the ranks above the borders are resolved for the prefix. */
     private Map<Key, Target> addPrefixKeys(PlannerInput input, Limits limits) {
         VerificationResult result = input.reachableResult().aboveBorder();
-        boolean isBorderRaised = input.isFlooded()
+        boolean isBorderRaised = input.hasGrowingBacklog()
                 || input.getReachableCertificates().stream()
                         .anyMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()));
         if (result == null || !isBorderRaised) {
@@ -258,11 +259,11 @@ public final class Planner {
     }
 
     /** Returns the keys that leave the watch list on the assumption that their bounds stay tight. */
-    private Map<Key, Rule> findQuietKeys(Map<Key, Target> nextWatchList, Map<Key, Trend> trends) {
+    private Map<Key, Rule> findDormantRules(Map<Key, Target> nextWatchList, Map<Key, Trend> trends) {
         return targets.watchList().keySet().stream()
                 .filter(key -> !nextWatchList.containsKey(key))
                 .map(trends::get)
-                .filter(trend -> trend != null && trend.isQuiet)
+                .filter(trend -> trend != null && trend.isInactive)
                 .collect(Collectors.toMap(trend -> trend.key, Trend::getDormantRule));
     }
 

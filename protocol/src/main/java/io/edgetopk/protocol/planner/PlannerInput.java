@@ -55,7 +55,7 @@ public record PlannerInput(
     }
 
     /** Returns true if a site gets new keys faster than it could send them. */
-    boolean isFlooded() {
+    boolean hasGrowingBacklog() {
         return getReachableCertificates().stream()
                 .anyMatch(certificate -> certificate.backlog().growing());
     }

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The rules that every site should have. A site's plan is the difference between these and its certificate.
  *
  * @param watchList the most important keys first
- * @param quietKeys the rule of each key that has left the watch list and should become dormant
+ * @param dormantRules the rule of each key that has left the watch list and should become dormant
  */
-public record Targets(Limits limits, Map<Key, Target> watchList, Map<Key, Rule> quietKeys) {
+public record Targets(Limits limits, Map<Key, Target> watchList, Map<Key, Rule> dormantRules) {
     public static final Targets NONE = new Targets(Limits.NONE, Map.of(), Map.of());
 
     /** Returns the keys whose counts are in every report. */

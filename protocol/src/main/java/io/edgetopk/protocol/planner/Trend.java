@@ -20,7 +20,7 @@ final class Trend {
     int trackingSiteCount;
     boolean isDormant;
 
-    /** True if the key is awake, except at lost sites. Its total would be too high again if it became dormant. */
+    /** True if the key is active, except at lost sites. Its total would be too high again if it became dormant. */
     boolean hasLostOffsets;
 
     /** By how much the offsets of all sites together may exceed the counts. It is not positive for a ranked key. */
@@ -30,7 +30,7 @@ final class Trend {
     double siteHeadroom;
 
     /** True if the key would stay dormant for long, so that it should become so when it leaves the watch list. */
-    boolean isQuiet;
+    boolean isInactive;
 
     /** The weight that a tick adds, and its variance. */
     double growth;
@@ -73,7 +73,7 @@ final class Trend {
 
     /** Returns true if offsets can replace the rule of this watched key. */
     boolean fitsInHeadroom() {
-        return isQuiet && headroom > 0 && !hasLostOffsets;
+        return isInactive && headroom > 0 && !hasLostOffsets;
     }
 
     Rule getDormantRule() {

@@ -27,10 +27,10 @@ final class TrendTracker {
     /** Keys further below rank k than this have no history, and take the median volatility. */
     private static final int MAX_HISTORIES_BELOW_K = 1300;
 
-    /** The offsets of a key get this part of its distance from rank k. The rest is for the sites at which it wakes. */
+    /** The offsets of a key get this part of its distance from rank k. The rest is for the sites at which it is reactivated. */
     private static final double HEADROOM_SHARE = 0.5;
 
-    /** A key is quiet if its headroom lasts for this part of the counts' age. A steady key near rank k never is. */
+    /** A key is inactive if its headroom lasts for this part of the counts' age. A steady key near rank k never is. */
     private static final double MIN_DORMANT_AGE_SHARE = 0.25;
 
     /** A key's share of all progress at the last sample, and the mean square of its relative change. */
@@ -85,7 +85,7 @@ final class TrendTracker {
             // Only a key with rare events can become dormant, and only such events cause headroom.
             boolean hasRareEvents = trend.growth > 0 && trend.growth < trend.trackingSiteCount * trend.getDispersion();
             trend.siteHeadroom = allowsDormancy && hasRareEvents ? trend.siteHeadroom : 0;
-            trend.isQuiet = allowsDormancy && trend.growth * minDormantTicks <= Math.max(0, trend.headroom);
+            trend.isInactive = allowsDormancy && trend.growth * minDormantTicks <= Math.max(0, trend.headroom);
             trend.untracked = Math.max(0, trend.untracked + borderSum);
             trend.untrackedVelocity = Math.max(0, trend.untrackedVelocity + borderVelocity);
             trend.lostUpper += lostBorderSum;

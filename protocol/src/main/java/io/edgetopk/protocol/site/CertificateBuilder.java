@@ -120,11 +120,11 @@ public final class CertificateBuilder {
         BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
         List<Integer> evicted = new ArrayList<>();
         List<IndexedCount> exactCounts = new ArrayList<>();
-        List<IndexedCount> sleeps = new ArrayList<>();
-        List<IndexedCount> wakes = new ArrayList<>();
+        List<IndexedCount> deactivations = new ArrayList<>();
+        List<IndexedCount> reactivations = new ArrayList<>();
         for (int index = 0; index < counts.length; index++) {
-            if (selection.sleeping.get(index)) {
-                sleeps.add(new IndexedCount(
+            if (selection.deactivated.get(index)) {
+                deactivations.add(new IndexedCount(
                         index, dormancy.chooseOffset(draft, draft.entries().get(index), counts[index])));
             } else if (!selection.retained.get(index)) {
                 evicted.add(index);
@@ -132,23 +132,23 @@ public final class CertificateBuilder {
                 Entry entry = draft.entries().get(index);
                 exactCounts.add(new IndexedCount(index, draft.roundCount(entry, counts[index])));
                 if (!entry.isReported() && offsets.find(entry.key()) != DormantOffsets.NONE) {
-                    wakes.add(new IndexedCount(index, offsets.find(entry.key())));
+                    reactivations.add(new IndexedCount(index, offsets.find(entry.key())));
                 }
             }
         }
         long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
         List<AddedKey> addedKeys = new ArrayList<>();
-        int wakeCount = 0;
+        int reactivationCount = 0;
         for (KeyCount added : selection.addedKeys) {
             long offset = offsets.find(added.key());
             if (offset != DormantOffsets.NONE) {
-                wakes.add(new IndexedCount(counts.length + addedKeys.size(), offset));
-                wakeCount++;
+                reactivations.add(new IndexedCount(counts.length + addedKeys.size(), offset));
+                reactivationCount++;
             }
             boolean rising = offset != DormantOffsets.NONE || added.count() >= minRisingCount;
             addedKeys.add(new AddedKey(added.key(), added.count(), rising));
         }
-        dormancy.recordAddedKeys(wakeCount, addedKeys.size() - wakeCount);
+        dormancy.recordAddedKeys(reactivationCount, addedKeys.size() - reactivationCount);
         measureUntrackedTotal(draft, selection, elapsedTicks);
         Backlog backlog = new Backlog(
                 selection.raisedBorder,
@@ -156,7 +156,14 @@ public final class CertificateBuilder {
                 selection.dormantExcess,
                 isBacklogGrowing(draft, selection.raisedBorder, budget));
         return new CertificateDiff(
-                draft.coverage(), draft.progressPerTick(), backlog, evicted, exactCounts, addedKeys, sleeps, wakes);
+                draft.coverage(),
+                draft.progressPerTick(),
+                backlog,
+                evicted,
+                exactCounts,
+                addedKeys,
+                deactivations,
+                reactivations);
     }
 
     private long computeMinRisingCount(Certificate draft) {

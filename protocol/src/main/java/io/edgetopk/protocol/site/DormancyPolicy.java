@@ -5,8 +5,8 @@ import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
 
 /**
- * Keeps a site's dormant keys from waking by themselves, because each wake costs the key's bytes again. An offset has
- * headroom for the events that dormant keys get on average. Where keys still wake often, more entries stay awake.
+ * Keeps a site's dormant keys from being reactivated, because each reactivation costs the key's bytes again. An offset has
+ * headroom for the events that dormant keys get on average. Where keys are still reactivated often, more entries stay active.
  */
 final class DormancyPolicy {
     /** At the present rate of events, the headroom lasts for this multiple of the counts' age. */
@@ -15,8 +15,8 @@ final class DormancyPolicy {
     /** The rate of events is the mean of about ten ticks. */
     private static final double RATE_RETENTION_PER_TICK = 0.9;
 
-    /** Each wake beyond the number of new keys lets this many more entries stay awake. That reserve halves in 700 ticks. */
-    private static final int RESERVED_UNITS_PER_WAKE = 4;
+    /** Each reactivation beyond the number of new keys lets this many more entries stay active. That reserve halves in 700 ticks. */
+    private static final int RESERVED_UNITS_PER_REACTIVATION = 4;
 
     private static final double RESERVE_RETENTION_PER_TICK = 0.999;
 
@@ -51,9 +51,12 @@ final class DormancyPolicy {
         reservedUnits *= Math.pow(RESERVE_RETENTION_PER_TICK, elapsedTicks);
     }
 
-    /** Records a report that adds {@code wakeCount} dormant keys and {@code newCount} others. */
-    void recordAddedKeys(int wakeCount, int newCount) {
+    /** Records a report that adds {@code reactivationCount} dormant keys and {@code newCount} others. */
+    void recordAddedKeys(int reactivationCount, int newCount) {
         reservedUnits = Math.max(
-                0, Math.min(Limits.MAX_CAPACITY, reservedUnits + RESERVED_UNITS_PER_WAKE * (wakeCount - newCount)));
+                0,
+                Math.min(
+                        Limits.MAX_CAPACITY,
+                        reservedUnits + RESERVED_UNITS_PER_REACTIVATION * (reactivationCount - newCount)));
     }
 }

@@ -67,10 +67,10 @@ public final class DormantOffsets {
         return offsets;
     }
 
-    /** Returns a copy without the keys of {@code wakes}, which have offsets, and with those of {@code sleeps}. */
-    DormantOffsets update(List<KeyCount> wakes, List<KeyCount> sleeps) {
-        int newKeyCount = keyCount - wakes.size() + sleeps.size();
-        if (wakes.isEmpty() && sleeps.isEmpty()) {
+    /** Returns a copy without the keys of {@code reactivations}, which have offsets, and with those of {@code deactivations}. */
+    DormantOffsets update(List<KeyCount> reactivations, List<KeyCount> deactivations) {
+        int newKeyCount = keyCount - reactivations.size() + deactivations.size();
+        if (reactivations.isEmpty() && deactivations.isEmpty()) {
             return this;
         } else if (newKeyCount == 0) {
             return EMPTY;
@@ -78,14 +78,14 @@ public final class DormantOffsets {
         Map<Key, Long> changes = new HashMap<>();
         long newSum = sum;
         long newFloor = floor;
-        for (KeyCount wake : wakes) {
-            changes.put(wake.key(), NONE);
-            newSum -= wake.count();
+        for (KeyCount reactivation : reactivations) {
+            changes.put(reactivation.key(), NONE);
+            newSum -= reactivation.count();
         }
-        for (KeyCount sleep : sleeps) {
-            changes.put(sleep.key(), sleep.count());
-            newSum += sleep.count();
-            newFloor = Math.min(newFloor, sleep.count());
+        for (KeyCount deactivation : deactivations) {
+            changes.put(deactivation.key(), deactivation.count());
+            newSum += deactivation.count();
+            newFloor = Math.min(newFloor, deactivation.count());
         }
         DormantOffsets base = this;
         for (; base != null && base.layer.size() < LAYER_RATIO * changes.size(); base = base.below) {

@@ -26,7 +26,7 @@ final class EntrySelection {
     private static final double EVICTION_FRACTION = 0.8;
 
     /** A key may become dormant if it has had less than one event in this many ticks. */
-    private static final double MIN_QUIET_TICKS = 3;
+    private static final double MIN_INACTIVE_TICKS = 3;
 
     /** Keys become dormant down to this fraction of the threshold, so that all sites take the same keys together. */
     private static final double DORMANCY_TARGET_FRACTION = 0.875;
@@ -37,7 +37,7 @@ final class EntrySelection {
     /** The indexes of the draft's entries that stay, and of those that become dormant. */
     final BitSet retained = new BitSet();
 
-    final BitSet sleeping = new BitSet();
+    final BitSet deactivated = new BitSet();
     final List<KeyCount> addedKeys = new ArrayList<>();
     long raisedBorder;
 
@@ -75,11 +75,11 @@ final class EntrySelection {
         remainingCapacity = draft.limits().capacity();
         remainingBytes = byteBudget;
         retainRequiredEntries();
-        selectSleepingEntries(reservedUnits);
+        selectDeactivatedEntries(reservedUnits);
         int maxNewKeys = (int) Math.max(0, Math.min(remainingCapacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         grownDormantCount = found.grownDormantCount();
-        wakeKeys(found.exceedingKeys());
+        reactivateKeys(found.exceedingKeys());
         selectLargestKeys(found.largest());
         retainKeysNearBorder();
     }
@@ -95,7 +95,7 @@ final class EntrySelection {
     }
 
     /** Takes the oldest entries first, because those are the same at all sites. */
-    private void selectSleepingEntries(int reservedUnits) {
+    private void selectDeactivatedEntries(int reservedUnits) {
         int threshold = draft.limits().dormancyThreshold();
         int maxUnits = Math.max(
                 threshold, Math.min(threshold + reservedUnits, draft.limits().capacity() / 2));
@@ -106,20 +106,20 @@ final class EntrySelection {
                 threshold > 0 && index < counts.length;
                 index = retained.nextClearBit(index + 1)) {
             Entry entry = draft.entries().get(index);
-            boolean isSurplus = excessUnits > 0 && isNearBorder(index) && isQuiet(entry, counts[index]);
+            boolean isSurplus = excessUnits > 0 && isNearBorder(index) && isInactive(entry, counts[index]);
             if (entry.isReported() && (isSurplus || entry.getRule().isDormant())) {
-                sleeping.set(index);
+                deactivated.set(index);
                 excessUnits -= Limits.getCapacityUnits(entry.key());
             }
         }
     }
 
-    private boolean isQuiet(Entry entry, long count) {
-        return (count - entry.anchorCount() + 1.0) * MIN_QUIET_TICKS * draft.progressPerTick()
+    private boolean isInactive(Entry entry, long count) {
+        return (count - entry.anchorCount() + 1.0) * MIN_INACTIVE_TICKS * draft.progressPerTick()
                 <= draft.coverage().progress() - entry.anchorProgress();
     }
 
-    private void wakeKeys(List<KeyCount> exceedingKeys) {
+    private void reactivateKeys(List<KeyCount> exceedingKeys) {
         for (KeyCount key : exceedingKeys) {
             if (!tryAdd(key)) {
                 dormantExcess = Math.max(dormantExcess, key.count() - offsets.find(key.key()));
@@ -179,11 +179,11 @@ final class EntrySelection {
     /** Returns true if the entry stays or becomes dormant. */
     private boolean tryRetain(int index) {
         if (!retained.get(index)
-                && !sleeping.get(index)
+                && !deactivated.get(index)
                 && Limits.getCapacityUnits(draft.getKeys().get(index)) <= remainingCapacity) {
             retain(index);
         }
-        return retained.get(index) || sleeping.get(index);
+        return retained.get(index) || deactivated.get(index);
     }
 
     private void retain(int index) {

@@ -68,7 +68,7 @@ final class LargeKeyFinder {
             reload(cut, border, offsets, limit, maxBytes);
         }
         coverage = cut.getCoverage();
-        // A key that has woken since the query may not have grown.
+        // A key that was reactivated since the query may not have grown.
         Set<Key> entryKeySet = new HashSet<>(entryKeys);
         for (int index = 0; index < entryCounts.length; index++) {
             exceedingKeys.remove(entryKeys.get(index));

@@ -61,7 +61,8 @@ final class ReportSender {
             boolean announcesTick = isTick && index == 0;
             Report report = createReport(
                     groups.get(index), Lane.ROUTINE, tick, announcesTick, announcesTick ? status : null, nowMs);
-            // The leader misses the first frame of a tick, and any that another follows.
+            // The leader detects the loss of a tick's first frame by its timeout, and that of any other but the last by
+            // the gap.
             boolean isLossDetected = announcesTick || index < groups.size() - 1;
             scheduler.recordRoutineFrame(
                     link.sendMessage(report, isLossDetected ? Delivery.ROUTINE : Delivery.URGENT), nowMs);

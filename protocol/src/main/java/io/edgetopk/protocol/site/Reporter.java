@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * frame a tick. A ranking that is slow follows in a later frame, and one with many keys in the bulk lane.
  */
 final class Reporter {
-    /** A frame waits this long for a certificate in progress. At 200,000 events/s one takes 30 to 100 ms. */
+    /** A frame waits this long for a certificate in progress. At a loaded site one takes 20 to 65 ms on average. */
     static final long MAX_FRAME_DELAY_MS = 150;
 
     /** Event counts are for operators, and are sent at most this often. */

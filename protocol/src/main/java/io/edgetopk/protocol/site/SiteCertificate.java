@@ -19,6 +19,7 @@ public record SiteCertificate(Certificate certificate, DormantOffsets offsets) {
         return new SiteCertificate(
                 step.certificate(),
                 offsets.update(
-                        step.diff().getWakingKeys(step.draft()), step.diff().getSleepingKeys(step.draft())));
+                        step.diff().getReactivatedKeys(step.draft()),
+                        step.diff().getDeactivatedKeys(step.draft())));
     }
 }

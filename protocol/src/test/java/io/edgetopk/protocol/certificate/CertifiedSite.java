@@ -151,7 +151,11 @@ final class CertifiedSite {
         lastStep = result.step();
         assertThat(step.certificate()).isEqualTo(getCertificate()).isEqualTo(copyThroughCodec(getCertificate()));
         dormantKeys.applyReport(
-                id, startsStream, step.diff().getWakingKeys(draft), step.diff().getSleepingKeys(draft), true);
+                id,
+                startsStream,
+                step.diff().getReactivatedKeys(draft),
+                step.diff().getDeactivatedKeys(draft),
+                true);
         startsStream = false;
         checkCertificateIsTrue();
         return result.payload();

@@ -118,7 +118,7 @@ class VerifierPropertiesTest {
         Statistics.coverage(coverage -> coverage.check(true).count(count -> count > 30));
     }
 
-    /** More keys are dormant than the verifier takes as candidates, and each round wakes only what it names. */
+    /** More keys are dormant than the verifier takes as candidates, and each round reactivates only what it names. */
     @Property(tries = 10, seed = "5")
     void roundsFindTheRankingAmongDormantKeys(@ForAll long seed, @ForAll @IntRange(min = 1, max = 20) int k) {
         Random random = new Random(seed);

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.GoldenFile;
+import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -25,7 +25,7 @@ final class SimulatedReader {
     private void read(CoordinatorNode replica) {
         long minVersion = newestVersion;
         replica.submit(
-                Commands.barrier(),
+                Commands.createBarrier(),
                 protocol -> protocol.getAnswer().ifPresent(answer -> {
                     if (answer.version() < minVersion) {
                         throw new PromiseViolation("P3: " + replica.getId() + " served version=" + answer.version()

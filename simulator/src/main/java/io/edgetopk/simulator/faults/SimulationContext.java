@@ -199,7 +199,7 @@ final class SimulationContext implements ClusterObserver {
     /** Repeats the barrier until it is applied, as a real replica does before it serves. */
     private static void submitRestartBarrier(CoordinatorNode node) {
         node.submit(
-                Commands.barrierAfterRestart(),
+                Commands.createBarrierAfterRestart(),
                 applied -> {},
                 () -> node.getProcess().schedule(BARRIER_RETRY_DELAY_US, () -> submitRestartBarrier(node)));
     }

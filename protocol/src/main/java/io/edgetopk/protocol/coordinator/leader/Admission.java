@@ -1,0 +1,165 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.log.Command.Open;
+import io.edgetopk.protocol.coordinator.state.ReplicatedState;
+import io.edgetopk.protocol.coordinator.state.SiteRecord;
+import io.edgetopk.protocol.message.Message.Hello;
+import io.edgetopk.protocol.message.Message.Refusal;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Decides which link of a site gets its session. A hello passes two checks with the commit of an {@link Open} between
+ * them, so that the session starts from a state that has every earlier report.
+ *
+ * <table>
+ *   <caption>States of a link</caption>
+ *   <tr><th>state<th>meaning<th>next
+ *   <tr><td>waiting<td>refused for a cause that can end; checked again at each scan<td>opening
+ *   <tr><td>opening<td>its {@link Open} is not committed yet<td>admitted, waiting, rejected
+ *   <tr><td>admitted<td>has the session<td>opening, after a new hello or a new catalog
+ *   <tr><td>rejected<td>the log or the cluster is another one<td>opening, after a new hello
+ * </table>
+ */
+final class Admission {
+    /** The process that reports for a site. While it is alive, another would acknowledge events that are never counted. */
+    private record Holder(long incarnationId, long aliveUntilMs, boolean isDisconnected) {}
+
+    private record ProcessId(String siteId, long incarnationId) {
+        static ProcessId of(SiteLink link) {
+            return new ProcessId(link.siteId(), link.hello().incarnationId());
+        }
+    }
+
+    private record Waiting(SiteLink link, Refusal.Reason reason) {}
+
+    private final ReplicatedState state;
+    private final Batcher batcher;
+    private final Map<String, Holder> holders = new HashMap<>();
+    private final Map<Long, Waiting> waitingLinks = new LinkedHashMap<>();
+
+    /** In the order of their {@link Open} updates, and how many of them each process has. */
+    private final Deque<SiteLink> openingLinks = new ArrayDeque<>();
+
+    private final Map<ProcessId, Integer> openingCounts = new HashMap<>();
+
+    /** The processes that reported to the previous leader have until {@code aliveUntilMs} to reach this one. */
+    Admission(ReplicatedState state, Batcher batcher, long aliveUntilMs) {
+        this.state = state;
+        this.batcher = batcher;
+        for (SiteRecord site : state.sites.getAll()) {
+            if (site.isReachable() && site.getCertifiedIncarnationId() != 0) {
+                holders.put(site.id, new Holder(site.getCertifiedIncarnationId(), aliveUntilMs, false));
+            }
+        }
+    }
+
+    /** Asks the log for a session by {@code dueMs}, and returns true; or refuses the link for now. A cluster that is not initialized gives no answer. */
+    boolean requestSession(SiteLink link, long dueMs, long nowMs, Output output) {
+        if (state.getClusterId() == 0 || refuseTemporarily(link, nowMs, output)) {
+            return false;
+        }
+        Hello hello = link.hello();
+        boolean isCatalogNewer = hello.catalog().isNewerThan(state.rankings.getCatalog());
+        openingLinks.add(link);
+        openingCounts.merge(ProcessId.of(link), 1, Integer::sum);
+        batcher.add(
+                new Open(
+                        link.siteId(),
+                        hello.clusterId(),
+                        hello.generation(),
+                        hello.logId(),
+                        link.getWireVersion(),
+                        hello.versionEra(),
+                        isCatalogNewer ? hello.catalog() : RankingCatalog.INITIAL,
+                        hello.labels()),
+                dueMs);
+        return true;
+    }
+
+    List<SiteLink> getWaitingLinks() {
+        return waitingLinks.values().stream().map(Waiting::link).toList();
+    }
+
+    /** Returns the link of the {@link Open} that has just been committed, if it gets the session. */
+    Optional<SiteLink> completeOpen(Map<Long, SiteLink> links, long nowMs, Output output) {
+        SiteLink link = openingLinks.removeFirst();
+        boolean hasLaterHello =
+                openingCounts.computeIfPresent(ProcessId.of(link), (id, count) -> count == 1 ? null : count - 1)
+                        != null;
+        if (hasLaterHello || !link.equals(links.get(link.id())) || refuseTemporarily(link, nowMs, output)) {
+            return Optional.empty();
+        }
+        SiteRecord site = state.sites.find(link.siteId());
+        if (link.hello().clusterId() != 0 && link.hello().clusterId() != state.getClusterId()) {
+            sendRefusal(link, Refusal.Reason.OTHER_CLUSTER, output);
+        } else if (site == null) {
+            sendRefusal(link, Refusal.Reason.TOO_MANY_SITES, output);
+        } else if (site.getLogId() != link.hello().logId()) {
+            sendRefusal(link, Refusal.Reason.OTHER_LOG, output);
+
+        } else {
+            return Optional.of(link);
+        }
+        return Optional.empty();
+    }
+
+    /** Records that the process of {@code link} has the session, and is presumed alive until {@code aliveUntilMs}. */
+    void renewHolder(SiteLink link, long aliveUntilMs) {
+        holders.put(link.siteId(), new Holder(link.hello().incarnationId(), aliveUntilMs, false));
+    }
+
+    void releaseHolder(String siteId) {
+        holders.remove(siteId);
+    }
+
+    void handleLinkClosed(SiteLink link, boolean hadSession) {
+        waitingLinks.remove(link.id());
+        if (hadSession) {
+            holders.computeIfPresent(
+                    link.siteId(), (id, holder) -> new Holder(holder.incarnationId(), holder.aliveUntilMs(), true));
+        }
+    }
+
+    private boolean refuseTemporarily(SiteLink link, long nowMs, Output output) {
+        Waiting previous = waitingLinks.remove(link.id());
+        Refusal.Reason reason;
+        if (link.getWireVersion() > state.getFeatureLevel()) {
+            reason = Refusal.Reason.OLD_REPLICAS;
+        } else if (hasOtherProcess(link, previous != null, nowMs)) {
+            reason = Refusal.Reason.OTHER_PROCESS;
+        } else if (state.sites.isLogOfOtherSite(link.siteId(), link.hello().logId())) {
+            reason = Refusal.Reason.LOG_OF_OTHER_SITE;
+        } else {
+            return false;
+        }
+        if (previous == null || previous.reason() != reason) {
+            sendRefusal(link, reason, output);
+        }
+        waitingLinks.put(link.id(), new Waiting(link, reason));
+        return true;
+    }
+
+    /**
+     * A process that connects after the holder's link has ended is its restart. One that {@code wasWaiting} before that
+     * runs beside the holder, which may only be reconnecting.
+     */
+    private boolean hasOtherProcess(SiteLink link, boolean wasWaiting, long nowMs) {
+        Holder holder = holders.get(link.siteId());
+        return holder != null
+                && holder.incarnationId() != link.hello().incarnationId()
+                && nowMs < holder.aliveUntilMs()
+                && (wasWaiting || !holder.isDisconnected());
+    }
+
+    private void sendRefusal(SiteLink link, Refusal.Reason reason, Output output) {
+        link.send(new Refusal(reason, batcher.getTerm()), output);
+    }
+}

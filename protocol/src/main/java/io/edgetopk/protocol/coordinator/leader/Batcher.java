@@ -1,0 +1,214 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.log.CertifyCodec;
+import io.edgetopk.protocol.coordinator.log.Command.Batch;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.Update;
+import io.edgetopk.protocol.coordinator.log.CommandCodec;
+import io.edgetopk.protocol.coordinator.state.ReplicatedState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the leader's updates into batches, and proposes each when its most urgent update is due. One batch is in flight at a
+ * time, which keeps them in order. A batch verifies only the rankings that are due, so one ranking's reports cause no
+ * work in another. Bulk reports take the room that the others leave.
+ */
+public final class Batcher {
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    /** A routine report may wait for one batch of bulk reports. This many bytes of new keys are applied in about 30 ms. */
+    private static final int MAX_BULK_BYTES = 1 << 19;
+
+    private static final long RETRY_DELAY_MS = 50;
+
+    /** A backlog defers verification for at most this long. */
+    private static final long MAX_DEFERRAL_MS = 1500;
+
+    /** The reports of this many sites are applied ahead of their time, while those of distant sites are in flight. */
+    private static final int EARLY_BATCH_SITES = 500;
+
+    /** With this many reports uncommitted for each site and ranking, the log has stalled. */
+    private static final int MAX_QUEUED_REPORTS = 32;
+
+    /** A batch that has been applied, and when it was first proposed. */
+    record Committed(List<Update> updates, long proposedAtMs) {}
+
+    private final ReplicatedState state;
+    private final long term;
+    private final CoordinatorSettings settings;
+    private final Deque<Update> updates = new ArrayDeque<>();
+    private final BulkQueue bulkReports = new BulkQueue();
+
+    /** When each ranking with unverified reports is due, by id. */
+    private final Map<Integer, Long> verifyAtMs = new TreeMap<>();
+
+    private int formatVersion = FormatVersion.FIRST;
+    private long batchNumber;
+    /** When all rankings are due. */
+    private long proposeAtMs;
+
+    private long nextVerificationMs = Long.MAX_VALUE;
+
+    private @Nullable Batch inFlight;
+    private long proposedAtMs;
+    private long retryAtMs = Long.MAX_VALUE;
+
+    /** The first batch is due at once, because its commit shows that the state is current. */
+    public Batcher(ReplicatedState state, long term, long lastBatchNumber, CoordinatorSettings settings, long nowMs) {
+        this.state = state;
+        this.term = term;
+        this.settings = settings;
+        batchNumber = lastBatchNumber;
+        proposeAtMs = nowMs;
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    public long getBatchNumber() {
+        return batchNumber;
+    }
+
+    void add(Update update, long dueMs) {
+        updates.add(update);
+        proposeBy(dueMs);
+    }
+
+    /** Makes a batch due that verifies all rankings, even an empty one. */
+    void proposeBy(long dueMs) {
+        proposeAtMs = Math.min(proposeAtMs, dueMs);
+    }
+
+    /** Adds an update that waits for the next batch. */
+    void add(Update update) {
+        updates.add(update);
+    }
+
+    /** Adds a report that later updates may overtake. */
+    void addBulkReport(BulkQueue.Report report) {
+        bulkReports.addReport(report);
+    }
+
+    /** The site's next session resumes from what is in the log, so these reports could not follow its opening. */
+    void discardBulkReports(String siteId) {
+        bulkReports.removeSite(siteId);
+    }
+
+    /** Makes a batch due that verifies one ranking. */
+    void verifyBy(int rankingId, long dueMs) {
+        verifyAtMs.merge(rankingId, dueMs, Math::min);
+        nextVerificationMs = Math.min(nextVerificationMs, dueMs);
+    }
+
+    /** The next batch has this version, and so raises the cluster's feature level. */
+    public void raiseFormatVersion(int version, long nowMs) {
+        if (version > Math.max(formatVersion, state.getFeatureLevel())) {
+            formatVersion = version;
+            proposeBy(nowMs);
+        }
+    }
+
+    boolean hasQueuedReports(int rankingId) {
+        return bulkReports.hasReports(rankingId)
+                || updates.stream()
+                        .anyMatch(update -> update instanceof Certify certify
+                                && certify.certificates().stream().anyMatch(next -> next.rankingId() == rankingId));
+    }
+
+    boolean isStalled() {
+        return updates.size() > MAX_QUEUED_REPORTS * (state.sites.size() + 1) * getRankingCount();
+    }
+
+    /** A stale flag changes only with a log entry, so its expiry makes a batch due too. */
+    long getNextDeadlineMs() {
+        if (inFlight != null) {
+            return retryAtMs;
+        }
+        long dueMs = bulkReports.isEmpty() ? Math.min(proposeAtMs, nextVerificationMs) : proposedAtMs;
+        return state.getTerm() == term ? Math.min(dueMs, state.rankings.getNextExpiryMs()) : dueMs;
+    }
+
+    void runDueWork(long nowMs, Output output) {
+        boolean isDue = nowMs >= getNextDeadlineMs();
+        if (inFlight == null && (isDue || updates.size() >= EARLY_BATCH_SITES)) {
+            inFlight = takeBatch(nowMs, output);
+            proposedAtMs = nowMs;
+        } else if (inFlight == null || !isDue) {
+            return;
+        }
+        retryAtMs = Long.MAX_VALUE;
+        output.proposals()
+                .add(new Output.Proposal(
+                        CommandCodec.encode(inFlight, Math.max(formatVersion, state.getFeatureLevel()))));
+    }
+
+    public void handleFailure(long nowMs) {
+        if (inFlight != null) {
+            retryAtMs = nowMs + RETRY_DELAY_MS;
+        }
+    }
+
+    /** Returns the batch in flight if the state has just applied it. */
+    Optional<Committed> takeCommitted() {
+        if (inFlight == null || state.getTerm() != term || state.getBatchNumber() < inFlight.number()) {
+            return Optional.empty();
+        }
+        Committed committed = new Committed(inFlight.updates(), proposedAtMs);
+        inFlight = null;
+        retryAtMs = Long.MAX_VALUE;
+        return Optional.of(committed);
+    }
+
+    private Batch takeBatch(long nowMs, Output output) {
+        List<Update> taken = new ArrayList<>();
+        CertifyCodec certifyCodec = new CertifyCodec(FormatVersion.LATEST);
+        for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
+            byteCount += CommandCodec.measureByteCount(updates.getFirst(), certifyCodec);
+            taken.add(updates.removeFirst());
+        }
+        for (int byteCount = 0; updates.isEmpty() && !bulkReports.isEmpty() && byteCount < MAX_BULK_BYTES; ) {
+            BulkQueue.Report report = bulkReports.takeReport();
+            byteCount += CommandCodec.measureByteCount(report.certify(), certifyCodec);
+            taken.add(report.certify());
+            report.acknowledger().accept(output);
+        }
+        List<Integer> rankingIds = takeDueRankings(nowMs);
+        if (!updates.isEmpty()) {
+            proposeBy(nowMs);
+        }
+        // Version 1 cannot name rankings, and has only one.
+        boolean defersVerification = Math.max(formatVersion, state.getFeatureLevel()) > 1 || rankingIds.isEmpty();
+        return new Batch(term, ++batchNumber, settings, defersVerification, rankingIds, taken);
+    }
+
+    private List<Integer> takeDueRankings(long nowMs) {
+        if (nowMs >= proposeAtMs) {
+            state.rankings.getAll().forEach(ranking -> verifyAtMs.put(ranking.id, nowMs));
+            proposeAtMs = Long.MAX_VALUE;
+        }
+        List<Integer> dueIds = verifyAtMs.keySet().stream()
+                .filter(id -> Objects.requireNonNull(verifyAtMs.get(id))
+                        <= nowMs - (updates.isEmpty() && !bulkReports.hasReports(id) ? 0 : MAX_DEFERRAL_MS))
+                .toList();
+        dueIds.forEach(verifyAtMs::remove);
+        dueIds.stream().filter(bulkReports::hasReports).forEach(id -> verifyAtMs.put(id, nowMs));
+        nextVerificationMs = verifyAtMs.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+        return dueIds;
+    }
+
+    private int getRankingCount() {
+        return Math.max(1, state.rankings.getAll().size());
+    }
+}

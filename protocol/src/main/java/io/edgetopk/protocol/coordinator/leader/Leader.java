@@ -1,0 +1,393 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
+import io.edgetopk.protocol.coordinator.ProtocolStatistics;
+import io.edgetopk.protocol.coordinator.SiteCount;
+import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.log.Command;
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
+import io.edgetopk.protocol.coordinator.log.Command.Batch;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
+import io.edgetopk.protocol.coordinator.log.Command.MarkLogLost;
+import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
+import io.edgetopk.protocol.coordinator.log.Command.Open;
+import io.edgetopk.protocol.coordinator.log.Command.Reset;
+import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
+import io.edgetopk.protocol.coordinator.log.Command.Update;
+import io.edgetopk.protocol.coordinator.state.RankedSite;
+import io.edgetopk.protocol.coordinator.state.RankingState;
+import io.edgetopk.protocol.coordinator.state.ReplicatedState;
+import io.edgetopk.protocol.coordinator.state.SiteRecord;
+import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.Bulk;
+import io.edgetopk.protocol.message.Message.BulkReceived;
+import io.edgetopk.protocol.message.Message.CountReply;
+import io.edgetopk.protocol.message.Message.ForkCheck;
+import io.edgetopk.protocol.message.Message.ForkFound;
+import io.edgetopk.protocol.message.Message.Probe;
+import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.Resumed;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * One term of leadership. It holds the sessions, and routes each event to the class that has the job: {@link Admission}
+ * opens sessions, {@link Batcher} proposes reports, {@link PlanDispatcher} sends plans, {@link TickSchedule} and {@link
+ * FlowController} pace the sites, and {@link ReachabilityMonitor} flags those that are overdue.
+ *
+ * <p>Nothing here is replicated, and nothing here can make an answer wrong.
+ */
+public final class Leader {
+    private static final long SCAN_INTERVAL_MS = 100;
+
+    /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
+    private static final long SESSION_TIMEOUT_MS = 10_000;
+
+    private static final String OTHER_LABELS = "another process of the site has registered other labels";
+
+    /** What every session has told its site. When the state's differs, all sessions start again. */
+    private record Announcement(long clusterId, int featureLevel, int versionEra) {
+        static Announcement of(ReplicatedState state) {
+            return new Announcement(state.getClusterId(), state.getFeatureLevel(), state.getVersionEra());
+        }
+    }
+
+    private final ReplicatedState state;
+    private final Map<Long, SiteLink> links;
+    private final Batcher batcher;
+    private final Admission admission;
+    private final TickSchedule schedule;
+    private final ReachabilityMonitor reachability;
+    private final PlanDispatcher plans;
+
+    private final CountCollector counts = new CountCollector();
+    private final Map<String, Session> sessions = new LinkedHashMap<>();
+
+    private final KeyCache keyCache = new KeyCache();
+    private Announcement announcement;
+    private RankingCatalog announcedCatalog;
+    private boolean hasCommittedBatch;
+    private long nextScanMs;
+
+    /** When the last committed batch was proposed, until the next step shows how long it took to publish. */
+    private OptionalLong publishingSinceMs = OptionalLong.empty();
+
+    /** {@code links} is a live view of the replica's links. */
+    public Leader(
+            ReplicatedState state,
+            Map<Long, SiteLink> links,
+            Batcher batcher,
+            ParallelRunner runner,
+            long nowMs,
+            Output output) {
+        this.state = state;
+        this.links = links;
+        this.batcher = batcher;
+        admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
+        schedule = new TickSchedule(nowMs);
+        reachability = new ReachabilityMonitor(batcher);
+        plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
+        announcement = Announcement.of(state);
+        announcedCatalog = state.rankings.getCatalog();
+        nextScanMs = nowMs;
+        links.values().forEach(link -> handleHello(link, nowMs, output));
+    }
+
+    public ProtocolStatistics getStatistics(long entryCount, int watchedKeyCount) {
+        return new ProtocolStatistics(
+                schedule.getTickMs(), entryCount, watchedKeyCount, plans.getRoundCount(), plans.getPlanCount());
+    }
+
+    public long getNextDeadlineMs() {
+        return publishingSinceMs.orElse(Math.min(
+                Math.min(nextScanMs, schedule.getNextTickMs()),
+                Math.min(batcher.getNextDeadlineMs(), plans.getNextDeadlineMs())));
+    }
+
+    /** Ends the site's session if the link may have a new one, unless the link is that of another log. */
+    public void handleHello(SiteLink link, long nowMs, Output output) {
+        Session session = sessions.get(link.siteId());
+        if (admission.requestSession(link, getLateTimeMs(nowMs), nowMs, output)
+                && session != null
+                && session.getLink().hello().logId() == link.hello().logId()) {
+            endSession(link.siteId());
+            if (session.getLink().id() != link.id()) {
+                session.getLink().close("a newer link replaces this one", output);
+            }
+        }
+    }
+
+    public void handleMessage(SiteLink link, Message message, long nowMs, Output output) {
+        Session session = sessions.get(link.siteId());
+        if (session == null) {
+            return;
+        } else if (session.getLink().id() != link.id()) {
+            if (message instanceof ForkCheck) {
+                session.getLink().send(message, output);
+            }
+        } else if (message instanceof Report report && session.isConfirmed()) {
+            handleReport(session, report, OptionalLong.empty(), nowMs, output);
+        } else if (message instanceof Bulk bulk
+                && session.isConfirmed()
+                && bulk.sessionNumber() == session.getNumber()) {
+            if (!(bulk.message() instanceof Report report)
+                    || report.isTick()
+                    || report.rankings().size() != 1) {
+                throw new MalformedDataException(
+                        "a bulk frame of a site must be a report of one ranking, without a tick");
+            }
+            handleReport(session, report, OptionalLong.of(bulk.tickTimeMs()), nowMs, output);
+        } else if (message instanceof BulkReceived received && session.isConfirmed()) {
+            session.getPlanSender().handleBulkReceived(received.rankingIndex());
+            plans.sendDuePlans(session, nowMs, output);
+            expectNextTick(session, nowMs, output);
+        } else if (message instanceof Resumed resumed && session.confirm(resumed) && resumed.logLost()) {
+            batcher.add(new MarkLogLost(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
+            admission.releaseHolder(link.siteId());
+            endSession(link.siteId());
+        } else if (message instanceof CountReply reply && session.isConfirmed()) {
+            counts.handleReply(link.siteId(), reply);
+            expectNextTick(session, nowMs, output);
+        } else if (message instanceof ForkFound) {
+            batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
+        }
+    }
+
+    public void startCountQuery(
+            RankingState ranking, Key key, Consumer<List<SiteCount>> listener, long nowMs, Output output) {
+        counts.startQuery(ranking, key, sessions.values(), listener, nowMs, output);
+    }
+
+    public void handleLinkClosed(SiteLink link) {
+        Session session = sessions.get(link.siteId());
+        boolean hadSession = session != null && session.getLink().id() == link.id();
+        admission.handleLinkClosed(link, hadSession);
+        if (hadSession) {
+            endSession(link.siteId());
+        }
+    }
+
+    /** Planners do not run here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
+    public void handleCommitted(
+            Stamp stamp, Command command, ReplicatedState.Result result, long nowMs, Output output) {
+        if (stamp.term() == batcher.getTerm()) {
+            schedule.handleStamp(stamp);
+        }
+        if (command instanceof Barrier barrier && barrier.afterRestart()) {
+            sessions.values().forEach(session -> session.getLink().send(new Probe(), output));
+        } else if (command instanceof Reset reset && result.error() == null) {
+            // Sites reconnect, which discards whatever the old generation has in flight.
+            endSession(reset.siteId());
+            links.values().stream()
+                    .filter(link -> link.siteId().equals(reset.siteId()))
+                    .forEach(link -> link.close("an operator has reset the site", output));
+        }
+        result.rejectedSites().forEach((siteId, cause) -> closeSession(siteId, "invalid report: " + cause, output));
+        if (!announcement.equals(Announcement.of(state))) {
+            // The links of a cluster that was not initialized have had no answer, so they are opened too.
+            List<SiteLink> restarted =
+                    announcement.clusterId() == 0 ? List.copyOf(links.values()) : getSessionLinks(session -> true);
+            announcement = Announcement.of(state);
+            restartSessions(restarted, nowMs, output);
+        }
+        if (!announcedCatalog.equals(state.rankings.getCatalog())) {
+            announcedCatalog = state.rankings.getCatalog();
+            // A rebuilt cluster learns its catalog from a hello, which may also have changed that site's labels.
+            restartSessions(
+                    getSessionLinks(session -> session.getLink().getWireVersion() < 3 || command instanceof Batch),
+                    nowMs,
+                    output);
+            plans.updateCatalog(sessions.values(), nowMs, output);
+        }
+        batcher.takeCommitted().ifPresent(batch -> handleBatchCommitted(batch, nowMs, output));
+    }
+
+    /** Does whatever is due, and may be called at any time. */
+    public void runDueWork(long nowMs, Output output) {
+        publishingSinceMs.ifPresent(startMs -> schedule.addCommitSample(nowMs - startMs));
+        publishingSinceMs = OptionalLong.empty();
+        plans.runDueWork(sessions.values(), nowMs, output);
+        startTickIfDue(nowMs, output);
+        if (nowMs >= nextScanMs) {
+            // After a pause of this process the reports are still in the sockets, so the scan waits for them.
+            if (nowMs - nextScanMs < 2 * SCAN_INTERVAL_MS) {
+                scanSites(nowMs, output);
+            }
+            nextScanMs = nowMs + SCAN_INTERVAL_MS;
+        }
+        counts.completeQueries(nowMs);
+        batcher.runDueWork(nowMs, output);
+    }
+
+    /** {@code bulkTickTimeMs} is present for a report in the bulk lane. */
+    private void handleReport(Session session, Report report, OptionalLong bulkTickTimeMs, long nowMs, Output output) {
+        String siteId = session.getSiteId();
+        if (batcher.isStalled()) {
+            closeSession(siteId, "the replicated log does not accept reports", output);
+            return;
+        }
+        startTickIfDue(nowMs, output);
+        session.handleReport(report, nowMs);
+        boolean isCurrentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
+        long proposeByMs = getLateTimeMs(nowMs);
+        Lane lane = bulkTickTimeMs.isPresent() ? Lane.BULK : Lane.ROUTINE;
+        List<Certify> updates = session.createUpdates(report, lane, bulkTickTimeMs.orElse(session.getReportedAtMs()));
+        if (lane == Lane.BULK && updates.isEmpty()) {
+            session.acknowledgeBulk(report, output);
+        }
+        for (Certify certify : updates) {
+            if (lane == Lane.BULK) {
+                batcher.addBulkReport(
+                        new BulkQueue.Report(certify, nextOutput -> session.acknowledgeBulk(report, nextOutput)));
+            } else {
+                batcher.add(certify);
+            }
+            for (NextCertificate next : certify.certificates()) {
+                if (session.hasRanking(next.rankingId())) {
+                    boolean isReply = !session.hasUnansweredUrgentPlan(next.rankingId());
+                    proposeByMs = plans.getRanking(next.rankingId())
+                            .handleReport(siteId, isReply, isCurrentTick, schedule, nowMs);
+                    batcher.verifyBy(next.rankingId(), proposeByMs);
+                }
+            }
+        }
+        if (report.status() != null) {
+            batcher.add(new SetStatus(siteId, report.status()), proposeByMs);
+        }
+        reachability.handleReport(session, getNextTickMs(session), proposeByMs, nowMs);
+        renewHolder(session, nowMs);
+        expectNextTick(session, nowMs, output);
+    }
+
+    /** Returns when the site's next tick is due. */
+    private long getNextTickMs(Session session) {
+        long reportedAtMs = session.getReportedAtMs();
+        return reportedAtMs >= schedule.getCurrentTickMs() && reportedAtMs < schedule.getNextTickMs()
+                ? schedule.getNextTickMs()
+                : reportedAtMs + schedule.getTickMs();
+    }
+
+    /** Any frame meets the link's expectation, so each one renews it. */
+    private void expectNextTick(Session session, long nowMs, Output output) {
+        if (session.getReportedAtMs() != RankedSite.UNKNOWN_TIME) {
+            output.expectations().add(new Output.Expectation(session.getLink().id(), getNextTickMs(session) - nowMs));
+        }
+    }
+
+    private void handleBatchCommitted(Batcher.Committed batch, long nowMs, Output output) {
+        publishingSinceMs = OptionalLong.of(batch.proposedAtMs());
+        if (!hasCommittedBatch) {
+            hasCommittedBatch = true;
+            reachability.inherit(state.sites.getAll(), nowMs);
+        }
+        plans.handleCommitted(batch.updates(), sessions.values(), batcher, nowMs);
+        for (Update update : batch.updates()) {
+            if (update instanceof Open) {
+                admission.completeOpen(links, nowMs, output).ifPresent(link -> openSession(link, nowMs, output));
+                Session session = sessions.get(update.siteId());
+                if (session != null && !hasRegisteredLabels(session.getLink())) {
+                    closeSession(update.siteId(), OTHER_LABELS, output);
+                }
+            }
+        }
+    }
+
+    /** The last hello of two simultaneous processes sets the labels, but the first gets the session. */
+    private boolean hasRegisteredLabels(SiteLink link) {
+        SiteRecord site = Objects.requireNonNull(state.sites.find(link.siteId()));
+        return link.getWireVersion() < 3 || link.hello().labels().equals(site.getLabels());
+    }
+
+    private void openSession(SiteLink link, long nowMs, Output output) {
+        if (sessions.containsKey(link.siteId())) {
+            link.close("another link of the site has a session", output);
+            return;
+        } else if (!hasRegisteredLabels(link)) {
+            link.close(OTHER_LABELS, output);
+            return;
+        }
+        Session session =
+                new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), keyCache, output);
+        sessions.put(link.siteId(), session);
+        renewHolder(session, nowMs);
+        session.sendRateLimitIfNeeded(FlowController.getSiteBytesPerSecond(state.sites.size()), output);
+        plans.startSession(session, nowMs, output);
+    }
+
+    private List<SiteLink> getSessionLinks(Predicate<Session> filter) {
+        return sessions.values().stream().filter(filter).map(Session::getLink).toList();
+    }
+
+    private void restartSessions(List<SiteLink> restarted, long nowMs, Output output) {
+        for (SiteLink link : restarted) {
+            endSession(link.siteId());
+            admission.requestSession(link, nowMs, nowMs, output);
+        }
+        batcher.proposeBy(nowMs);
+    }
+
+    private void startTickIfDue(long nowMs, Output output) {
+        if (nowMs < schedule.getNextTickMs()) {
+            return;
+        }
+        schedule.advance(nowMs);
+        sessions.values().stream()
+                .flatMapToLong(session -> session.getRoundTripMs().stream())
+                .max()
+                .ifPresent(schedule::adaptTo);
+
+        for (Session session : sessions.values()) {
+            session.sendScheduleIfNeeded(schedule, nowMs, output);
+            session.sendRateLimitIfNeeded(FlowController.getSiteBytesPerSecond(state.sites.size()), output);
+            if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
+                plans.awaitReports(session, schedule.getCurrentTickMs());
+            }
+        }
+    }
+
+    private void scanSites(long nowMs, Output output) {
+        reachability.expireSites(plans.isWaitingForCounts(nowMs), getLateTimeMs(nowMs), nowMs);
+        plans.retainAwaited(reachability::isReachable);
+        for (Session session : List.copyOf(sessions.values())) {
+            if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
+                closeSession(session.getSiteId(), "no report for " + SESSION_TIMEOUT_MS + " ms", output);
+            }
+        }
+        admission.getWaitingLinks().forEach(link -> handleHello(link, nowMs, output));
+    }
+
+    private void renewHolder(Session session, long nowMs) {
+        admission.renewHolder(session.getLink(), nowMs + schedule.getTickMs() + ReachabilityMonitor.TIMEOUT_MS);
+    }
+
+    private long getLateTimeMs(long nowMs) {
+        return nowMs + schedule.getLateDelayMs();
+    }
+
+    private void closeSession(String siteId, String reason, Output output) {
+        Session session = sessions.get(siteId);
+        if (session != null) {
+            session.getLink().close(reason, output);
+            endSession(siteId);
+        }
+    }
+
+    private void endSession(String siteId) {
+        Session session = sessions.remove(siteId);
+        if (session != null) {
+            plans.endSession(session);
+            batcher.discardBulkReports(siteId);
+        }
+    }
+}

@@ -1,0 +1,273 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.codec.WireAccounting;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
+import io.edgetopk.protocol.coordinator.log.Command.Update;
+import io.edgetopk.protocol.coordinator.state.RankingRegistry;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
+final class PlanDispatcher {
+    /** One run of a ranking's planner, on any thread, with the plans that it has for the sites. */
+    private static final class PlannerRun {
+        final RankingLeader ranking;
+        final Map<Session, Payload> plans = new LinkedHashMap<>();
+        RankingPlanner.Decision decision;
+
+        PlannerRun(RankingLeader ranking) {
+            this.ranking = ranking;
+            decision = ranking.planner.getFirstDecision(false);
+        }
+
+        void createPlans(Collection<Session> sessions, boolean sharesMessage) {
+            WireAccounting.selectRanking(ranking.state.id);
+            decision = sharesMessage ? ranking.planner.refresh(decision) : decision;
+            for (Session session : sessions) {
+                if (session.hasRanking(ranking.state.id)) {
+                    session.createPlan(ranking.state.id, decision).ifPresent(plan -> plans.put(session, plan));
+                }
+            }
+        }
+    }
+
+    private final RankingRegistry registry;
+    private final TickSchedule schedule;
+    private final ReachabilityMonitor reachability;
+    private final ParallelRunner runner;
+
+    /** By ranking id. Empty until the term's first entry is applied. */
+    private final Map<Integer, RankingLeader> rankings = new LinkedHashMap<>();
+
+    private final Set<Integer> dueRankingIds = new HashSet<>();
+
+    /** The sessions with bulk plans that are waiting for their links, and when the first is due. */
+    private final Set<Session> sendingSessions = new LinkedHashSet<>();
+
+    private long nextSendMs = Long.MAX_VALUE;
+    private long roundCount;
+    private long planCount;
+
+    PlanDispatcher(
+            RankingRegistry registry, TickSchedule schedule, ReachabilityMonitor reachability, ParallelRunner runner) {
+        this.runner = runner;
+        this.registry = registry;
+        this.schedule = schedule;
+        this.reachability = reachability;
+    }
+
+    long getRoundCount() {
+        return roundCount;
+    }
+
+    long getPlanCount() {
+        return planCount;
+    }
+
+    RankingLeader getRanking(int rankingId) {
+        return Objects.requireNonNull(rankings.get(rankingId));
+    }
+
+    boolean isWaitingForCounts(long nowMs) {
+        return rankings.values().stream().anyMatch(ranking -> ranking.planner.isWaitingForCounts(nowMs));
+    }
+
+    long getNextDeadlineMs() {
+        return nextSendMs;
+    }
+
+    /** Starts and ends rankings in {@code sessions}. A new ranking has nothing to report before the next tick. */
+    void updateCatalog(Collection<Session> sessions, long nowMs, Output output) {
+        followCatalog(nowMs);
+        Set<RankingLeader> started = new LinkedHashSet<>();
+        for (Session session : sessions) {
+            for (int rankingId : session.updateCatalog(registry, output)) {
+                addFirstPlan(session, getRanking(rankingId), false);
+                started.add(getRanking(rankingId));
+            }
+            sendDuePlans(session, nowMs, output);
+        }
+        started.forEach(ranking -> startRound(ranking, sessions, schedule.getNextTickMs()));
+    }
+
+    void endSession(Session session) {
+        sendingSessions.remove(session);
+        stopAwaiting(session.getSiteId());
+    }
+
+    /** Drops the plans that {@code updates} include, and notes which planners are due. */
+    void handleCommitted(List<Update> updates, Collection<Session> sessions, Batcher batcher, long nowMs) {
+        followCatalog(nowMs);
+        Set<Integer> certifiedIds = new HashSet<>();
+        boolean changesAll = updates.isEmpty();
+        for (Update update : updates) {
+            if (update instanceof Certify certify) {
+                certify.certificates().forEach(next -> certifiedIds.add(next.rankingId()));
+            } else {
+                changesAll |= !(update instanceof SetStatus);
+            }
+        }
+        for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
+            RankingLeader ranking = getRanking(entry.id());
+            if (changesAll || certifiedIds.contains(entry.id())) {
+                sessions.forEach(session -> session.handleCommitted(ranking.state));
+                ranking.markChanged();
+            }
+            if (ranking.takePlannerRun(batcher, nowMs)) {
+                dueRankingIds.add(entry.id());
+            }
+        }
+    }
+
+    /** Sends the plans that ask for the first report of a new session. */
+    void startSession(Session session, long nowMs, Output output) {
+        for (RankingLeader ranking : rankings.values()) {
+            if (session.hasRanking(ranking.state.id)) {
+                addFirstPlan(session, ranking, true);
+            }
+        }
+        sendDuePlans(session, nowMs, output);
+        awaitReports(session, nowMs);
+    }
+
+    /** Makes every ranking wait for the site's report of a tick that began at {@code startMs}. */
+    void awaitReports(Session session, long startMs) {
+        rankings.values().forEach(ranking -> awaitReport(ranking, session, startMs));
+    }
+
+    private void stopAwaiting(String siteId) {
+        rankings.values().forEach(ranking -> ranking.stopAwaiting(siteId));
+    }
+
+    void retainAwaited(Predicate<String> isAwaited) {
+        rankings.values().forEach(ranking -> ranking.retainAwaited(isAwaited));
+    }
+
+    void runDueWork(Collection<Session> sessions, long nowMs, Output output) {
+        runDuePlanners(sessions, nowMs, output);
+        if (nowMs >= nextSendMs) {
+            List<Session> waiting = List.copyOf(sendingSessions);
+            sendingSessions.clear();
+            nextSendMs = Long.MAX_VALUE;
+            waiting.forEach(session -> sendDuePlans(session, nowMs, output));
+        }
+    }
+
+    void sendDuePlans(Session session, long nowMs, Output output) {
+        session.getPlanSender().sendDuePlans(nowMs, output);
+        long deadlineMs = session.getPlanSender().getNextDeadlineMs();
+        if (deadlineMs != Long.MAX_VALUE) {
+            sendingSessions.add(session);
+            nextSendMs = Math.min(nextSendMs, deadlineMs);
+        }
+    }
+
+    private void followCatalog(long nowMs) {
+        rankings.values().removeIf(ranking -> registry.find(ranking.state.id) == null);
+        for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
+            rankings.computeIfAbsent(
+                    entry.id(),
+                    id -> new RankingLeader(
+                            registry.get(id), new RankingPlanner(registry, entry, schedule.getTickMs(), nowMs)));
+        }
+    }
+
+    private static void addFirstPlan(Session session, RankingLeader ranking, boolean isUrgent) {
+        WireAccounting.selectRanking(ranking.state.id);
+        session.addFirstPlan(ranking.state.id, ranking.planner.getFirstDecision(isUrgent));
+    }
+
+    private void runDuePlanners(Collection<Session> sessions, long nowMs, Output output) {
+        if (dueRankingIds.isEmpty()) {
+            return;
+        }
+        List<PlannerRun> runs = new ArrayList<>();
+        List<Runnable> updates = new ArrayList<>();
+        for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
+            if (dueRankingIds.contains(entry.id())) {
+                PlannerRun run = new PlannerRun(getRanking(entry.id()));
+                Set<Key> sharedKeys = findSharedKeys(entry);
+                runs.add(run);
+                updates.add(() -> {
+                    WireAccounting.selectRanking(entry.id());
+                    run.decision = run.ranking.planner.update(
+                            registry.getSettings(entry), sharedKeys, schedule.getTickMs(), nowMs);
+                });
+            }
+        }
+        dueRankingIds.clear();
+        runner.runAll(updates);
+        boolean sharesMessage = runs.stream().anyMatch(run -> run.decision.isChanged());
+        runner.runAll(runs.stream()
+                .<Runnable>map(run -> () -> run.createPlans(sessions, sharesMessage))
+                .toList());
+        runs.forEach(run -> addPlans(run, nowMs));
+        sessions.forEach(session -> sendDuePlans(session, nowMs, output));
+    }
+
+    /**
+     * Returns the keys that are exact in the rankings that count the same events in a shorter window. Those need the most
+     * exact keys, and a fixed order keeps two rankings from each relying on the other.
+     */
+    private Set<Key> findSharedKeys(RankingCatalog.Entry entry) {
+        RankingDefinition definition = entry.definition();
+        return registry.getCatalog().entries().stream()
+                .filter(other -> other.definition().projection().equals(definition.projection())
+                        && other.definition().siteLabels().equals(definition.siteLabels())
+                        && getLengthMs(other.definition().window()) < getLengthMs(definition.window()))
+                .flatMap(other -> getRanking(other.id()).planner.getTargets().findExactKeys())
+                .collect(Collectors.toSet());
+    }
+
+    private static long getLengthMs(Window window) {
+        return window instanceof Window.Sliding sliding ? sliding.durationMs() : Long.MAX_VALUE;
+    }
+
+    private void addPlans(PlannerRun run, long nowMs) {
+        run.plans.forEach((session, plan) -> session.addPlan(run.ranking.state.id, plan));
+        WireAccounting.getListener().addPlans(run.ranking.state.id, run.decision.isUrgent(), run.plans.size());
+        if (!run.plans.isEmpty() && run.decision.isUrgent()) {
+            run.plans.keySet().forEach(session -> awaitReport(run.ranking, session, nowMs));
+            roundCount++;
+            startRound(run.ranking, run.plans.keySet(), nowMs);
+        } else if (!run.plans.isEmpty()) {
+            planCount++;
+        }
+    }
+
+    private void startRound(RankingLeader ranking, Collection<Session> sessions, long startMs) {
+        ranking.startRound(
+                sessions.stream()
+                        .filter(session -> canReport(ranking, session))
+                        .map(Session::getSiteId)
+                        .toList(),
+                startMs + schedule.getReportTimeoutMs());
+    }
+
+    private boolean canReport(RankingLeader ranking, Session session) {
+        return session.hasRanking(ranking.state.id) && reachability.isReachable(session.getSiteId());
+    }
+
+    private void awaitReport(RankingLeader ranking, Session session, long startMs) {
+        if (canReport(ranking, session)) {
+            ranking.awaitSite(session.getSiteId(), startMs + schedule.getReportTimeoutMs());
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.codec.WireAccounting;
+import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.KeyNames;
+import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.link.LinkScheduler;
+import io.edgetopk.protocol.message.Message.Bulk;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
+import io.edgetopk.protocol.message.Message.RankingPlan;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns the plans of one session into frames, in the lanes that its {@link LinkScheduler} chooses. */
+final class PlanSender {
+    private record Part(int rankingIndex, int rankingId, Payload plan, int byteCount) {}
+
+    private final SiteLink link;
+    private final long sessionNumber;
+    private final KeyNames names;
+    private final LinkScheduler<Part> scheduler;
+
+    /** Version 2 has one lane. */
+    private final List<Part> version2Parts = new ArrayList<>();
+
+    PlanSender(SiteLink link, long sessionNumber, KeyNames names) {
+        this.link = link;
+        this.sessionNumber = sessionNumber;
+        this.names = names;
+        scheduler = new LinkScheduler<>(link.hello().linkBytesPerSecond());
+    }
+
+    void addPlan(int rankingIndex, int rankingId, Payload plan) {
+        Part part = new Part(
+                rankingIndex,
+                rankingId,
+                plan,
+                plan.bytes().length + names.estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()));
+        if (link.getWireVersion() > 2) {
+            scheduler.addPart(rankingIndex, part, part.byteCount(), /* hasMoreKeys= */ false);
+        } else {
+            version2Parts.add(part);
+        }
+    }
+
+    void handleBulkReceived(int rankingIndex) {
+        scheduler.handleBulkReceived(rankingIndex);
+    }
+
+    long getNextDeadlineMs() {
+        return scheduler.getNextDeadlineMs();
+    }
+
+    /** Sends the routine plans, in frames that each fit a datagram, and the bulk plans that are due. */
+    void sendDuePlans(long nowMs, Output output) {
+        List<Part> frame = new ArrayList<>(version2Parts);
+        version2Parts.clear();
+        for (Part part : scheduler.takeRoutineParts()) {
+            if (frame.stream().mapToInt(Part::byteCount).sum() + part.byteCount() > LinkScheduler.MAX_FRAME_BYTES) {
+                sendRoutineFrame(frame, nowMs, output);
+                frame.clear();
+            }
+            frame.add(part);
+        }
+        if (!frame.isEmpty()) {
+            sendRoutineFrame(frame, nowMs, output);
+        }
+        scheduler.sendBulkParts(
+                nowMs,
+                part -> link.send(
+                        new Bulk(sessionNumber, 0, createUpdate(List.of(part), Lane.BULK, nowMs)),
+                        Delivery.BULK,
+                        output));
+    }
+
+    private void sendRoutineFrame(List<Part> parts, long nowMs, Output output) {
+        boolean isUrgent = parts.stream().anyMatch(part -> PlanCodec.isUrgent(part.plan()));
+        scheduler.recordRoutineFrame(
+                link.send(
+                        createUpdate(parts, Lane.ROUTINE, nowMs),
+                        isUrgent ? Delivery.URGENT : Delivery.ROUTINE,
+                        output),
+                nowMs);
+    }
+
+    private PlanUpdate createUpdate(List<Part> parts, Lane lane, long nowMs) {
+        List<Key> keys =
+                parts.stream().flatMap(part -> part.plan().keys().stream()).toList();
+        byte[] keyNames = names.encodeKeys(keys, lane, scheduler.hasAllBulkArrived(), nowMs);
+        parts.forEach(part -> WireAccounting.addKeyNames(
+                part.rankingId(),
+                WireAccounting.Cause.KEY_NAME_DOWN,
+                part.plan().keys().size(),
+                keys.size(),
+                keyNames));
+        return new PlanUpdate(
+                parts.stream()
+                        .map(part -> new RankingPlan(
+                                part.rankingIndex(),
+                                part.plan().keys().size(),
+                                part.plan().bytes()))
+                        .toList(),
+                keyNames);
+    }
+}

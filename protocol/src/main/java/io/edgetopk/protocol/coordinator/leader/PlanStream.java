@@ -1,0 +1,123 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.coordinator.state.RankedSite;
+import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.planner.PlanBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The plans of one ranking in one session, from when they are sent until a committed certificate includes them. */
+final class PlanStream {
+    /** A site that has this many plans outstanding gets no more until it reports. */
+    private static final int MAX_UNADOPTED_PLANS = 4;
+
+    private record Comparison(PlanBuilder builder, long planEpoch, long digest, boolean isUrgent) {}
+
+    private final StreamId streamId;
+
+    private final int keyByteBudget;
+
+    /** The plans that the committed certificate does not include yet. */
+    private final List<Plan> plans = new ArrayList<>();
+
+    /** The last of those, as they were sent: the ones that the site has not adopted either. */
+    private final List<Payload> unadoptedPlans = new ArrayList<>();
+
+    private Certificate committed;
+    private boolean planIncomplete;
+
+    /** The inputs of the last comparison that found nothing to send. A resolution repeats it after every commit. */
+    private @Nullable Comparison emptyComparison;
+
+    /**
+     * Starts at the certificate that the session resumes from.
+     *
+     * @param keyByteBudget a plan has about this many bytes of new keys at most
+     */
+    PlanStream(StreamId streamId, Certificate base, int keyByteBudget) {
+        this.streamId = streamId;
+
+        this.keyByteBudget = keyByteBudget;
+        committed = base;
+    }
+
+    boolean hasUnansweredUrgentPlan() {
+        return plans.subList(plans.size() - unadoptedPlans.size(), plans.size()).stream()
+                .anyMatch(Plan::urgent);
+    }
+
+    /**
+     * Returns the oldest {@code planCount} plans that the site had not adopted, as they were sent.
+     *
+     * @throws MalformedDataException if there are fewer
+     */
+    List<Payload> takeAdoptedPlans(int planCount) {
+        checkRange("adoptedPlanCount", planCount, 0, unadoptedPlans.size());
+        List<Payload> adopted = List.copyOf(unadoptedPlans.subList(0, planCount));
+        unadoptedPlans.subList(0, adopted.size()).clear();
+        return adopted;
+    }
+
+    /** Drops the plans that the replicated certificate now includes. */
+    void handleCommitted(RankedSite site) {
+        if (site.getStreamId().equals(streamId)) {
+            int committedCount = (int) (site.getCertificate().planEpoch() - committed.planEpoch());
+            plans.subList(0, committedCount).clear();
+            committed = site.getCertificate();
+        }
+    }
+
+    /** Returns the encoded plan that starts the ranking in the session. */
+    Payload createFirstPlan(RankingPlanner.Decision decision) {
+        return addPlan(computePlan(decision));
+    }
+
+    /** Returns the encoded plan with what the site lacks of the decision's targets, if that is anything. */
+    Optional<Payload> createPlan(RankingPlanner.Decision decision) {
+        if (!decision.isChanged() && !decision.isUrgent() && !planIncomplete) {
+            return Optional.empty();
+        }
+        if (unadoptedPlans.size() >= MAX_UNADOPTED_PLANS || (planIncomplete && !unadoptedPlans.isEmpty())) {
+            planIncomplete = true;
+            return Optional.empty();
+        }
+        if (decision.isUrgent()
+                && plans.isEmpty()
+                && !decision.unprovedKeys().isEmpty()
+                && decision.builder().isExactFor(committed, decision.unprovedKeys())) {
+            return Optional.empty(); // The site gets these targets with the next plan.
+        }
+        Comparison comparison = new Comparison(
+                decision.builder(), committed.planEpoch() + plans.size(), committed.digest(), decision.isUrgent());
+        if (comparison.equals(emptyComparison)) {
+            return Optional.empty();
+        }
+        Plan plan = computePlan(decision);
+        boolean lastPlanWaitsForTick =
+                !unadoptedPlans.isEmpty() && !plans.get(plans.size() - 1).urgent();
+        emptyComparison = plan.isEmpty() && !(plan.urgent() && lastPlanWaitsForTick) ? comparison : null;
+        return emptyComparison == null ? Optional.of(addPlan(plan)) : Optional.empty();
+    }
+
+    private Plan computePlan(RankingPlanner.Decision decision) {
+        PlanBuilder.Delta delta = decision.builder()
+                .computeDelta(committed.adopt(plans), decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
+        planIncomplete = !delta.complete();
+        return delta.plan();
+    }
+
+    private Payload addPlan(Plan plan) {
+        Payload encoded = PlanCodec.encode(plan, committed.adopt(plans));
+        plans.add(plan);
+        unadoptedPlans.add(encoded);
+        return encoded;
+    }
+}

@@ -1,0 +1,96 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.coordinator.state.RankingState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The leader's timing of one ranking: which sites' reports it waits for, and when its planner runs. Reports are proposed
+ * as soon as every awaited site has sent one, or at a deadline, so that a slow site delays no other.
+ *
+ * <p>A round ends when all its replies are committed, or after its deadline once a quorum has replied. Sums over fewer
+ * replies would make the planner name keys that are large only at the first sites.
+ */
+final class RankingLeader {
+    /** The quorum of a round is all but its sites divided by this. At 1% loss, about as many bulk replies need a retransmission. */
+    private static final int MISSING_REPLY_DIVISOR = 10;
+
+    final RankingState state;
+    final RankingPlanner planner;
+
+    /** The sites whose report for this tick, or whose reply in this round, has not arrived. */
+    private final Set<String> awaitedSites = new HashSet<>();
+
+    /** The sites whose reply in this round has not arrived. A ranking's first reports are a round too. */
+    private final Set<String> roundSites = new HashSet<>();
+
+    private int maxMissingReplies;
+    private long awaitDeadlineMs = Long.MIN_VALUE;
+    private long roundDeadlineMs = Long.MIN_VALUE;
+
+    /** True if the state has changed since the planner last ran. */
+    private boolean hasChanged;
+
+    RankingLeader(RankingState state, RankingPlanner planner) {
+        this.state = state;
+        this.planner = planner;
+    }
+
+    void awaitSite(String siteId, long deadlineMs) {
+        awaitedSites.add(siteId);
+        awaitDeadlineMs = deadlineMs;
+    }
+
+    void stopAwaiting(String siteId) {
+        awaitedSites.remove(siteId);
+        roundSites.remove(siteId);
+    }
+
+    void retainAwaited(Predicate<String> isAwaited) {
+        awaitedSites.removeIf(isAwaited.negate());
+        roundSites.removeIf(isAwaited.negate());
+    }
+
+    void startRound(List<String> siteIds, long deadlineMs) {
+        roundSites.clear();
+        roundSites.addAll(siteIds);
+        maxMissingReplies = siteIds.size() / MISSING_REPLY_DIVISOR;
+        roundDeadlineMs = deadlineMs;
+    }
+
+    /**
+     * Returns by when a report should be proposed.
+     *
+     * @param isReply true if the report answers all urgent plans
+     */
+    long handleReport(String siteId, boolean isReply, boolean isCurrentTick, TickSchedule schedule, long nowMs) {
+        if (isReply) {
+            roundSites.remove(siteId);
+        }
+        if (isReply && isCurrentTick && awaitedSites.remove(siteId) && awaitedSites.isEmpty()) {
+            return nowMs;
+        } else if (!awaitedSites.isEmpty() && nowMs < awaitDeadlineMs) {
+            return awaitDeadlineMs;
+        }
+        return nowMs + (hasQuorum() ? schedule.getLateDelayMs() : schedule.getReportTimeoutMs());
+    }
+
+    void markChanged() {
+        hasChanged = true;
+    }
+
+    /** Returns true if the planner should run after this commit. */
+    boolean takePlannerRun(Batcher batcher, long nowMs) {
+        boolean isRoundOpen = !hasQuorum()
+                || (nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || batcher.hasQueuedReports(state.id)));
+        boolean isDue = hasChanged && !isRoundOpen && !state.needsVerification();
+        hasChanged &= !isDue;
+        return isDue;
+    }
+
+    private boolean hasQuorum() {
+        return roundSites.size() <= maxMissingReplies;
+    }
+}

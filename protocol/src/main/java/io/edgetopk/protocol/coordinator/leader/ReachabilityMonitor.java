@@ -1,0 +1,62 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.coordinator.log.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.state.SiteRecord;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Decides which sites are reachable: those whose next report is not overdue. Changes go to the replicated log. */
+final class ReachabilityMonitor {
+    /** How long after it is due a report may arrive. */
+    static final long TIMEOUT_MS = 1000;
+
+    /** The timeout, beyond the site's round trip, while the ranking over the reachable sites waits for it. */
+    private static final long UNPROVED_TIMEOUT_MS = 200;
+
+    private record Expectation(long dueMs, long roundTripMs) {}
+
+    private final Batcher batcher;
+    private final Map<String, Expectation> reachableSites = new LinkedHashMap<>();
+
+    ReachabilityMonitor(Batcher batcher) {
+        this.batcher = batcher;
+    }
+
+    /** Gives the sites that the previous leader could reach one timeout to report to this one. */
+    void inherit(Collection<SiteRecord> sites, long nowMs) {
+        for (SiteRecord site : sites) {
+            if (site.isReachable()) {
+                reachableSites.put(site.id, new Expectation(nowMs, TIMEOUT_MS));
+            }
+        }
+    }
+
+    boolean isReachable(String siteId) {
+        return reachableSites.containsKey(siteId);
+    }
+
+    /** Records a report. One that arrives after the next was due shows only that the site was reachable earlier. */
+    void handleReport(Session session, long dueMs, long proposeByMs, long nowMs) {
+        String siteId = session.getSiteId();
+        Expectation expectation =
+                new Expectation(dueMs, session.getRoundTripMs().orElse(TIMEOUT_MS));
+        if (nowMs - dueMs < UNPROVED_TIMEOUT_MS && reachableSites.put(siteId, expectation) == null) {
+            batcher.add(new SetReachable(siteId, true), proposeByMs);
+        }
+    }
+
+    void expireSites(boolean rankingWaits, long proposeByMs, long nowMs) {
+        Iterator<Map.Entry<String, Expectation>> iterator =
+                reachableSites.entrySet().iterator();
+        while (iterator.hasNext()) {
+            Map.Entry<String, Expectation> entry = iterator.next();
+            long shortTimeoutMs = entry.getValue().roundTripMs() + UNPROVED_TIMEOUT_MS;
+            if (nowMs - entry.getValue().dueMs() > (rankingWaits ? shortTimeoutMs : TIMEOUT_MS)) {
+                batcher.add(new SetReachable(entry.getKey(), false), proposeByMs);
+                iterator.remove();
+            }
+        }
+    }
+}

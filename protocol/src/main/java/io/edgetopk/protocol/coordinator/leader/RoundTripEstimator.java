@@ -1,0 +1,73 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import java.util.Arrays;
+import java.util.OptionalLong;
+
+/**
+ * Measures a site's round trip at no cost, and detects when its clock needs a new schedule.
+ *
+ * <p>A site's copy of the leader's clock lags by the delay of the last schedule, so the age of a report on arrival is
+ * one round trip. A lasting change in that age is clock drift or a new route.
+ */
+final class RoundTripEstimator {
+    private static final int WINDOW = 4;
+    private static final long MAX_DRIFT_MS = 40;
+
+    /** A longer round trip is more likely a schedule that was delayed, so it is measured again from time to time. */
+    private static final long MAX_PLAUSIBLE_MS = 700;
+
+    private static final int IMPLAUSIBLE_RETRY_SAMPLES = 16;
+    private static final int MAX_RETRY_SAMPLES = 1000;
+
+    private final long[] samples = new long[WINDOW];
+    private int sampleCount;
+    private long baselineMs;
+    private OptionalLong estimateMs = OptionalLong.empty();
+
+    /**
+     * A schedule that arrived late, as it does at a site that is starting, looks like a long round trip. So an estimate
+     * that shortens the tick is measured again, at growing intervals.
+     */
+    private int retrySampleCount = WINDOW;
+
+    void addSample(long reportAgeMs) {
+        samples[sampleCount++ % WINDOW] = reportAgeMs;
+        if (sampleCount == WINDOW) {
+            // One repaired schedule among hundreds would shorten every site's tick, so a rise must be measured twice.
+            long confirmedMs = estimateMs.isPresent() ? Math.min(baselineMs, getWindowMinimum()) : getWindowMinimum();
+            baselineMs = getWindowMinimum();
+            estimateMs =
+                    baselineMs > MAX_PLAUSIBLE_MS ? OptionalLong.empty() : OptionalLong.of(Math.max(0, confirmedMs));
+        }
+    }
+
+    OptionalLong getEstimateMs() {
+        return estimateMs;
+    }
+
+    boolean needsSchedule() {
+        return sampleCount >= WINDOW
+                && ((baselineMs > TickSchedule.MAX_TICK_ROUND_TRIP_MS && sampleCount >= retrySampleCount)
+                        || baselineMs - estimateMs.orElse(baselineMs) > MAX_DRIFT_MS / 2
+                        || Math.abs(getWindowMinimum() - baselineMs) > MAX_DRIFT_MS
+                        || getWindowMinimum() < -MAX_DRIFT_MS
+                        || (baselineMs > MAX_PLAUSIBLE_MS && sampleCount >= IMPLAUSIBLE_RETRY_SAMPLES));
+    }
+
+    /** A site's clock that gains makes its reports look younger. A negative age shows a gain that the baseline hides. */
+    long getMaxRewindMs() {
+        return MAX_DRIFT_MS + Math.max(0, Math.max(0, baselineMs) - getWindowMinimum());
+    }
+
+    void handleScheduleSent() {
+        retrySampleCount = baselineMs > TickSchedule.MAX_TICK_ROUND_TRIP_MS
+                ? Math.min(3 * retrySampleCount, MAX_RETRY_SAMPLES)
+                : WINDOW;
+        // The next report may have left before the schedule arrived. The minimum of the window tolerates it.
+        sampleCount = 0;
+    }
+
+    private long getWindowMinimum() {
+        return Arrays.stream(samples).min().orElseThrow();
+    }
+}

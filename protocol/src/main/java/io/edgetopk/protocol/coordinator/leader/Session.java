@@ -1,0 +1,312 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.VersionEra;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
+import io.edgetopk.protocol.coordinator.state.RankedSite;
+import io.edgetopk.protocol.coordinator.state.RankingRegistry;
+import io.edgetopk.protocol.coordinator.state.RankingState;
+import io.edgetopk.protocol.coordinator.state.ReplicatedState;
+import io.edgetopk.protocol.coordinator.state.SiteRecord;
+import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.KeyNames;
+import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.message.Message.BulkReceived;
+import io.edgetopk.protocol.message.Message.CatalogUpdate;
+import io.edgetopk.protocol.message.Message.RankingReport;
+import io.edgetopk.protocol.message.Message.RateLimit;
+import io.edgetopk.protocol.message.Message.Report;
+import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.message.Message.Resumed;
+import io.edgetopk.protocol.message.Message.Schedule;
+import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.message.Message.StreamStart;
+import io.edgetopk.protocol.message.TickTimeCoder;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/** The leader's end of a session with one site: its clock, its rate limit, and a stream for each ranking. Not replicated. */
+final class Session {
+    /** With this many bytes of new keys, the plans of all rankings fit in one frame. */
+    private static final int MAX_PLAN_KEY_BYTES = 1 << 19;
+
+    /** One ranking in this session. */
+    private static final class RankingChannel {
+        final int index;
+        final int rankingId;
+        final StreamId streamId;
+        final PlanStream plans;
+        long sequence;
+        OptionalLong sealedAtMs = OptionalLong.empty();
+
+        RankingChannel(int index, int rankingId, StreamId streamId, PlanStream plans, long sequence) {
+            this.index = index;
+            this.rankingId = rankingId;
+            this.streamId = streamId;
+            this.plans = plans;
+            this.sequence = sequence;
+        }
+    }
+
+    private final SiteLink link;
+    private final long term;
+    private final long number;
+    private final int generation;
+    private final TickTimeCoder timeCoder;
+    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
+    private final KeyNames names;
+    private final PlanSender planSender;
+
+    /** By index. It keeps a deleted ranking for as long as the replicated state can decode its reports. */
+    private final Map<Integer, RankingChannel> channels = new HashMap<>();
+
+    private final Map<Integer, RankingChannel> channelsByRankingId = new HashMap<>();
+    private int nextIndex;
+    private boolean isConfirmed;
+    private long reportedAtMs = RankedSite.UNKNOWN_TIME;
+    private long heardAtMs;
+    private Schedule sentSchedule;
+    private int rateLimit;
+
+    /** Opens the session with a {@link Resume}. Its {@code number} is that of the batch that opened it. */
+    Session(SiteLink link, ReplicatedState state, long number, Schedule schedule, KeyCache keyCache, Output output) {
+        SiteRecord site = Objects.requireNonNull(state.sites.find(link.siteId()));
+        this.link = link;
+        this.number = number;
+        term = state.getTerm();
+        generation = site.getGeneration();
+        timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
+        heardAtMs = schedule.leaderTimeMs();
+        sentSchedule = schedule;
+        rateLimit = link.hello().linkBytesPerSecond();
+        names = new KeyNames(keyCache::intern);
+        planSender = new PlanSender(link, number, names);
+        List<StreamStart> starts = addChannels(state.rankings);
+        link.send(
+                new Resume(
+                        term,
+                        number,
+                        state.getClusterId(),
+                        generation,
+                        site.getCertifiedIncarnationId(),
+                        site.getCertifiedWatermark(),
+                        Math.min(state.getVersionEra() + 1, VersionEra.MAX),
+                        state.rankings.getCatalog(),
+                        starts,
+                        schedule),
+                output);
+    }
+
+    /** Tells the site of the catalog, and returns the ids of the rankings that start with it. */
+    List<Integer> updateCatalog(RankingRegistry rankings, Output output) {
+        channelsByRankingId.keySet().removeIf(id -> rankings.find(id) == null);
+        channels.values()
+                .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
+        int firstIndex = nextIndex;
+        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings)), output);
+        return IntStream.range(firstIndex, nextIndex)
+                .mapToObj(index -> Objects.requireNonNull(channels.get(index)).rankingId)
+                .toList();
+    }
+
+    PlanSender getPlanSender() {
+        return planSender;
+    }
+
+    long getNumber() {
+        return number;
+    }
+
+    SiteLink getLink() {
+        return link;
+    }
+
+    String getSiteId() {
+        return link.siteId();
+    }
+
+    int getGeneration() {
+        return generation;
+    }
+
+    /** Returns the time of the site's latest tick. */
+    long getReportedAtMs() {
+        return reportedAtMs;
+    }
+
+    long getHeardAtMs() {
+        return heardAtMs;
+    }
+
+    OptionalLong getRoundTripMs() {
+        return roundTrip.getEstimateMs();
+    }
+
+    boolean isConfirmed() {
+        return isConfirmed;
+    }
+
+    boolean hasRanking(int rankingId) {
+        return channelsByRankingId.containsKey(rankingId);
+    }
+
+    /** Returns true if {@code resumed} answers this session's {@link Resume}. */
+    boolean confirm(Resumed resumed) {
+        boolean matches = resumed.term() == term && resumed.sessionNumber() == number;
+        isConfirmed |= matches;
+        return matches;
+    }
+
+    boolean hasUnansweredUrgentPlan(int rankingId) {
+        return getChannel(rankingId).plans.hasUnansweredUrgentPlan();
+    }
+
+    /** Takes the header of a report, which the seal times of its rankings refer to. */
+    void handleReport(Report report, long nowMs) {
+        heardAtMs = nowMs;
+        if (report.isTick()) {
+            reportedAtMs = timeCoder.decode(report.timeCode());
+            roundTrip.addSample(nowMs - reportedAtMs);
+        } else if (reportedAtMs == RankedSite.UNKNOWN_TIME) {
+            throw new MalformedDataException("the first report of a session must be a tick");
+        }
+    }
+
+    /**
+     * Returns the log records of the last report, whose seal times refer to {@code tickTimeMs}.
+     *
+     * @throws MalformedDataException if it does not fit the session
+     */
+    List<Certify> createUpdates(Report report, Lane lane, long tickTimeMs) {
+        List<Key> keys = names.decodeKeys(report.keyNames(), lane);
+        List<RankingReport> parts = report.rankings();
+        if (parts.size() == 1
+                && parts.get(0).rankingIndex() < nextIndex
+                && !channels.containsKey(parts.get(0).rankingIndex())) {
+            return List.of(); // It has waited in the bulk lane since before its ranking was deleted.
+        } else if (report.diffs().size() < parts.size()
+                && parts.stream().map(RankingReport::rankingIndex).distinct().count() < parts.size()) {
+            throw new MalformedDataException("the report has two certificates of one ranking");
+        }
+        List<NextCertificate> certificates = parts.stream()
+                .map(part -> createNextCertificate(part, tickTimeMs))
+                .toList();
+        return IntStream.range(0, report.diffs().size())
+                .mapToObj(index -> new Certify(
+                        getSiteId(),
+                        generation,
+                        link.getWireVersion(),
+                        link.getWireVersion() > 2 ? certificates : List.of(certificates.get(index)),
+                        new Payload(report.diffs().get(index), keys)))
+                .toList();
+    }
+
+    void acknowledgeBulk(Report report, Output output) {
+        link.send(new BulkReceived(report.rankings().get(0).rankingIndex()), Delivery.ROUTINE, output);
+    }
+
+    void handleCommitted(RankingState ranking) {
+        if (hasRanking(ranking.id)) {
+            getChannel(ranking.id).plans.handleCommitted(ranking.getSite(getSiteId()));
+        }
+    }
+
+    void sendScheduleIfNeeded(TickSchedule schedule, long nowMs, Output output) {
+        if (schedule.hasChangedSince(sentSchedule) || roundTrip.needsSchedule()) {
+            sentSchedule = schedule.createMessage(roundTrip.getMaxRewindMs(), nowMs);
+            link.send(sentSchedule, Delivery.ROUTINE, output);
+            roundTrip.handleScheduleSent();
+        }
+    }
+
+    void sendRateLimitIfNeeded(int bytesPerSecond, Output output) {
+        int limit = Math.min(bytesPerSecond, link.hello().linkBytesPerSecond());
+        if (limit != rateLimit) {
+            rateLimit = limit;
+            link.send(new RateLimit(limit), Delivery.ROUTINE, output);
+        }
+    }
+
+    /** Adds the plan that starts the ranking to the next frame. */
+    void addFirstPlan(int rankingId, RankingPlanner.Decision decision) {
+        addPlan(rankingId, getChannel(rankingId).plans.createFirstPlan(decision));
+    }
+
+    /** Returns what the site lacks of the decision's targets, for {@link #addPlan}. Changes only that ranking's stream. */
+    Optional<Payload> createPlan(int rankingId, RankingPlanner.Decision decision) {
+        return getChannel(rankingId).plans.createPlan(decision);
+    }
+
+    void addPlan(int rankingId, Payload plan) {
+        planSender.addPlan(getChannel(rankingId).index, rankingId, plan);
+    }
+
+    private NextCertificate createNextCertificate(RankingReport report, long tickTimeMs) {
+        RankingChannel channel = channels.get(report.rankingIndex());
+        if (channel == null) {
+            throw new MalformedDataException("rankingIndex=" + report.rankingIndex() + " is not in the session");
+        } else if (report.sealAgeMs() != RankingReport.SAME_CUT) {
+            channel.sealedAtMs =
+                    OptionalLong.of(report.sealAgeMs() < 0 ? RankedSite.UNKNOWN_TIME : tickTimeMs - report.sealAgeMs());
+        }
+        long sealedAtMs = channel.sealedAtMs.orElseThrow(
+                () -> new MalformedDataException("the first report of a ranking must seal a cut"));
+        return new NextCertificate(
+                channel.rankingId,
+                channel.streamId,
+                ++channel.sequence,
+                sealedAtMs,
+                channel.plans.takeAdoptedPlans(report.adoptedPlanCount()));
+    }
+
+    /** Adds the rankings that the site should report and that the session lacks. */
+    private List<StreamStart> addChannels(RankingRegistry rankings) {
+        List<RankingCatalog.Entry> entries = rankings.getCatalog()
+                .restrictTo(link.getWireVersion())
+                .selectForSite(link.hello().labels())
+                .entries();
+        List<StreamStart> starts = new ArrayList<>();
+        for (RankingCatalog.Entry entry : entries) {
+            if (!hasRanking(entry.id())) {
+                starts.add(addChannel(entry.id(), rankings.get(entry.id()).getSite(getSiteId()), entries.size()));
+            }
+        }
+        return starts;
+    }
+
+    private StreamStart addChannel(int rankingId, RankedSite site, int rankingCount) {
+        StreamId streamId = link.hello().getStreamId(rankingId);
+        boolean continuesStream = site.isContinuedBy(streamId, link.getWireVersion());
+        Certificate base = continuesStream
+                ? site.getCertificate().upgradeTo(link.getWireVersion())
+                : Certificate.createEmpty(link.getWireVersion());
+        int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES / rankingCount);
+        PlanStream plans = new PlanStream(streamId, base, keyByteBudget);
+        RankingChannel channel =
+                new RankingChannel(nextIndex++, rankingId, streamId, plans, continuesStream ? site.getSequence() : 0);
+        channels.put(channel.index, channel);
+        channelsByRankingId.put(rankingId, channel);
+        return new StreamStart(
+                streamId,
+                channel.sequence,
+                CertificateCodec.computeDigest(base),
+                site.getCertificate().coverage().windowStartMs());
+    }
+
+    private RankingChannel getChannel(int rankingId) {
+        return Objects.requireNonNull(channelsByRankingId.get(rankingId));
+    }
+}

@@ -1,0 +1,132 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.state.Publication;
+import io.edgetopk.protocol.message.Message.Schedule;
+
+/**
+ * When the sites seal their cuts, on the leader's clock.
+ *
+ * <p>An event that just misses a cut waits one tick. Its report and two resolution rounds then take at most three
+ * round trips, so the tick is what remains of the 2 s limit after those and a margin for commits. It is
+ * never shorter than a commit, because an overloaded leader would then fall further behind with each tick.
+ */
+final class TickSchedule {
+    private static final int MIN_TICK_MS = 1000;
+    private static final int MAX_TICK_MS = 1500;
+    private static final int TICK_STEP_MS = 250;
+
+    /** Half of the silence after which a session ends. */
+    private static final int MAX_OVERLOADED_TICK_MS = 5000;
+
+    private static final int MIN_MARGIN_MS = 150;
+
+    /** The margin allows for this many commits, at the time that they take now. */
+    private static final double COMMITS_PER_PROOF = 2;
+
+    private static final double COMMIT_SMOOTHING = 0.2;
+
+    /** The tick grows only with this much margin, because each change costs one message a site. */
+    private static final int HYSTERESIS_MS = 50;
+
+    /** The longest round trip that lets the tick grow to its maximum. */
+    static final int MAX_TICK_ROUND_TRIP_MS =
+            (int) (Publication.MAX_FRESH_AGE_MS - MIN_MARGIN_MS - HYSTERESIS_MS - MAX_TICK_MS) / 3;
+
+    /** The tick grows only after it has been too short for this many ticks in a row. */
+    private static final int GROWTH_DELAY_TICKS = 15;
+
+    /** Publication waits for no longer a round trip than this. Later reports are published when they arrive. */
+    private static final long MAX_AWAITED_ROUND_TRIP_MS = 300;
+
+    private static final long REPORT_GRACE_MS = 100;
+
+    /** Updates that nothing waits for are collected for at least this long. */
+    private static final long MIN_LATE_DELAY_MS = 30;
+
+    /** A smaller change of the wall clock against the monotonic one is not worth a message to each site. */
+    private static final long EPOCH_TOLERANCE_MS = 100;
+
+    private long epochOffsetMs;
+    private long currentTickMs;
+    private int tickMs = MIN_TICK_MS;
+    private int shortTickCount;
+    private double commitMs;
+
+    /** Since the last tick began. */
+    private long longestCommitMs;
+
+    private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
+
+    TickSchedule(long nowMs) {
+        currentTickMs = nowMs;
+    }
+
+    int getTickMs() {
+        return tickMs;
+    }
+
+    long getCurrentTickMs() {
+        return currentTickMs;
+    }
+
+    long getNextTickMs() {
+        return currentTickMs + tickMs;
+    }
+
+    /** Returns how long after a tick, or after the start of a round, the leader stops waiting for reports. */
+    long getReportTimeoutMs() {
+        return Math.min(roundTripMs, MAX_AWAITED_ROUND_TRIP_MS) + REPORT_GRACE_MS;
+    }
+
+    /** Starts the latest tick that is due. */
+    void advance(long nowMs) {
+        currentTickMs += (nowMs - currentTickMs) / tickMs * tickMs;
+    }
+
+    /** Sets the length of the tick that has just started from the longest round trip of any site. */
+    void adaptTo(long longestRoundTripMs) {
+        roundTripMs = longestRoundTripMs;
+        double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
+        double availableMs = Publication.MAX_FRESH_AGE_MS - marginMs - 3 * roundTripMs;
+        int minTickMs = (int) Math.max(
+                MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (longestCommitMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
+        longestCommitMs = 0;
+        tickMs = Math.max(tickMs, minTickMs);
+        while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {
+            tickMs -= TICK_STEP_MS;
+        }
+        shortTickCount = canGrowWithin(availableMs) ? shortTickCount + 1 : 0;
+        while (shortTickCount >= GROWTH_DELAY_TICKS && canGrowWithin(availableMs)) {
+            tickMs += TICK_STEP_MS;
+        }
+    }
+
+    /** Records how long a batch took from its proposal until it was verified. */
+    void addCommitSample(long durationMs) {
+        commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
+        longestCommitMs = Math.max(longestCommitMs, durationMs);
+    }
+
+    Schedule createMessage(long maxRewindMs, long nowMs) {
+        return new Schedule(nowMs, getNextTickMs(), tickMs, maxRewindMs, epochOffsetMs);
+    }
+
+    boolean hasChangedSince(Schedule sent) {
+        return sent.tickMs() != tickMs || Math.abs(sent.epochOffsetMs() - epochOffsetMs) > EPOCH_TOLERANCE_MS;
+    }
+
+    /** Takes the leader's wall clock from one of its own log entries. */
+    void handleStamp(Stamp stamp) {
+        epochOffsetMs = stamp.epochMs() - stamp.monotonicMs();
+    }
+
+    /** Returns how long to collect updates that nothing waits for: so long that their commits take half of the time at most. */
+    long getLateDelayMs() {
+        return Math.max(MIN_LATE_DELAY_MS, Math.min((long) commitMs, getReportTimeoutMs()));
+    }
+
+    private boolean canGrowWithin(double availableMs) {
+        return tickMs < MAX_TICK_MS && tickMs + TICK_STEP_MS + HYSTERESIS_MS <= availableMs;
+    }
+}

@@ -1,0 +1,205 @@
+package io.edgetopk.protocol.coordinator.log;
+
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
+import io.edgetopk.protocol.coordinator.log.Command.Batch;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.DeleteRanking;
+import io.edgetopk.protocol.coordinator.log.Command.Initialize;
+import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
+import io.edgetopk.protocol.coordinator.log.Command.MarkLogLost;
+import io.edgetopk.protocol.coordinator.log.Command.Open;
+import io.edgetopk.protocol.coordinator.log.Command.PutRanking;
+import io.edgetopk.protocol.coordinator.log.Command.Reset;
+import io.edgetopk.protocol.coordinator.log.Command.Retire;
+import io.edgetopk.protocol.coordinator.log.Command.SetClosings;
+import io.edgetopk.protocol.coordinator.log.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
+import io.edgetopk.protocol.coordinator.log.Command.Update;
+import io.edgetopk.protocol.message.ReportCodec;
+import io.edgetopk.protocol.ranking.CalendarCodec;
+import io.edgetopk.protocol.ranking.Labels;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The format of replicated log entries. Declaration order is part of it, in both enums. */
+public final class CommandCodec {
+    /** A command and the version of its encoding, to which applying it raises the cluster's feature level. */
+    public record Decoded(Command command, int formatVersion) {}
+
+    private enum CommandType {
+        BARRIER,
+        BATCH,
+        INITIALIZE,
+        RETIRE,
+        RESET,
+        PUT_RANKING,
+        DELETE_RANKING,
+        SET_CLOSINGS
+    }
+
+    private enum UpdateType {
+        CERTIFY,
+        OPEN,
+        MARK_LOG_LOST,
+        SET_REACHABLE,
+        MARK_FORKED,
+        SET_STATUS
+    }
+
+    private CommandCodec() {}
+
+    public static byte[] encode(Command command, int version) {
+        BitWriter writer = new BitWriter();
+        writer.writeUnsigned(version);
+        if (command instanceof Batch batch) {
+            writer.writeEnum(CommandType.BATCH);
+            writer.writeUnsigned(batch.term());
+            writer.writeUnsigned(batch.number());
+            writeSettings(writer, batch.settings());
+            writer.writeBoolean(batch.defersVerification());
+            if (version > 1) {
+                writer.writeList(batch.scheduledRankingIds(), writer::writeUnsigned);
+            }
+            CertifyCodec certifyCodec = new CertifyCodec(version);
+            writer.writeList(batch.updates(), update -> writeUpdate(writer, update, version, certifyCodec));
+        } else if (command instanceof Initialize initialize) {
+            writer.writeEnum(CommandType.INITIALIZE);
+            writer.writeLong(initialize.clusterId());
+            writer.writeList(initialize.roster(), writer::writeString);
+        } else if (command instanceof Retire retire) {
+            writer.writeEnum(CommandType.RETIRE);
+            writer.writeString(retire.siteId());
+        } else if (command instanceof Reset reset) {
+            writer.writeEnum(CommandType.RESET);
+            writer.writeString(reset.siteId());
+        } else if (command instanceof PutRanking put) {
+            writer.writeEnum(CommandType.PUT_RANKING);
+            writer.writeString(put.name());
+            put.definition().write(writer);
+        } else if (command instanceof DeleteRanking delete) {
+            writer.writeEnum(CommandType.DELETE_RANKING);
+            writer.writeString(delete.name());
+        } else if (command instanceof SetClosings change) {
+            writer.writeEnum(CommandType.SET_CLOSINGS);
+            writer.writeUnsigned(change.catalogVersion());
+            writer.writeList(change.closings().entrySet(), closing -> {
+                writer.writeString(closing.getKey());
+                CalendarCodec.writeClosing(writer, closing.getValue());
+            });
+        } else if (command instanceof Barrier barrier) {
+            writer.writeEnum(CommandType.BARRIER);
+            writer.writeBoolean(barrier.afterRestart());
+        }
+        return writer.toByteArray();
+    }
+
+    public static Decoded decode(byte[] bytes) {
+        BitReader reader = new BitReader(bytes);
+        int version = reader.readInt("log entry format version", FormatVersion.FIRST, FormatVersion.LATEST);
+        CertifyCodec certifyCodec = new CertifyCodec(version);
+        Command command = switch (reader.readEnum(CommandType.class)) {
+            case BARRIER -> new Barrier(reader.readBoolean());
+            case BATCH ->
+                new Batch(
+                        reader.readUnsigned(),
+                        reader.readUnsigned(),
+                        readSettings(reader),
+                        reader.readBoolean(),
+                        version > 1 ? reader.readList(() -> reader.readInt("rankingId")) : List.of(),
+                        reader.readList(() -> readUpdate(reader, version, certifyCodec)));
+            case INITIALIZE -> new Initialize(reader.readLong(), reader.readList(reader::readString));
+            case RETIRE -> new Retire(reader.readString());
+            case RESET -> new Reset(reader.readString());
+            case PUT_RANKING -> new PutRanking(reader.readString(), RankingDefinition.read(reader));
+            case DELETE_RANKING -> new DeleteRanking(reader.readString());
+            case SET_CLOSINGS -> {
+                var change = new SetClosings(reader.readInt("catalogVersion"), new TreeMap<>());
+                for (int remaining = reader.readInt("closing count"); remaining > 0; remaining--) {
+                    change.closings().put(reader.readString(), CalendarCodec.readClosing(reader));
+                }
+                yield change;
+            }
+        };
+        return new Decoded(command, version);
+    }
+
+    /** Returns about what {@code update} adds to the batch that {@code certifyCodec} measures. */
+    public static int measureByteCount(Update update, CertifyCodec certifyCodec) {
+        if (update instanceof Certify certify) {
+            return certifyCodec.measureByteCount(certify);
+        }
+        BitWriter writer = new BitWriter();
+        writeUpdate(writer, update, FormatVersion.LATEST, certifyCodec);
+        return writer.getByteCount();
+    }
+
+    public static void writeSettings(BitWriter writer, CoordinatorSettings settings) {
+        writer.writeUnsigned(settings.k());
+        writer.writeBoolean(settings.exactCounts());
+        writer.writeUnsigned(settings.maxTrackedEntries());
+    }
+
+    public static CoordinatorSettings readSettings(BitReader reader) {
+        return new CoordinatorSettings(reader.readInt("k"), reader.readBoolean(), reader.readInt("maxTrackedEntries"));
+    }
+
+    private static void writeUpdate(BitWriter writer, Update update, int version, CertifyCodec certifyCodec) {
+        writer.writeString(update.siteId());
+        if (update instanceof Certify certify) {
+            writer.writeEnum(UpdateType.CERTIFY);
+            certifyCodec.write(writer, certify);
+        } else if (update instanceof Open open) {
+            writer.writeEnum(UpdateType.OPEN);
+            writer.writeLong(open.clusterId());
+            writer.writeUnsigned(open.generation());
+            writer.writeLong(open.logId());
+            if (version > 1) {
+                writer.writeUnsigned(open.wireVersion());
+                writer.writeUnsigned(open.versionEra());
+                open.catalog().write(writer, version);
+            }
+            if (version > 2) {
+                Labels.writeLabels(writer, open.labels());
+            }
+        } else if (update instanceof MarkLogLost lost) {
+            writer.writeEnum(UpdateType.MARK_LOG_LOST);
+            writer.writeUnsigned(lost.generation());
+        } else if (update instanceof SetReachable change) {
+            writer.writeEnum(UpdateType.SET_REACHABLE);
+            writer.writeBoolean(change.reachable());
+        } else if (update instanceof MarkForked forked) {
+            writer.writeEnum(UpdateType.MARK_FORKED);
+            writer.writeUnsigned(forked.generation());
+        } else if (update instanceof SetStatus change) {
+            writer.writeEnum(UpdateType.SET_STATUS);
+            ReportCodec.writeStatus(writer, change.status(), version);
+        }
+    }
+
+    private static Update readUpdate(BitReader reader, int version, CertifyCodec certifyCodec) {
+        String siteId = reader.readString();
+        return switch (reader.readEnum(UpdateType.class)) {
+            case CERTIFY -> certifyCodec.read(reader, siteId);
+            case OPEN ->
+                new Open(
+                        siteId,
+                        reader.readLong(),
+                        reader.readInt("generation"),
+                        reader.readLong(),
+                        version > 1 ? reader.readInt("wireVersion", 1, version) : 1,
+                        version > 1 ? reader.readInt("versionEra") : 0,
+                        version > 1 ? RankingCatalog.read(reader, version) : RankingCatalog.INITIAL,
+                        version > 2 ? Labels.readLabels(reader) : Labels.NONE);
+            case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));
+            case SET_REACHABLE -> new SetReachable(siteId, reader.readBoolean());
+            case MARK_FORKED -> new MarkForked(siteId, reader.readInt("generation"));
+            case SET_STATUS -> new SetStatus(siteId, ReportCodec.readStatus(reader, version));
+        };
+    }
+}

@@ -1,0 +1,241 @@
+package io.edgetopk.protocol.coordinator.state;
+
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Answer.RankedKey;
+import io.edgetopk.protocol.coordinator.Answer.SiteState;
+import io.edgetopk.protocol.coordinator.Answer.Status;
+import io.edgetopk.protocol.coordinator.state.RankingScope.Blockage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The versions of one ranking: the last proof, shown with the flags that are true now. */
+public final class Publication {
+    /** A watermark is stale once its cut is older than this. */
+    public static final long MAX_FRESH_AGE_MS = 2000;
+
+    /** What is published. A site outside the proof is excluded from {@link #REACHABLE}, and otherwise has watermark 0. */
+    enum Kind {
+        ALL_SITES,
+        REACHABLE,
+        /** The proved leading ranks over all sites, so it is never blocked. */
+        PREFIX
+    }
+
+    /** The position of one site in a proof. */
+    record Position(
+            int generation,
+            long watermark,
+            long sealedAtMs,
+            long first,
+            long windowStartMs,
+            @Nullable String mergedInto) {}
+
+    /** A ranking that the verifier proved, at {@code positions}. */
+    record Proof(int k, long provedAtEpochMs, List<RankedKey> ranking, Map<String, Position> positions, long total) {}
+
+    private static final Position NO_EVENTS = new Position(1, 0, RankedSite.UNKNOWN_TIME, 1, Coverage.NO_WINDOW, null);
+
+    private final Kind kind;
+    private @Nullable Proof proof;
+    private @Nullable Answer answer;
+    private long nextExpiryMs = Long.MIN_VALUE;
+
+    Publication(Kind kind) {
+        this.kind = kind;
+    }
+
+    @Nullable
+    Proof getProof() {
+        return proof;
+    }
+
+    @Nullable
+    public Answer getAnswer() {
+        return answer;
+    }
+
+    /** Returns the first time at which another site of the answer is stale. */
+    long getNextExpiryMs() {
+        return proof == null ? Long.MAX_VALUE : nextExpiryMs;
+    }
+
+    void restore(Proof restoredProof, Answer restoredAnswer, long restoredExpiryMs) {
+        proof = restoredProof;
+        answer = restoredAnswer;
+        nextExpiryMs = restoredExpiryMs;
+    }
+
+    /** Takes what the scope proves. This is the only way in which a ranking or a watermark changes. */
+    void acceptIfProved(RankingScope scope, RankingState.Context context) {
+        if (kind != Kind.PREFIX && !scope.isProved()) {
+            return;
+        }
+        Map<String, Position> positions = new TreeMap<>();
+        for (RankedSite site : scope.sites()) {
+            Coverage coverage = site.certificate.coverage();
+            positions.put(
+                    site.getId(),
+                    new Position(
+                            site.site.generation,
+                            coverage.watermark(),
+                            site.sealedAtMs,
+                            coverage.first(),
+                            coverage.windowStartMs(),
+                            null));
+        }
+        for (MergedSites.Merge merge : scope.mergedSites().merges().values()) {
+            Position receiver = positions.get(merge.receiver().getId());
+            if (receiver != null) {
+                positions.put(
+                        merge.merged().getId(),
+                        new Position(
+                                merge.merged().site.generation,
+                                merge.log().watermark(),
+                                RankedSite.UNKNOWN_TIME,
+                                merge.log().first(),
+                                receiver.windowStartMs(),
+                                merge.receiver().getId()));
+            }
+        }
+        List<RankedKey> ranking = scope.getProvedPrefix().stream()
+                .map(bounds -> new RankedKey(bounds.key(), bounds.lower(), bounds.upper()))
+                .toList();
+        long total = context.featureLevel() > 2 ? scope.sumTotals() : Coverage.UNKNOWN_TOTAL;
+        proof = new Proof(
+                kind == Kind.PREFIX ? ranking.size() : scope.result().k(),
+                context.epochMs(),
+                ranking,
+                positions,
+                total);
+    }
+
+    /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
+    void forgetSealTimes() {
+        if (proof != null) {
+            proof.positions()
+                    .replaceAll((id, old) -> new Position(
+                            old.generation(),
+                            old.watermark(),
+                            RankedSite.UNKNOWN_TIME,
+                            old.first(),
+                            old.windowStartMs(),
+                            old.mergedInto()));
+            nextExpiryMs = Long.MIN_VALUE;
+        }
+    }
+
+    /** Publishes a new version if the proof or a flag differs from the current one. Without {@code scope}, the cause of a blockage stays. */
+    void refresh(Collection<RankedSite> allSites, @Nullable RankingScope scope, long nowMs, long minVersion) {
+        if (proof == null) {
+            return;
+        }
+        List<Answer.Site> sites = new ArrayList<>();
+        List<String> excluded = new ArrayList<>();
+        boolean anyFresh = false;
+        boolean degraded = false;
+        nextExpiryMs = Long.MAX_VALUE;
+        for (RankedSite ranked : allSites) {
+            SiteRecord site = ranked.site;
+            if (kind == Kind.REACHABLE && !proof.positions().containsKey(site.id)) {
+                excluded.add(site.id);
+                continue;
+            }
+            Position position = proof.positions().getOrDefault(site.id, NO_EVENTS);
+            long lagMs = position.sealedAtMs() == RankedSite.UNKNOWN_TIME ? -1 : nowMs - position.sealedAtMs();
+            boolean stale = lagMs < 0 || lagMs > MAX_FRESH_AGE_MS;
+            if (!stale) {
+                nextExpiryMs = Math.min(nextExpiryMs, position.sealedAtMs() + MAX_FRESH_AGE_MS + 1);
+            }
+            anyFresh |= !stale;
+            boolean isSelected = ranked.isSelected();
+            SiteState state = isSelected ? site.state : SiteState.RETIRED;
+            boolean forked = isSelected && site.forked;
+            degraded |= forked || (stale && state != SiteState.RETIRED);
+            sites.add(new Answer.Site(
+                    site.id,
+                    position.generation(),
+                    position.watermark(),
+                    stale,
+                    ranked.isReachable(),
+                    state,
+                    lagMs,
+                    forked,
+                    isSelected ? site.status.clockOffsetMs() : 0,
+                    position.first(),
+                    position.windowStartMs(),
+                    position.mergedInto(),
+                    state == SiteState.RETIRED ? 0 : site.status.laggingSenders()));
+        }
+        // A resolution that ends while the last proof is still fresh is normal operation.
+        Blockage blockage = anyFresh || kind == Kind.PREFIX ? null : findBlockage(allSites, scope);
+        Answer next = new Answer(
+                answer == null ? minVersion : Math.max(answer.version() + 1, minVersion),
+                proof.k(),
+                blockage != null ? Status.BLOCKED : degraded ? Status.DEGRADED : Status.LIVE,
+                proof.provedAtEpochMs(),
+                blockage == null ? List.of() : blockage.siteIds(),
+                blockage == null ? null : blockage.reason(),
+                proof.ranking(),
+                List.copyOf(sites),
+                List.copyOf(excluded),
+                proof.total(),
+                null);
+        if (answer == null || !removeVolatileFields(next).equals(removeVolatileFields(answer))) {
+            answer = next;
+        }
+    }
+
+    private @Nullable Blockage findBlockage(Collection<RankedSite> allSites, @Nullable RankingScope scope) {
+        Blockage previous = answer == null || answer.blockedReason() == null
+                ? null
+                : new Blockage(answer.blockedReason(), answer.blockedBy());
+        if (scope == null || scope.isProved()) {
+            return scope == null ? previous : null;
+        }
+        Blockage current = scope.explainBlockage(allSites);
+        // Keys that become dormant make room for a moment, which does not mean that the limit is gone.
+        boolean staysAtLimit = previous != null
+                && previous.reason() == Answer.BlockedReason.STATE_LIMIT
+                && (current.reason() == Answer.BlockedReason.RESOLVING
+                        || current.reason() == Answer.BlockedReason.LINK_LIMIT)
+                && scope.isNearStateLimit();
+        return staysAtLimit ? previous : current;
+    }
+
+    /** The version and the lags change all the time, and are no reason for a new version. */
+    private static Answer removeVolatileFields(Answer answer) {
+        List<Answer.Site> sites = answer.sites().stream()
+                .map(site -> new Answer.Site(
+                        site.id(),
+                        site.generation(),
+                        site.watermark(),
+                        site.stale(),
+                        site.reachable(),
+                        site.state(),
+                        0,
+                        site.forked(),
+                        site.clockOffsetMs(),
+                        site.first(),
+                        site.windowStartMs(),
+                        site.mergedInto(),
+                        site.laggingSenders()))
+                .toList();
+        return new Answer(
+                0,
+                answer.k(),
+                answer.status(),
+                answer.asOfEpochMs(),
+                answer.blockedBy(),
+                answer.blockedReason(),
+                answer.ranking(),
+                sites,
+                answer.excludedSites(),
+                answer.total(),
+                answer.scope());
+    }
+}

@@ -1,0 +1,70 @@
+package io.edgetopk.protocol.coordinator.state;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.message.Message.StreamId;
+
+/** The replicated state of one site in one ranking. Only {@link RankingState} and its snapshot codec write to it. */
+public final class RankedSite {
+    /** A seal time from another leader's clock, or none at all. */
+    public static final long UNKNOWN_TIME = Long.MIN_VALUE;
+
+    public final SiteRecord site;
+    private final RankingState ranking;
+
+    StreamId streamId = StreamId.NONE;
+    long sequence;
+    Certificate certificate = Certificate.EMPTY;
+    long sealedAtMs = UNKNOWN_TIME;
+
+    RankedSite(SiteRecord site, RankingState ranking) {
+        this.site = site;
+        this.ranking = ranking;
+    }
+
+    public StreamId getStreamId() {
+        return streamId;
+    }
+
+    public long getSequence() {
+        return sequence;
+    }
+
+    public Certificate getCertificate() {
+        return certificate;
+    }
+
+    public String getId() {
+        return site.id;
+    }
+
+    /** Returns false for a site that has lost the ranking's labels. Its last certificate stays, like a retired site's. */
+    boolean isSelected() {
+        return ranking.selectsSite(site);
+    }
+
+    /** A site with the labels whose wire version cannot express the ranking is listed, and is stale. */
+    boolean canReport() {
+        return isSelected() && site.canServe(ranking.id) && (ranking.isInVersion2Catalog() || site.wireVersion > 2);
+    }
+
+    /** Returns true if the site reports on this ranking now. In a rebuilt cluster its watermark is unknown until it has. */
+    public boolean isReachable() {
+        boolean isAwaited = site.awaited && sequence == 0 && site.wireVersion > 1;
+        return site.reachable && canReport() && !isAwaited;
+    }
+
+    /** Returns true if {@code next} starts from the stored certificate, and not from the empty one. */
+    public boolean isContinuedBy(StreamId next, int formatVersion) {
+        return getStreamEnd().isContinuedBy(next, formatVersion);
+    }
+
+    StreamEnd getStreamEnd() {
+        return new StreamEnd(streamId, sequence, certificate);
+    }
+
+    /** Rejects the rest of the stream, so that the site's next session starts from the empty certificate. */
+    void endStream() {
+        streamId = StreamId.NONE;
+        sequence = 0;
+    }
+}

@@ -1,0 +1,151 @@
+package io.edgetopk.protocol.coordinator.state;
+
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.DormantKeys;
+import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.VerificationResult;
+import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A set of sites, all or only the reachable ones, with what their certificates prove.
+ *
+ * @param sites has no site that is merged into another
+ * @param limitReached true if the totals are too large to prove anything
+ */
+public record RankingScope(
+        List<RankedSite> sites,
+        MergedSites mergedSites,
+        VerificationResult result,
+        boolean limitReached,
+        int siteCapacity) {
+    static final RankingScope EMPTY =
+            new RankingScope(List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), false, 1);
+
+    /** Why a ranking cannot be proved, and the sites responsible. */
+    record Blockage(BlockedReason reason, List<String> siteIds) {}
+
+    /** {@code verifier} has the certificates of {@code sites}. */
+    static RankingScope verify(
+            List<RankedSite> sites,
+            MergedSites mergedSites,
+            Verifier verifier,
+            CoordinatorSettings settings,
+            int registeredCount) {
+        return new RankingScope(
+                sites,
+                mergedSites,
+                verifier.verify(settings.k(), settings.exactCounts()),
+                verifier.isLimitReached(),
+                Limits.divideCapacity(settings.maxTrackedEntries(), registeredCount));
+    }
+
+    boolean isProved() {
+        return result.isProved() && mergedSites.conflictingSiteIds().isEmpty();
+    }
+
+    List<VerificationResult.Bounds> getProvedPrefix() {
+        return mergedSites.conflictingSiteIds().isEmpty() ? result.getProvedPrefix() : List.of();
+    }
+
+    /** Returns the sum of all keys' counts, unless it could overflow or count an event twice. */
+    long sumTotals() {
+        return limitReached || !mergedSites.conflictingSiteIds().isEmpty()
+                ? Coverage.UNKNOWN_TOTAL
+                : sites.stream()
+                        .mapToLong(site -> site.certificate.coverage().total())
+                        .sum();
+    }
+
+    /** Returns true if a version 2 site has half of its capacity, or has been allowed to make keys dormant. */
+    boolean isNearStateLimit() {
+        return sites.stream()
+                .map(site -> site.certificate)
+                .anyMatch(certificate -> certificate.limits().dormancyThreshold() > 0
+                        || (certificate.formatVersion() > 1 && certificate.getCapacityUnits() > siteCapacity / 2));
+    }
+
+    Blockage explainBlockage(Collection<RankedSite> allSites) {
+        if (!mergedSites.conflictingSiteIds().isEmpty()) {
+            return new Blockage(BlockedReason.MERGE_CONFLICT, mergedSites.conflictingSiteIds());
+        } else if (limitReached) {
+            return new Blockage(
+                    BlockedReason.TOTAL_LIMIT,
+                    getIds(sites.stream()
+                            .filter(site -> site.certificate.coverage().stopped())
+                            .toList()));
+        }
+        List<RankedSite> flooded = sites.stream()
+                .filter(site -> site.isReachable() && site.certificate.backlog().growing())
+                .toList();
+        if (!flooded.isEmpty()) {
+            return new Blockage(BlockedReason.LINK_LIMIT, getIds(flooded));
+        }
+        List<RankedSite> excludedHolders = allSites.stream()
+                .filter(site -> !site.isReachable()
+                        && site.certificate.limits().dormancyThreshold() > 0
+                        && !sites.contains(site))
+                .filter(site -> !mergedSites.merges().containsKey(site.getId()))
+                .toList();
+        if (!excludedHolders.isEmpty() && result.hasUnprovedDormantKey()) {
+            return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(excludedHolders));
+        }
+        List<RankedSite> imprecise =
+                sites.stream().filter(site -> isImprecise(site.certificate)).toList();
+        List<RankedSite> unreachable =
+                imprecise.stream().filter(site -> !site.isReachable()).toList();
+        List<RankedSite> full = imprecise.stream()
+                .filter(site -> site.certificate.isAtCapacity(siteCapacity))
+                .toList();
+        if (!unreachable.isEmpty() && !isBlockedByBordersOf(full)) {
+            return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
+        }
+        return full.isEmpty()
+                ? new Blockage(BlockedReason.RESOLVING, getIds(imprecise))
+                : new Blockage(BlockedReason.STATE_LIMIT, getIds(full));
+    }
+
+    /**
+     * Returns true if the borders that the capacity forces on {@code fullSites} leave rank k open by themselves, so
+     * that the return of no site can help. A tie of tracked keys is different for a full site that is unreachable: it
+     * has not been asked for those keys yet.
+     */
+    private boolean isBlockedByBordersOf(List<RankedSite> fullSites) {
+        long borderSum = fullSites.stream()
+                .filter(site -> site.isReachable() || !result.borderProved())
+                .mapToLong(site -> site.certificate.backlog().raisedBorder())
+                .sum();
+        List<VerificationResult.Bounds> candidates = result.candidates();
+        long nextEstimate =
+                candidates.size() > result.k() ? candidates.get(result.k()).estimate() : 0;
+        return borderSum > 0 && borderSum >= result.getKthEstimate() - nextEstimate;
+    }
+
+    /** Returns true if the certificate leaves open a count that the proof needs. */
+    private boolean isImprecise(Certificate certificate) {
+        if (!result.borderProved()) {
+            return certificate.getBorder() > 0;
+        }
+        int trackedCount = 0;
+        for (Entry entry : certificate.entries()) {
+            if (result.unprovedKeys().contains(entry.key())) {
+                trackedCount++;
+                if (certificate.getLowerBound(entry) < certificate.getUpperBound(entry)) {
+                    return true;
+                }
+            }
+        }
+        boolean mayHaveOffsets = certificate.limits().dormancyThreshold() > 0;
+        return (certificate.getBorder() > 0 || mayHaveOffsets)
+                && trackedCount < result.unprovedKeys().size();
+    }
+
+    private static List<String> getIds(List<RankedSite> sites) {
+        return sites.stream().map(RankedSite::getId).toList();
+    }
+}

@@ -1,0 +1,366 @@
+package io.edgetopk.protocol.coordinator.state;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.DormantKeys;
+import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of one ranking: each site's latest certificate, and the answers that they prove. */
+public final class RankingState {
+    /**
+     * The state of the cluster after a log entry.
+     *
+     * @param monotonicMs the leader's clock, on which seal times are measured
+     * @param minVersion a new version is at least this
+     * @param mayPublish false until the cluster is initialized and has its settings
+     * @param isRosterComplete false while a rebuilt cluster waits for a site
+     */
+    record Context(
+            int featureLevel,
+            CoordinatorSettings settings,
+            long monotonicMs,
+            long epochMs,
+            long minVersion,
+            boolean mayPublish,
+            boolean isRosterComplete) {}
+
+    public final int id;
+
+    /** Only its fixed parts are used: the catalog has the current {@code k}. */
+    private final RankingDefinition definition;
+
+    /** By id: the registered sites that have the ranking's labels, or have had them. */
+    public final SortedMap<String, RankedSite> sites = new TreeMap<>();
+
+    public final Publication publication = new Publication(Publication.Kind.ALL_SITES);
+    public final Publication reachablePublication = new Publication(Publication.Kind.REACHABLE);
+    public final Publication prefixPublication = new Publication(Publication.Kind.PREFIX);
+    public final CurrentView currentView = new CurrentView(publication, reachablePublication, prefixPublication);
+
+    /** True while the scopes are older than the sites' records. Nothing is published from them meanwhile. */
+    boolean needsVerification;
+
+    /** The ranking's part of the limit on entries when it was last verified; 0 below feature level 3. */
+    int entryShare;
+
+    /** See {@link Level2Rules#computeSize}; 0 from feature level 3 on. */
+    long level2Size;
+
+    DormantKeys dormantKeys = new DormantKeys();
+
+    /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
+    private @Nullable Verifier cachedVerifier;
+
+    private RankingScope allScope = RankingScope.EMPTY;
+    private RankingScope reachableScope = allScope;
+
+    RankingState(RankingCatalog.Entry entry) {
+        id = entry.id();
+        definition = entry.definition();
+    }
+
+    public DormantKeys getDormantKeys() {
+        return dormantKeys;
+    }
+
+    public boolean needsVerification() {
+        return needsVerification;
+    }
+
+    boolean isGlobal() {
+        return definition.siteLabels().isEmpty();
+    }
+
+    boolean isInVersion2Catalog() {
+        return isGlobal() && !(definition.window() instanceof Window.Closing);
+    }
+
+    /** A site that a rebuilt cluster awaits may have any labels, so every ranking names it as missing. */
+    boolean selectsSite(SiteRecord site) {
+        return definition.selectsSite(site.getLabels()) || (site.awaited && site.status.labels() == null);
+    }
+
+    /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
+    public Verifier getVerifier() {
+        if (cachedVerifier == null) {
+            cachedVerifier = new Verifier(dormantKeys);
+        }
+        return cachedVerifier;
+    }
+
+    public RankingScope getAllScope() {
+        return allScope;
+    }
+
+    /** Returns the same instance as {@link #getAllScope()} while every site is reachable. */
+    public RankingScope getReachableScope() {
+        return reachableScope;
+    }
+
+    public RankedSite getSite(String siteId) {
+        return Objects.requireNonNull(sites.get(siteId), siteId);
+    }
+
+    /** Returns the highest count that a site's certificate allows for {@code key}, which has no entry in it. */
+    public long getUntrackedBound(String siteId, Key key) {
+        Certificate certificate = getSite(siteId).certificate;
+        OptionalLong offsetBound = dormantKeys.findOffsetBound(siteId, key);
+        return offsetBound.isPresent()
+                ? offsetBound.getAsLong() + certificate.backlog().dormantExcess()
+                : certificate.getUntrackedBound(key);
+    }
+
+    long getEntryCount() {
+        return sites.values().stream()
+                .mapToLong(site -> site.certificate.entries().size())
+                .sum();
+    }
+
+    long computeEntryDemand(int k) {
+        int maxUnits = sites.values().stream()
+                .mapToInt(site -> site.certificate.getCapacityUnits())
+                .max()
+                .orElse(0);
+        return EntryShares.computeDemand(k, sites.size(), maxUnits);
+    }
+
+    public int getWatchedKeyCount() {
+        return reachableScope.sites().stream()
+                .limit(1)
+                .mapToInt(site -> (int) site.certificate.entries().stream()
+                        .filter(Entry::isWatched)
+                        .count())
+                .sum();
+    }
+
+    /** Returns when a stale flag is next due to change. */
+    long getNextExpiryMs() {
+        return Math.min(
+                prefixPublication.getNextExpiryMs(),
+                Math.min(publication.getNextExpiryMs(), reachablePublication.getNextExpiryMs()));
+    }
+
+    /** Returns the highest version that this ranking has published, or 0. */
+    long getMaxVersion() {
+        return Stream.of(
+                        publication.getAnswer(),
+                        reachablePublication.getAnswer(),
+                        prefixPublication.getAnswer(),
+                        currentView.getAnswer())
+                .filter(Objects::nonNull)
+                .mapToLong(Answer::version)
+                .max()
+                .orElse(0);
+    }
+
+    /** Discards the site's certificate, or adds the site if it has the labels. A listed one stays, since a proof may count it. */
+    void resetSite(SiteRecord site) {
+        if (sites.containsKey(site.id) || selectsSite(site)) {
+            sites.put(site.id, new RankedSite(site, this));
+        }
+        dormantKeys.removeHolder(site.id);
+    }
+
+    /** A site that has lost the labels deletes its counts, so it cannot continue its stream if it regains them. */
+    void applyLabels(SiteRecord site, boolean hadUnknownLabels) {
+        if (selectsSite(site)) {
+            sites.computeIfAbsent(site.id, siteId -> new RankedSite(site, this));
+        } else if (hadUnknownLabels) {
+            sites.remove(site.id);
+        } else if (sites.containsKey(site.id)) {
+            getSite(site.id).endStream();
+        }
+    }
+
+    /**
+     * Stores a site's next certificate, which {@code step} has derived from {@link StreamEnd#getBase}.
+     *
+     * @throws MalformedDataException if it contradicts the stored certificate, which then stays
+     */
+    void applyReport(String siteId, NextCertificate report, DiffCodec.Step step, int featureLevel, long monotonicMs) {
+        RankedSite site = getSite(siteId);
+        Certificate next = step.certificate();
+        checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
+        checkRange(
+                "windowStartMs",
+                next.coverage().windowStartMs(),
+                site.certificate.coverage().windowStartMs(),
+                Long.MAX_VALUE);
+        dormantKeys.applyReport(
+                site.getId(),
+                report.sequence() == 1,
+                step.diff().getReactivatedKeys(step.draft()),
+                step.diff().getDeactivatedKeys(step.draft()),
+                featureLevel > 2);
+        site.certificate = next;
+        site.streamId = report.streamId();
+        site.sequence = report.sequence();
+        site.sealedAtMs = Math.min(report.sealedAtMs(), monotonicMs);
+    }
+
+    /**
+     * A lost site contributes exactly zero once the window has passed its last event. The window's start is taken from
+     * the other sites, each of which moves it only when its own clock and the leader's agree.
+     */
+    void expireLostSites(int featureLevel) {
+        long windowStartMs = sites.values().stream()
+                .mapToLong(site -> site.certificate.coverage().windowStartMs())
+                .max()
+                .orElse(Coverage.NO_WINDOW);
+        for (RankedSite site : sites.values()) {
+            Coverage coverage = site.certificate.coverage();
+            if (!site.isReachable()
+                    && coverage.windowStartMs() < coverage.windowEndMs()
+                    && coverage.windowEndMs() <= windowStartMs) {
+                site.certificate = site.certificate.expire();
+                if (featureLevel > 2) {
+                    site.sealedAtMs = RankedSite.UNKNOWN_TIME; // The site has not sealed a cut with this start.
+                }
+                site.endStream();
+                dormantKeys.removeHolder(site.getId());
+            }
+        }
+    }
+
+    /**
+     * A merged site's offsets would stay in the totals of the dormant keys for ever. Without them its certificate is no
+     * longer true, so {@link #discardMergedSites} must precede any later use of it.
+     */
+    private void removeOffsetsOfMergedSites() {
+        for (MergedSites.Merge merge : MergedSites.find(sites.values()).merges().values()) {
+            if (!merge.merged().isReachable()) {
+                merge.merged().endStream();
+                dormantKeys.removeHolder(merge.merged().getId());
+            }
+        }
+    }
+
+    /** Returns the logs that the site's certificate includes besides its own. */
+    List<Coverage.MergedLog> getMergedLogs(SiteRecord site) {
+        return sites.containsKey(site.id)
+                ? getSite(site.id).certificate.coverage().mergedLogs()
+                : List.of();
+    }
+
+    /** Returns the sites whose windows start later than that of {@code receiver}, which has just listed their {@code logs}. */
+    List<SiteRecord> findSitesAhead(SiteRecord receiver, List<Coverage.MergedLog> logs) {
+        long startMs = getSite(receiver.id).certificate.coverage().windowStartMs();
+        Set<Long> aheadLogIds = new HashSet<>();
+        for (RankedSite ranked : sites.values()) {
+            if (ranked.certificate.coverage().windowStartMs() > startMs) {
+                aheadLogIds.add(ranked.site.logId);
+                // A site that was merged into this one has been published with its window.
+                getMergedLogs(ranked.site).forEach(log -> aheadLogIds.add(log.logId()));
+            }
+        }
+        return sites.values().stream()
+                .map(ranked -> ranked.site)
+                .filter(site -> aheadLogIds.contains(site.logId))
+                .filter(site -> logs.stream().anyMatch(log -> log.logId() == site.logId))
+                .toList();
+    }
+
+    /** Discards the certificates of the sites whose {@code logs} a receiver no longer counts, and returns those sites. */
+    List<SiteRecord> discardMergedSites(List<Coverage.MergedLog> logs) {
+        List<SiteRecord> discarded = new ArrayList<>();
+        for (Coverage.MergedLog log : logs) {
+            for (RankedSite ranked : List.copyOf(sites.values())) {
+                if (ranked.site.logId == log.logId()) {
+                    List<Coverage.MergedLog> nestedLogs = getMergedLogs(ranked.site);
+                    resetSite(ranked.site);
+                    discarded.add(ranked.site);
+                    discarded.addAll(discardMergedSites(nestedLogs));
+                }
+            }
+        }
+        return discarded;
+    }
+
+    /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
+    void forgetSealTimes() {
+        sites.values().forEach(site -> site.sealedAtMs = RankedSite.UNKNOWN_TIME);
+        publication.forgetSealTimes();
+        reachablePublication.forgetSealTimes();
+        prefixPublication.forgetSealTimes();
+    }
+
+    /** Verifies the certificates if they have changed, and publishes what differs from the current answers. */
+    void publish(Context context) {
+        boolean changed = needsVerification;
+        needsVerification = false;
+        if (changed) {
+            if (context.featureLevel() > 2) {
+                removeOffsetsOfMergedSites();
+            }
+            verifyScopes(context.settings());
+            if (context.mayPublish() && context.isRosterComplete()) {
+                publication.acceptIfProved(allScope, context);
+                if (context.featureLevel() > 1) {
+                    prefixPublication.acceptIfProved(allScope, context);
+                }
+            }
+            if (context.mayPublish()) {
+                reachablePublication.acceptIfProved(reachableScope, context);
+            }
+        }
+        if (changed || context.monotonicMs() >= getNextExpiryMs()) {
+            publication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
+            prefixPublication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
+            reachablePublication.refresh(sites.values(), reachableScope, context.monotonicMs(), context.minVersion());
+        }
+        currentView.update(context.featureLevel(), context.minVersion());
+    }
+
+    /** Publishes the flags that have changed, without verifying. The scopes are not used, since a snapshot has none. */
+    void publishFlags(Context context) {
+        for (Publication each : List.of(publication, prefixPublication, reachablePublication)) {
+            each.refresh(sites.values(), null, context.monotonicMs(), context.minVersion());
+        }
+        currentView.update(context.featureLevel(), context.minVersion());
+    }
+
+    void verifyScopes(CoordinatorSettings settings) {
+        MergedSites merged = MergedSites.find(sites.values());
+        List<RankedSite> counted = sites.values().stream()
+                .filter(site -> !merged.merges().containsKey(site.getId()))
+                .toList();
+        List<RankedSite> reachable =
+                counted.stream().filter(RankedSite::isReachable).toList();
+        Verifier verifier = getVerifier();
+        verifier.replaceAll(getCertificates(reachable));
+        reachableScope = RankingScope.verify(reachable, merged, verifier, settings, sites.size());
+        allScope = reachableScope;
+        if (reachable.size() < counted.size()) {
+            verifier.replaceAll(getCertificates(counted));
+            allScope = RankingScope.verify(counted, merged, verifier, settings, sites.size());
+        }
+    }
+
+    public static Map<String, Certificate> getCertificates(List<RankedSite> selected) {
+        return selected.stream().collect(Collectors.toMap(RankedSite::getId, site -> site.certificate));
+    }
+}

@@ -1,0 +1,302 @@
+package io.edgetopk.protocol.coordinator.state;
+
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.VersionEra;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
+import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.log.Command;
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
+import io.edgetopk.protocol.coordinator.log.Command.Batch;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.DeleteRanking;
+import io.edgetopk.protocol.coordinator.log.Command.Initialize;
+import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
+import io.edgetopk.protocol.coordinator.log.Command.MarkLogLost;
+import io.edgetopk.protocol.coordinator.log.Command.Open;
+import io.edgetopk.protocol.coordinator.log.Command.PutRanking;
+import io.edgetopk.protocol.coordinator.log.Command.Reset;
+import io.edgetopk.protocol.coordinator.log.Command.Retire;
+import io.edgetopk.protocol.coordinator.log.Command.SetClosings;
+import io.edgetopk.protocol.coordinator.log.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
+import io.edgetopk.protocol.coordinator.log.Command.Update;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine. It depends only on the committed entries and their stamps. The non-private fields
+ * are what a snapshot stores.
+ *
+ * <p>At feature level 1 it must publish exactly what a replica of release 0.1 publishes from the same entries.
+ */
+public final class ReplicatedState {
+    /**
+     * What an entry did.
+     *
+     * @param error why an operator's command was refused
+     * @param rejectedSites the sites whose reports were invalid, with the cause
+     */
+    public record Result(@Nullable String error, Map<String, String> rejectedSites) {}
+
+    /** The highest format version of any entry so far. */
+    int featureLevel = FormatVersion.FIRST;
+
+    /** 0 until the cluster is initialized. */
+    long clusterId;
+
+    /** The {@link VersionEra} of the versions that are published now. */
+    int versionEra;
+
+    long term;
+    long monotonicMs;
+    long batchNumber;
+
+    public final RankingRegistry rankings = new RankingRegistry();
+    public final SiteRegistry sites = new SiteRegistry(rankings);
+
+    public int getFeatureLevel() {
+        return featureLevel;
+    }
+
+    public long getClusterId() {
+        return clusterId;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public long getBatchNumber() {
+        return batchNumber;
+    }
+
+    public int getVersionEra() {
+        return versionEra;
+    }
+
+    public Result apply(Stamp stamp, Command command, int formatVersion, ParallelRunner runner) {
+        raiseFeatureLevel(formatVersion);
+        advanceClock(stamp);
+        Map<String, String> rejectedSites = new LinkedHashMap<>();
+        String error = null;
+        boolean mayDefer = true;
+        List<Integer> scheduledIds = List.of();
+        if (command instanceof Batch batch) {
+            if (batch.term() == term && batch.number() > batchNumber) {
+                int siteCount = sites.size();
+                applyBatch(batch, new ReportApplier(this, runner, rejectedSites));
+                scheduledIds = batch.scheduledRankingIds();
+                // A new site acknowledges events from now on, so the answers must list it.
+                mayDefer = batch.defersVerification() && sites.size() == siteCount;
+            }
+        } else if (!(command instanceof Barrier)) {
+            List<RankingState> previousRankings = List.copyOf(rankings.getAll());
+            error = applyOperatorCommand(command, stamp);
+            previousRankings.stream()
+                    .filter(ranking -> featureLevel > 2 && rankings.find(ranking.id) == null)
+                    .forEach(ranking -> rankings.deleted.add(ranking, monotonicMs));
+            mayDefer = false;
+            if (error == null) {
+                rankings.invalidateAll();
+            }
+        }
+        publishRankings(mayDefer, scheduledIds, stamp.epochMs(), runner);
+        return new Result(error, rejectedSites);
+    }
+
+    /**
+     * Verification may wait for a later batch, but not beyond the time at which a stale flag is due.
+     */
+    private void publishRankings(boolean mayDefer, List<Integer> scheduledIds, long epochMs, ParallelRunner runner) {
+        boolean isRosterComplete = sites.getAll().stream().noneMatch(site -> site.awaited);
+        // A rebuilt cluster learns its era from the first site, and any cluster its options from the first batch.
+        boolean isEraKnown = isRosterComplete
+                || featureLevel == 1
+                || sites.getAll().stream().anyMatch(site -> site.certifiedIncarnationId != 0);
+        boolean mayPublish = clusterId != 0 && batchNumber > 0 && isEraKnown;
+        long minVersion = Math.max(VersionEra.getMinVersion(versionEra, epochMs), rankings.maxDeletedVersion + 1);
+        Function<RankingCatalog.Entry, RankingState.Context> contexts = entry -> new RankingState.Context(
+                featureLevel,
+                rankings.getSettings(entry),
+                monotonicMs,
+                epochMs,
+                minVersion,
+                mayPublish,
+                isRosterComplete);
+        List<RankingCatalog.Entry> dueEntries = new ArrayList<>();
+        for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
+            RankingState ranking = rankings.get(entry.id());
+            boolean isScheduled = scheduledIds.contains(entry.id());
+            if (ranking.level2Size > 0 && ranking.needsVerification && !isScheduled) {
+                ranking.publishFlags(contexts.apply(entry));
+            } else if (isScheduled || !mayDefer || monotonicMs >= ranking.getNextExpiryMs()) {
+                if (ranking.needsVerification) {
+                    dueEntries.add(entry);
+                } else {
+                    publishRanking(entry, contexts.apply(entry));
+                }
+            }
+        }
+        if (featureLevel > 2 && !dueEntries.isEmpty()) {
+            rankings.updateShares(dueEntries);
+        }
+        runner.runAll(dueEntries.stream()
+                .<Runnable>map(entry -> () -> publishRanking(entry, contexts.apply(entry)))
+                .toList());
+    }
+
+    private void publishRanking(RankingCatalog.Entry entry, RankingState.Context context) {
+        RankingState ranking = rankings.get(entry.id());
+        if (ranking.needsVerification && !entry.definition().window().isAllTime()) {
+            ranking.expireLostSites(featureLevel);
+        }
+        ranking.publish(context);
+        if (featureLevel < 3) {
+            rankings.updateLevel2Size(entry);
+        }
+    }
+
+    private void raiseFeatureLevel(int level) {
+        if (featureLevel < 3 && level >= 3) {
+            rankings.getAll().forEach(ranking -> ranking.level2Size = 0);
+            rankings.invalidateAll();
+        }
+        featureLevel = Math.max(featureLevel, level);
+    }
+
+    private void advanceClock(Stamp stamp) {
+        rankings.deleted.removeExpired(stamp.term() == term ? stamp.monotonicMs() : Long.MAX_VALUE);
+        if (stamp.term() == term) {
+            monotonicMs = Math.max(monotonicMs, stamp.monotonicMs());
+            return;
+        }
+        term = stamp.term();
+        monotonicMs = stamp.monotonicMs();
+        batchNumber = 0;
+        rankings.getAll().forEach(RankingState::forgetSealTimes);
+    }
+
+    private void applyBatch(Batch batch, ReportApplier reports) {
+        batchNumber = batch.number();
+        for (RankingState ranking : rankings.getAll()) {
+            ranking.needsVerification |=
+                    !batch.settings().equals(rankings.options) || ranking.publication.getAnswer() == null;
+        }
+        rankings.options = batch.settings();
+        for (Update update : batch.updates()) {
+            SiteRecord site = sites.find(update.siteId());
+            if (site != null && update instanceof Certify certify) {
+                reports.addReport(certify, site);
+            } else if (site != null && update instanceof SetStatus change) {
+                sites.setStatus(site, change.status(), featureLevel > 2);
+            } else {
+                if (!(update instanceof SetReachable)) {
+                    reports.applyReports();
+                }
+                applySiteUpdate(update, site);
+                rankings.invalidateAll();
+            }
+        }
+        reports.applyReports();
+    }
+
+    private void applySiteUpdate(Update update, @Nullable SiteRecord site) {
+        if (update instanceof Open open) {
+            applyOpen(open);
+        } else if (site != null && update instanceof MarkLogLost lost && lost.generation() == site.generation) {
+            sites.markLogLost(site);
+        } else if (site != null && update instanceof MarkForked forked && forked.generation() == site.generation) {
+            site.forked = true;
+        } else if (site != null && update instanceof SetReachable change) {
+            site.reachable = change.reachable();
+        }
+    }
+
+    private void applyOpen(Open open) {
+        boolean isOtherCluster = open.clusterId() != 0 && open.clusterId() != clusterId;
+        if (clusterId == 0
+                || isOtherCluster
+                || (featureLevel > 1 && sites.isLogOfOtherSite(open.siteId(), open.logId()))) {
+            return;
+        }
+        SiteRecord site = sites.open(open, monotonicMs);
+        if (site == null || featureLevel == 1) {
+            return;
+        }
+        // A site that has had a session with this cluster returns the era that the cluster gave it.
+        if (site.wireVersion == 1 || open.versionEra() > versionEra + 1) {
+            versionEra = Math.max(versionEra, open.versionEra());
+        }
+        site.wireVersion = open.wireVersion();
+        if (open.wireVersion() > 2) {
+            sites.setStatus(site, site.status.withLabels(open.labels()), true);
+        }
+        if (open.catalog().isNewerThan(rankings.catalog)) {
+            rankings.setCatalog(open.catalog(), sites.getAll());
+        }
+        sites.updateAwaited(site);
+    }
+
+    /** Returns why the command was refused, or null. */
+    private @Nullable String applyOperatorCommand(Command command, Stamp stamp) {
+        long createdAtMs = featureLevel > 2 ? stamp.epochMs() : RankingCatalog.UNKNOWN_TIME;
+        if (command instanceof Initialize initialize) {
+            return applyInitialize(initialize, createdAtMs);
+        } else if (command instanceof PutRanking
+                || command instanceof DeleteRanking
+                || command instanceof SetClosings) {
+            return applyCatalogChange(command, createdAtMs);
+        }
+        String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
+        SiteRecord site = sites.find(siteId);
+        if (site == null) {
+            return "site " + siteId + " is not registered";
+        } else if (command instanceof Retire) {
+            return sites.retire(site);
+        } else if (featureLevel > 2) {
+            String refusal = sites.findResetRefusal(site);
+            if (refusal != null) {
+                return refusal;
+            }
+            sites.resetMergedSites(site);
+        }
+        sites.reset(site, featureLevel, versionEra, stamp.epochMs());
+        return null;
+    }
+
+    private @Nullable String applyCatalogChange(Command command, long createdAtMs) {
+        if (clusterId == 0) {
+            return "the cluster is not initialized: run 'edgetopk init'";
+        } else if (!sites.getAwaitedIds().isEmpty()) {
+            return "the rebuilt cluster recovers its rankings from the sites, and these have not reported yet: "
+                    + String.join(", ", sites.getAwaitedIds());
+        } else if (command instanceof SetClosings change) {
+            return rankings.setClosings(change, versionEra, sites.getAll());
+        }
+        return command instanceof PutRanking put
+                ? rankings.putRanking(put, versionEra, createdAtMs, sites.getAll())
+                : rankings.deleteRanking(((DeleteRanking) command).name(), versionEra);
+    }
+
+    private @Nullable String applyInitialize(Initialize initialize, long createdAtMs) {
+        if (clusterId != 0) {
+            return "the cluster is initialized already";
+        } else if (initialize.clusterId() == 0) {
+            return "clusterId must not be 0";
+        } else if (initialize.roster().size() > SiteRegistry.MAX_SITES) {
+            return "the roster has " + initialize.roster().size() + " sites, and the limit is "
+                    + SiteRegistry.MAX_SITES;
+        }
+        clusterId = initialize.clusterId();
+        if (initialize.roster().isEmpty()) {
+            rankings.setCatalog(RankingCatalog.createInitial(createdAtMs), List.of());
+        }
+        initialize.roster().forEach(siteId -> sites.register(siteId).awaited = true);
+        return null;
+    }
+}

@@ -1,0 +1,200 @@
+package io.edgetopk.protocol.coordinator.state;
+
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.DiffCodec;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Applies consecutive reports of one batch. Those that extend different certificates are decoded in parallel. */
+final class ReportApplier {
+    /** More tasks than cores only add overhead. */
+    private static final int MAX_TASK_COUNT = 8;
+
+    private record StreamKey(String siteId, int rankingId) {}
+
+    /** One report, with what it extends and what it gives. */
+    private static final class PendingReport {
+        final Certify certify;
+        final SiteRecord site;
+        final List<Certificate> bases = new ArrayList<>();
+        final List<UnaryOperator<Key>> interners = new ArrayList<>();
+        List<DiffCodec.Step> steps = List.of();
+
+        @Nullable
+        String error;
+
+        PendingReport(Certify certify, SiteRecord site) {
+            this.certify = certify;
+            this.site = site;
+        }
+
+        void decode() {
+            try {
+                List<Certificate> adopted = IntStream.range(0, bases.size())
+                        .mapToObj(index -> PlanCodec.adopt(
+                                bases.get(index),
+                                certify.certificates().get(index).adoptedPlans(),
+                                interners.get(index)))
+                        .toList();
+                steps = DiffCodec.decode(adopted, certify.diffs(), interners::get);
+            } catch (MalformedDataException exception) {
+                error = String.valueOf(exception.getMessage());
+            }
+        }
+    }
+
+    private final ReplicatedState state;
+    private final ParallelRunner runner;
+    private final Map<String, String> rejectedSites;
+    private final List<PendingReport> reports = new ArrayList<>();
+    private final Set<StreamKey> pendingStreams = new HashSet<>();
+
+    /** {@code rejectedSites} receives the first cause for each site that has an invalid report. */
+    ReportApplier(ReplicatedState state, ParallelRunner runner, Map<String, String> rejectedSites) {
+        this.state = state;
+        this.runner = runner;
+        this.rejectedSites = rejectedSites;
+    }
+
+    /** Drops the report if all its rankings are gone, or the site has lost the labels of one, while it was queued. */
+    void addReport(Certify certify, SiteRecord site) {
+        List<RankingState> rankings = findRankings(certify);
+        boolean isDeleted = rankings.isEmpty()
+                && certify.certificates().stream().noneMatch(next -> state.rankings.deleted.contains(next.rankingId()));
+        if (isDeleted || !rankings.stream().allMatch(ranking -> ranking.selectsSite(site))) {
+            return;
+        }
+        List<StreamKey> streams = certify.certificates().stream()
+                .map(next -> new StreamKey(site.id, next.rankingId()))
+                .toList();
+        if (streams.stream().anyMatch(pendingStreams::contains)) {
+            applyReports();
+        }
+        rankings.forEach(ranking -> ranking.needsVerification = true);
+        PendingReport report = new PendingReport(certify, site);
+        try {
+            checkRange("generation", certify.generation(), site.generation, site.generation);
+            certify.certificates().forEach(next -> addBase(report, next));
+            pendingStreams.addAll(streams);
+            reports.add(report);
+        } catch (MalformedDataException exception) {
+            rejectedSites.putIfAbsent(site.id, String.valueOf(exception.getMessage()));
+            if (certify.formatVersion() < 3 && certify.generation() == site.generation) {
+                endStreams(certify);
+            }
+        }
+    }
+
+    void applyReports() {
+        int taskCount = Math.min(MAX_TASK_COUNT, reports.size());
+        runner.runAll(IntStream.range(0, taskCount)
+                .<Runnable>mapToObj(task -> () -> {
+                    for (int index = task; index < reports.size(); index += taskCount) {
+                        reports.get(index).decode();
+                    }
+                })
+                .toList());
+        for (PendingReport report : reports) {
+            String error = report.error == null ? storeCertificates(report) : report.error;
+            if (error != null) {
+                rejectedSites.putIfAbsent(report.site.id, error);
+                endStreams(report.certify);
+            }
+        }
+        reports.clear();
+        pendingStreams.clear();
+    }
+
+    private void addBase(PendingReport report, NextCertificate next) {
+        RankingState ranking = state.rankings.find(next.rankingId());
+        int version = report.certify.formatVersion();
+        if (ranking != null) {
+            report.bases.add(ranking.getSite(report.site.id).getStreamEnd().getBase(next, version));
+        } else if (!state.rankings.deleted.contains(next.rankingId())) {
+            throw new MalformedDataException("ranking id=" + next.rankingId() + " no longer exists");
+        } else {
+            report.bases.add(state.rankings
+                    .deleted
+                    .getStreamEnds(next.rankingId())
+                    .getOrDefault(report.site.id, StreamEnd.NONE)
+                    .getBase(next, version));
+        }
+        report.interners.add(
+                ranking == null
+                        ? UnaryOperator.identity()
+                        : ranking.getVerifier().getKeyTable()::intern);
+    }
+
+    /** Returns why the report is invalid, or null. */
+    private @Nullable String storeCertificates(PendingReport report) {
+        try {
+            // An earlier report can have ended the generation of a site that was merged into its sender.
+            checkRange("generation", report.certify.generation(), report.site.generation, report.site.generation);
+            for (int index = 0; index < report.steps.size(); index++) {
+                NextCertificate next = report.certify.certificates().get(index);
+                DiffCodec.Step step = report.steps.get(index);
+                RankingState ranking = state.rankings.find(next.rankingId());
+                if (ranking == null) {
+                    state.rankings
+                            .deleted
+                            .getStreamEnds(next.rankingId())
+                            .put(report.site.id, new StreamEnd(next.streamId(), next.sequence(), step.certificate()));
+                } else {
+                    List<Coverage.MergedLog> previousLogs = ranking.getMergedLogs(report.site);
+                    ranking.applyReport(report.site.id, next, step, state.featureLevel, state.monotonicMs);
+                    state.sites.handleCertified(
+                            report.site,
+                            next.streamId().incarnationId(),
+                            step.certificate().watermark());
+                    if (state.featureLevel > 2 && !previousLogs.equals(ranking.getMergedLogs(report.site))) {
+                        handleMergesChanged(ranking, report.site, previousLogs);
+                    }
+                }
+            }
+            return null;
+        } catch (MalformedDataException exception) {
+            return String.valueOf(exception.getMessage());
+        }
+    }
+
+    private void handleMergesChanged(RankingState ranking, SiteRecord receiver, List<Coverage.MergedLog> previousLogs) {
+        List<Coverage.MergedLog> logs = ranking.getMergedLogs(receiver);
+        // A merged site takes its receiver's window, which may go back only in a new generation.
+        ranking.findSitesAhead(receiver, subtract(logs, previousLogs)).forEach(merged -> merged.generation++);
+        state.sites.handleMergesLost(ranking, subtract(previousLogs, logs));
+    }
+
+    private static <T> List<T> subtract(List<T> elements, List<T> removed) {
+        return elements.stream().filter(element -> !removed.contains(element)).toList();
+    }
+
+    /** The two ends may disagree on the certificates before an invalid report too. */
+    private void endStreams(Certify certify) {
+        if (state.featureLevel > 1) {
+            findRankings(certify)
+                    .forEach(ranking -> ranking.getSite(certify.siteId()).endStream());
+        }
+    }
+
+    private List<RankingState> findRankings(Certify certify) {
+        return certify.certificates().stream()
+                .flatMap(next -> Stream.ofNullable(state.rankings.find(next.rankingId())))
+                .toList();
+    }
+}

@@ -1,0 +1,82 @@
+package io.edgetopk.protocol.coordinator.state;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The replicated state of one registered site that all rankings share. Only {@link SiteRegistry} and the snapshot
+ * codec write to it.
+ */
+public final class SiteRecord {
+    public final String id;
+    int generation = 1;
+
+    /** 0 until a log connects. */
+    long logId;
+
+    /** With {@code certifiedWatermark}, the history that the site's log must contain; 0 before its first report. */
+    long certifiedIncarnationId;
+
+    long certifiedWatermark;
+    Answer.SiteState state = Answer.SiteState.ACTIVE;
+    boolean reachable;
+
+    /** True for a site on the roster of a rebuilt cluster, until it reports. No answer exists meanwhile. */
+    boolean awaited;
+
+    /** The wire version of the site's last session. */
+    int wireVersion = 1;
+
+    /** True if a second process of this site has acknowledged events that the counted log lacks. */
+    boolean forked;
+
+    SiteStatus status = SiteStatus.DEFAULT;
+
+    SiteRecord(String id) {
+        this.id = id;
+    }
+
+    public long getCertifiedWatermark() {
+        return certifiedWatermark;
+    }
+
+    public int getGeneration() {
+        return generation;
+    }
+
+    public long getLogId() {
+        return logId;
+    }
+
+    public long getCertifiedIncarnationId() {
+        return certifiedIncarnationId;
+    }
+
+    public SiteStatus getStatus() {
+        return status;
+    }
+
+    public int getWireVersion() {
+        return wireVersion;
+    }
+
+    public boolean isReachable() {
+        return reachable;
+    }
+
+    public Answer.SiteState getState() {
+        return state;
+    }
+
+    public Map<String, String> getLabels() {
+        return Objects.requireNonNullElse(status.labels(), Map.of());
+    }
+
+    /** Wire version 1 has only the built-in ranking. */
+    boolean canServe(int rankingId) {
+        return wireVersion > 1 || rankingId == RankingCatalog.BUILT_IN_ID;
+    }
+}

@@ -1,0 +1,75 @@
+package io.edgetopk.protocol.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
+import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.log.Command;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
+import io.edgetopk.protocol.coordinator.state.ReplicatedState;
+import io.edgetopk.protocol.message.Message.StreamId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class BulkQueueTest {
+    private static final CoordinatorSettings SETTINGS = new CoordinatorSettings(2, false, 2000);
+
+    private final ReplicatedState state = new ReplicatedState();
+    private final Batcher batcher = new Batcher(state, 0, 0, SETTINGS, 0);
+    private final List<String> acknowledgedSites = new ArrayList<>();
+
+    @Test
+    void routineReportPrecedesBulkReportsWhichAreAcknowledgedOnlyInABatch() {
+        addBulkReport("s1", 2);
+        addBulkReport("s2", 2);
+        batcher.add(createReport("s3", 1, 10));
+        assertThat(commitBatch()).containsExactly("s3", "s1");
+        assertThat(acknowledgedSites).containsExactly("s1");
+        assertThat(commitBatch()).containsExactly("s2");
+    }
+
+    @Test
+    void rankingsAreServedRoundRobin() {
+        addBulkReport("s1", 2);
+        addBulkReport("s2", 2);
+        addBulkReport("s3", 3);
+        assertThat(commitBatch()).containsExactly("s1");
+        assertThat(commitBatch()).containsExactly("s3");
+    }
+
+    @Test
+    void reportsOfAnEndedSessionAreDiscarded() {
+        addBulkReport("s1", 2);
+        addBulkReport("s2", 3);
+        batcher.discardBulkReports("s1");
+        assertThat(commitBatch()).containsExactly("s2");
+        assertThat(batcher.hasQueuedReports(2)).isFalse();
+    }
+
+    /** Each fills a batch. */
+    private void addBulkReport(String siteId, int rankingId) {
+        batcher.addBulkReport(new BulkQueue.Report(
+                createReport(siteId, rankingId, 600_000), output -> acknowledgedSites.add(siteId)));
+    }
+
+    private List<String> commitBatch() {
+        batcher.runDueWork(0, Output.create());
+        Command batch = new Command.Batch(0, batcher.getBatchNumber(), SETTINGS, true, List.of(), List.of());
+        var unused = state.apply(new Stamp(0, 0, 0), batch, FormatVersion.LATEST, ParallelRunner.SERIAL);
+        return batcher.takeCommitted().orElseThrow().updates().stream()
+                .map(Command.Update::siteId)
+                .toList();
+    }
+
+    private static Certify createReport(String siteId, int rankingId, int byteCount) {
+        var certificate = new NextCertificate(rankingId, new StreamId(1, 1), 1, 0, List.of());
+        return new Certify(
+                siteId, 1, FormatVersion.LATEST, List.of(certificate), new Payload(new byte[byteCount], List.of()));
+    }
+}

@@ -1,0 +1,40 @@
+package io.edgetopk.protocol.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class EntrySharesTest {
+    @Test
+    void onlyRankingHasTheWholeLimit() {
+        assertThat(EntryShares.divideLimit(6001, new long[] {10})).containsExactly(6001);
+    }
+
+    @Test
+    void smallRankingKeepsItsDemandAndLargeOnesDivideTheRest() {
+        assertThat(EntryShares.divideLimit(2304, new long[] {9000, 256, 5000})).containsExactly(1024, 256, 1024);
+    }
+
+    @Test
+    void unusedEntriesAreDividedEqually() {
+        assertThat(EntryShares.divideLimit(1280, new long[] {64, 320})).containsExactly(512, 768);
+    }
+
+    @Test
+    void sharesNeverExceedTheLimitOrFallBelowAnEqualPart() {
+        Random random = new Random(1);
+        for (int attempt = 0; attempt < 2000; attempt++) {
+            int limit = 1 + random.nextInt(100_000);
+            long[] demands = random.longs(1 + random.nextInt(64), 0, 1 + random.nextInt(50_000))
+                    .toArray();
+            int[] shares = EntryShares.divideLimit(limit, demands);
+            assertThat(Arrays.stream(shares).sum()).isLessThanOrEqualTo(limit);
+            for (int index = 0; index < shares.length; index++) {
+                assertThat(8L * shares[index])
+                        .isGreaterThanOrEqualTo(7 * Math.min(demands[index], limit / demands.length));
+            }
+        }
+    }
+}
