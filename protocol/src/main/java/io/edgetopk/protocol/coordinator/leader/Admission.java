@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which link of a site gets its session. A hello passes two checks with the commit of an {@link Open} between
@@ -22,7 +23,7 @@ import java.util.Optional;
  * <table>
  *   <caption>States of a link</caption>
  *   <tr><th>state<th>meaning<th>next
- *   <tr><td>waiting<td>refused for a cause that can end; checked again at each scan<td>opening
+ *   <tr><td>waiting<td>refused for a cause that can end, or behind an inherited holder; checked again at each scan<td>opening
  *   <tr><td>opening<td>its {@link Open} is not committed yet<td>admitted, waiting, rejected
  *   <tr><td>admitted<td>has the session<td>opening, after a new hello or a new catalog
  *   <tr><td>rejected<td>the log or the cluster is another one<td>opening, after a new hello
@@ -30,7 +31,14 @@ import java.util.Optional;
  */
 final class Admission {
     /** The process that reports for a site. While it is alive, another would acknowledge events that are never counted. */
-    private record Holder(long incarnationId, long aliveUntilMs, boolean isDisconnected) {}
+    private record Holder(long incarnationId, long aliveUntilMs, HolderState state) {}
+
+    private enum HolderState {
+        /** It reported to an earlier leader, and may have ended long ago. */
+        INHERITED,
+        CONNECTED,
+        DISCONNECTED
+    }
 
     private record ProcessId(String siteId, long incarnationId) {
         static ProcessId of(SiteLink link) {
@@ -38,7 +46,8 @@ final class Admission {
         }
     }
 
-    private record Waiting(SiteLink link, Refusal.Reason reason) {}
+    /** {@code sentReason} is null if the link has had no refusal. */
+    private record Waiting(SiteLink link, Refusal.@Nullable Reason sentReason) {}
 
     private final ReplicatedState state;
     private final Batcher batcher;
@@ -56,7 +65,7 @@ final class Admission {
         this.batcher = batcher;
         for (SiteRecord site : state.sites.getAll()) {
             if (site.isReachable() && site.getCertifiedIncarnationId() != 0) {
-                holders.put(site.id, new Holder(site.getCertifiedIncarnationId(), aliveUntilMs, false));
+                holders.put(site.id, new Holder(site.getCertifiedIncarnationId(), aliveUntilMs, HolderState.INHERITED));
             }
         }
     }
@@ -113,7 +122,7 @@ final class Admission {
 
     /** Records that the process of {@code link} has the session, and is presumed alive until {@code aliveUntilMs}. */
     void renewHolder(SiteLink link, long aliveUntilMs) {
-        holders.put(link.siteId(), new Holder(link.hello().incarnationId(), aliveUntilMs, false));
+        holders.put(link.siteId(), new Holder(link.hello().incarnationId(), aliveUntilMs, HolderState.CONNECTED));
     }
 
     void releaseHolder(String siteId) {
@@ -124,7 +133,9 @@ final class Admission {
         waitingLinks.remove(link.id());
         if (hadSession) {
             holders.computeIfPresent(
-                    link.siteId(), (id, holder) -> new Holder(holder.incarnationId(), holder.aliveUntilMs(), true));
+                    link.siteId(),
+                    (id, holder) ->
+                            new Holder(holder.incarnationId(), holder.aliveUntilMs(), HolderState.DISCONNECTED));
         }
     }
 
@@ -134,13 +145,14 @@ final class Admission {
         if (link.getWireVersion() > state.getFeatureLevel()) {
             reason = Refusal.Reason.OLD_REPLICAS;
         } else if (hasOtherProcess(link, previous != null, nowMs)) {
-            reason = Refusal.Reason.OTHER_PROCESS;
+            // A refusal stops the site's ingest, so it needs a sign that the holder is running.
+            reason = hasInheritedHolder(link) ? null : Refusal.Reason.OTHER_PROCESS;
         } else if (state.sites.isLogOfOtherSite(link.siteId(), link.hello().logId())) {
             reason = Refusal.Reason.LOG_OF_OTHER_SITE;
         } else {
             return false;
         }
-        if (previous == null || previous.reason() != reason) {
+        if (reason != null && (previous == null || previous.sentReason() != reason)) {
             sendRefusal(link, reason, output);
         }
         waitingLinks.put(link.id(), new Waiting(link, reason));
@@ -156,7 +168,12 @@ final class Admission {
         return holder != null
                 && holder.incarnationId() != link.hello().incarnationId()
                 && nowMs < holder.aliveUntilMs()
-                && (wasWaiting || !holder.isDisconnected());
+                && (wasWaiting || holder.state() != HolderState.DISCONNECTED);
+    }
+
+    private boolean hasInheritedHolder(SiteLink link) {
+        Holder holder = holders.get(link.siteId());
+        return holder != null && holder.state() == HolderState.INHERITED;
     }
 
     private void sendRefusal(SiteLink link, Refusal.Reason reason, Output output) {
