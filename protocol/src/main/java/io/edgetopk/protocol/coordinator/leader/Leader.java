@@ -193,6 +193,10 @@ public final class Leader {
                     .filter(link -> link.siteId().equals(reset.siteId()))
                     .forEach(link -> link.close("an operator has reset the site", output));
         }
+        if (!result.outdatedSites().isEmpty()) {
+            restartSessions(
+                    getSessionLinks(session -> result.outdatedSites().contains(session.getSiteId())), nowMs, output);
+        }
         result.rejectedSites().forEach((siteId, cause) -> closeSession(siteId, "invalid report: " + cause, output));
         if (!announcement.equals(Announcement.of(state))) {
             // The links of a cluster that was not initialized have had no answer, so they are opened too.

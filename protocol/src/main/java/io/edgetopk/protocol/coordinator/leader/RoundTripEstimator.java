@@ -19,8 +19,13 @@ final class RoundTripEstimator {
     private static final int IMPLAUSIBLE_RETRY_SAMPLES = 16;
     private static final int MAX_RETRY_SAMPLES = 1000;
 
+    /** A site on a link that really is so slow gets no more than these before a window is complete. */
+    private static final int MAX_EARLY_SCHEDULES = 3;
+
     private final long[] samples = new long[WINDOW];
     private int sampleCount;
+    private int scheduleCount;
+    private boolean hasPlausibleSample;
     private long baselineMs;
     private OptionalLong estimateMs = OptionalLong.empty();
 
@@ -32,6 +37,7 @@ final class RoundTripEstimator {
 
     void addSample(long reportAgeMs) {
         samples[sampleCount++ % WINDOW] = reportAgeMs;
+        hasPlausibleSample |= reportAgeMs <= MAX_PLAUSIBLE_MS;
         if (sampleCount == WINDOW) {
             // One repaired schedule among hundreds would shorten every site's tick, so a rise must be measured twice.
             long confirmedMs = estimateMs.isPresent() ? Math.min(baselineMs, getWindowMinimum()) : getWindowMinimum();
@@ -46,6 +52,9 @@ final class RoundTripEstimator {
     }
 
     boolean needsSchedule() {
+        if (sampleCount > 0 && !hasPlausibleSample && scheduleCount < MAX_EARLY_SCHEDULES) {
+            return true; // The site has read the session's first schedule late, and is stale until it gets another.
+        }
         return sampleCount >= WINDOW
                 && ((baselineMs > TickSchedule.MAX_TICK_ROUND_TRIP_MS && sampleCount >= retrySampleCount)
                         || baselineMs - estimateMs.orElse(baselineMs) > MAX_DRIFT_MS / 2
@@ -60,6 +69,7 @@ final class RoundTripEstimator {
     }
 
     void handleScheduleSent() {
+        scheduleCount++;
         retrySampleCount = baselineMs > TickSchedule.MAX_TICK_ROUND_TRIP_MS
                 ? Math.min(3 * retrySampleCount, MAX_RETRY_SAMPLES)
                 : WINDOW;

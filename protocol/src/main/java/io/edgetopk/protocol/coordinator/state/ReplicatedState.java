@@ -23,8 +23,10 @@ import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +42,9 @@ public final class ReplicatedState {
      *
      * @param error why an operator's command was refused
      * @param rejectedSites the sites whose reports were invalid, with the cause
+     * @param outdatedSites the sites that continued a stream which the state has ended, and so need a new session
      */
-    public record Result(@Nullable String error, Map<String, String> rejectedSites) {}
+    public record Result(@Nullable String error, Map<String, String> rejectedSites, Set<String> outdatedSites) {}
 
     /** The highest format version of any entry so far. */
     int featureLevel = FormatVersion.FIRST;
@@ -83,13 +86,14 @@ public final class ReplicatedState {
         raiseFeatureLevel(formatVersion);
         advanceClock(stamp);
         Map<String, String> rejectedSites = new LinkedHashMap<>();
+        Set<String> outdatedSites = new LinkedHashSet<>();
         String error = null;
         boolean mayDefer = true;
         List<Integer> scheduledIds = List.of();
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
                 int siteCount = sites.size();
-                applyBatch(batch, new ReportApplier(this, runner, rejectedSites));
+                applyBatch(batch, new ReportApplier(this, runner, rejectedSites, outdatedSites));
                 scheduledIds = batch.scheduledRankingIds();
                 // A new site acknowledges events from now on, so the answers must list it.
                 mayDefer = batch.defersVerification() && sites.size() == siteCount;
@@ -106,7 +110,7 @@ public final class ReplicatedState {
             }
         }
         publishRankings(mayDefer, scheduledIds, stamp.epochMs(), runner);
-        return new Result(error, rejectedSites);
+        return new Result(error, rejectedSites, outdatedSites);
     }
 
     /**

@@ -62,14 +62,20 @@ final class ReportApplier {
     private final ReplicatedState state;
     private final ParallelRunner runner;
     private final Map<String, String> rejectedSites;
+    private final Set<String> outdatedSites;
     private final List<PendingReport> reports = new ArrayList<>();
     private final Set<StreamKey> pendingStreams = new HashSet<>();
 
-    /** {@code rejectedSites} receives the first cause for each site that has an invalid report. */
-    ReportApplier(ReplicatedState state, ParallelRunner runner, Map<String, String> rejectedSites) {
+    /** {@code rejectedSites} and {@code outdatedSites} receive those parts of the {@link ReplicatedState.Result}. */
+    ReportApplier(
+            ReplicatedState state,
+            ParallelRunner runner,
+            Map<String, String> rejectedSites,
+            Set<String> outdatedSites) {
         this.state = state;
         this.runner = runner;
         this.rejectedSites = rejectedSites;
+        this.outdatedSites = outdatedSites;
     }
 
     /** Drops the report if all its rankings are gone, or the site has lost the labels of one, while it was queued. */
@@ -94,7 +100,9 @@ final class ReportApplier {
             pendingStreams.addAll(streams);
             reports.add(report);
         } catch (MalformedDataException exception) {
-            rejectedSites.putIfAbsent(site.id, String.valueOf(exception.getMessage()));
+            if (!recordIfOutdated(report)) {
+                rejectedSites.putIfAbsent(site.id, String.valueOf(exception.getMessage()));
+            }
             if (certify.formatVersion() < 3 && certify.generation() == site.generation) {
                 endStreams(certify);
             }
@@ -111,6 +119,9 @@ final class ReportApplier {
                 })
                 .toList());
         for (PendingReport report : reports) {
+            if (state.featureLevel > 2 && recordIfOutdated(report)) {
+                continue;
+            }
             String error = report.error == null ? storeCertificates(report) : report.error;
             if (error != null) {
                 rejectedSites.putIfAbsent(report.site.id, error);
@@ -121,20 +132,50 @@ final class ReportApplier {
         pendingStreams.clear();
     }
 
+    /**
+     * The state ends a stream without telling the site: when the window of an unreachable site expires, or when a merge
+     * ends its generation. Returns true if that explains why {@code report} cannot be stored.
+     */
+    private boolean recordIfOutdated(PendingReport report) {
+        boolean isOutdated = report.certify.generation() < report.site.generation;
+        for (int index = 0; index < report.certify.certificates().size(); index++) {
+            NextCertificate next = report.certify.certificates().get(index);
+            StreamEnd end = findStreamEnd(report.site.id, next.rankingId());
+            if (end != null && end.sequence() == 0) {
+                isOutdated |= next.sequence() > 1
+                        || (index < report.steps.size()
+                                && report.steps
+                                                .get(index)
+                                                .certificate()
+                                                .coverage()
+                                                .windowStartMs()
+                                        < end.certificate().coverage().windowStartMs());
+            }
+        }
+        if (isOutdated && !rejectedSites.containsKey(report.site.id)) {
+            outdatedSites.add(report.site.id);
+        }
+        return isOutdated;
+    }
+
+    /** Returns null once a deleted ranking is forgotten. */
+    private @Nullable StreamEnd findStreamEnd(String siteId, int rankingId) {
+        RankingState ranking = state.rankings.find(rankingId);
+        if (ranking != null) {
+            return ranking.getSite(siteId).getStreamEnd();
+        }
+        return state.rankings.deleted.contains(rankingId)
+                ? state.rankings.deleted.getStreamEnds(rankingId).getOrDefault(siteId, StreamEnd.NONE)
+                : null;
+    }
+
     private void addBase(PendingReport report, NextCertificate next) {
         RankingState ranking = state.rankings.find(next.rankingId());
-        int version = report.certify.formatVersion();
-        if (ranking != null) {
-            report.bases.add(ranking.getSite(report.site.id).getStreamEnd().getBase(next, version));
-        } else if (!state.rankings.deleted.contains(next.rankingId())) {
+        StreamEnd end = findStreamEnd(report.site.id, next.rankingId());
+        if (end == null) {
             throw new MalformedDataException("ranking id=" + next.rankingId() + " no longer exists");
-        } else {
-            report.bases.add(state.rankings
-                    .deleted
-                    .getStreamEnds(next.rankingId())
-                    .getOrDefault(report.site.id, StreamEnd.NONE)
-                    .getBase(next, version));
         }
+        report.bases.add(end.getBase(next, report.certify.formatVersion()));
         report.interners.add(
                 ranking == null
                         ? UnaryOperator.identity()
