@@ -250,8 +250,9 @@ final class TestCluster {
         if (delayMs > 0) {
             schedule(delayMs, () -> {
                 if (site.protocol == protocol) {
-                    task.run(site);
-                    handleSiteOutput(site, protocol.handleTaskCompleted(task, site.readClockMs(nowMs)));
+                    handleSiteOutput(
+                            site,
+                            protocol.handleTaskCompleted(TaskRunner.performTask(task, site), site.readClockMs(nowMs)));
                 }
             });
         }

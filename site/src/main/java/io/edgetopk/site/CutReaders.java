@@ -2,6 +2,8 @@ package io.edgetopk.site;
 
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.StoreTask;
+import io.edgetopk.protocol.site.TaskResult;
+import io.edgetopk.protocol.site.TaskRunner;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,7 +23,7 @@ final class CutReaders {
         return thread;
     });
 
-    private final Queue<CompletableFuture<StoreTask>> completedReads = new ConcurrentLinkedQueue<>();
+    private final Queue<CompletableFuture<TaskResult>> completedReads = new ConcurrentLinkedQueue<>();
     private final SiteLog log;
     private final WakeupSignal wakeup;
 
@@ -32,13 +34,8 @@ final class CutReaders {
 
     /** Starts {@code task}, and returns true. */
     boolean startRead(StoreTask task) {
-        var read = new CompletableFuture<StoreTask>();
-        var unused = read.completeAsync(
-                        () -> {
-                            task.run(log);
-                            return task;
-                        },
-                        threads)
+        var read = new CompletableFuture<TaskResult>();
+        var unused = read.completeAsync(() -> TaskRunner.performTask(task, log), threads)
                 .whenComplete((result, failure) -> {
                     completedReads.add(read);
                     wakeup.sendSignal();
@@ -47,8 +44,8 @@ final class CutReaders {
     }
 
     /** Passes each completed read to {@code handler} on the calling thread, or throws its failure there. */
-    void deliverReads(Consumer<StoreTask> handler) {
-        for (CompletableFuture<StoreTask> read = completedReads.poll(); read != null; read = completedReads.poll()) {
+    void deliverReads(Consumer<TaskResult> handler) {
+        for (CompletableFuture<TaskResult> read = completedReads.poll(); read != null; read = completedReads.poll()) {
             handler.accept(read.join());
         }
     }

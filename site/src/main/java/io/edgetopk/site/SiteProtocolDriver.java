@@ -63,7 +63,7 @@ final class SiteProtocolDriver implements LinkListener {
     }
 
     void handlePendingEvents() {
-        readers.deliverReads(task -> handleOutput(protocol.handleTaskCompleted(task, SiteWriter.getNowMs())));
+        readers.deliverReads(result -> handleOutput(protocol.handleTaskCompleted(result, SiteWriter.getNowMs())));
         inbox.deliverEvents(this);
         if (SiteWriter.getNowMs() >= protocol.getNextDeadlineMs()) {
             handleOutput(protocol.handleTimer(SiteWriter.getNowMs()));

@@ -63,7 +63,7 @@ public final class Planner {
      * Two totals within the rounding of each other cost a round. Under Zipf's law that happens in a tick with a probability of
      * about k squared times the relative error (journal/rounded-weights.md).
      */
-    private static final double TICKS_PER_ROUNDING_ROUND = 25;
+    private static final double TICKS_PER_ROUNDING_ROUND = 100;
 
     /**
      * The targets, which are {@code urgent} if the sites that lack them must report again at once.

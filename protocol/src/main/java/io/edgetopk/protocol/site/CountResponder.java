@@ -27,27 +27,12 @@ final class CountResponder {
         }
         CountQuery query = queries.remove(0);
         stream.isBusy = true;
-        output.tasks().add(StoreTask.createRead(() -> {
-            try {
-                var reply = new CountReply(
-                        query.queryId(),
-                        cut.getCount(query.key()),
-                        cut.getWatermark(),
-                        cut.getCoverage().mergedLogs().size(),
-                        cut.getCoverage().total());
-                return (nowMs, unused) -> {
-                    stream.isBusy = false;
-                    replies.add(reply);
-                };
-            } catch (RuntimeException exception) {
-                return (nowMs, unused) -> {
-                    stream.isBusy = false;
-                    if (!stream.isDeleted) {
-                        throw exception;
-                    }
-                };
-            }
-        }));
+        output.tasks().add(new StoreTask.ReadCount(stream, cut, query, this));
+    }
+
+    void handleReply(CountReply reply) {
+        stream.isBusy = false;
+        replies.add(reply);
     }
 
     List<CountReply> takeReplies() {

@@ -3,7 +3,6 @@ package io.edgetopk.protocol.site;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.PlanCodec;
-import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.link.LinkScheduler;
 import io.edgetopk.protocol.message.Message.StreamStart;
@@ -11,6 +10,7 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
 import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
+import io.edgetopk.protocol.site.StoreTask.CertificateRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -107,6 +107,10 @@ final class RankingReporter {
         isClosed = true;
     }
 
+    boolean isClosed() {
+        return isClosed;
+    }
+
     boolean hasWaitingKeys() {
         return hasWaitingKeys;
     }
@@ -147,55 +151,39 @@ final class RankingReporter {
         stream.isBusy = true;
         startedAtMs = nowMs;
         if (tick != null && (cut == null || !CertificateBuilder.holdsCut(stream.certificates.getLatest(), plans))) {
-            sealCut(tick, plans, budget, output);
+            long windowStartMs = Math.max(
+                    minWindowStartMs, tick.getWindowStartMs(ranking.definition().window()));
+            output.tasks()
+                    .add(new StoreTask.SealCut(
+                            ranking.id(), windowStartMs, new CertificateRequest(this, tick, plans, budget)));
         } else {
-            buildCertificate(sameCutKind, null, 0, plans, budget, output);
+            startBuild(sameCutKind, 0, new CertificateRequest(this, null, plans, budget), output);
         }
     }
 
-    private void sealCut(Tick tick, List<Payload> plans, KeyBudget budget, Output output) {
-        long windowStartMs = Math.max(
-                minWindowStartMs, tick.getWindowStartMs(ranking.definition().window()));
-        output.tasks().add(StoreTask.createWrite(log -> {
-            Cut sealed = log.sealCut(ranking.id(), windowStartMs);
-            return (nowMs, nextOutput) -> {
-                CutKind kind = cut == null ? CutKind.FIRST : CutKind.NEW;
-                double elapsedTicks = (double) (startedAtMs - sealedAtMs) / tick.lengthMs();
-                cut = sealed;
-                sealedAtMs = startedAtMs;
-                buildCertificate(kind, tick, elapsedTicks, plans, budget, nextOutput);
-            };
-        }));
+    void handleSealed(CertificateRequest request, Cut sealed, Output output) {
+        CutKind kind = cut == null ? CutKind.FIRST : CutKind.NEW;
+        double elapsedTicks = (double) (startedAtMs - sealedAtMs)
+                / Objects.requireNonNull(request.sealTick()).lengthMs();
+        cut = sealed;
+        sealedAtMs = startedAtMs;
+        startBuild(kind, elapsedTicks, request, output);
     }
 
-    private void buildCertificate(
-            CutKind kind,
-            @Nullable Tick sealTick,
-            double elapsedTicks,
-            List<Payload> plans,
-            KeyBudget budget,
-            Output output) {
-        Cut source = Objects.requireNonNull(cut);
-        long baseSequence = stream.certificates.getSequence();
-        SiteCertificate base = stream.certificates.getLatest();
-        output.tasks().add(StoreTask.createRead(() -> {
-            try {
-
-                CertificateBuilder.Result result = builder.build(plans, source, kind, elapsedTicks, budget);
-                stream.journal.addReport(baseSequence, base, plans, result);
-                return (nowMs, unused) -> handleBuilt(result, sealTick, plans.size(), nowMs);
-            } catch (RuntimeException exception) {
-                return (nowMs, unused) -> {
-                    stream.isBusy = false;
-                    if (!stream.isDeleted && !(isClosed && exception instanceof MalformedDataException)) {
-                        throw exception;
-                    }
-                };
-            }
-        }));
+    private void startBuild(CutKind kind, double elapsedTicks, CertificateRequest request, Output output) {
+        output.tasks()
+                .add(new StoreTask.BuildCertificate(
+                        stream,
+                        stream.certificates.getSequence(),
+                        stream.certificates.getLatest(),
+                        builder,
+                        Objects.requireNonNull(cut),
+                        kind,
+                        elapsedTicks,
+                        request));
     }
 
-    private void handleBuilt(CertificateBuilder.Result result, @Nullable Tick sealTick, int planCount, long nowMs) {
+    void handleBuilt(CertificateRequest request, CertificateBuilder.Result result, long nowMs) {
         stream.isBusy = false;
         startedAtMs = Long.MIN_VALUE;
         if (isClosed) {
@@ -206,11 +194,13 @@ final class RankingReporter {
         hasUnsentPart = true;
         builtAtMs = nowMs;
         Cut source = Objects.requireNonNull(cut);
+        Tick sealTick = request.sealTick();
         boolean isAligned = sealTick == null
                 || (!source.isMistimed()
                         && sealTick.isAligned(
                                 ranking.definition().window(),
                                 source.getCoverage().windowStartMs()));
-        listener.accept(new ReportPart(this, sealTick, isAligned, planCount, result), nowMs);
+        listener.accept(
+                new ReportPart(this, sealTick, isAligned, request.plans().size(), result), nowMs);
     }
 }

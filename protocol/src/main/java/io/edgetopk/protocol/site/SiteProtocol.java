@@ -29,6 +29,7 @@ import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -134,10 +135,10 @@ public final class SiteProtocol implements LinkProtocol {
         return runStep(nowMs, this::probeAllLinks);
     }
 
-    public Output handleTaskCompleted(StoreTask task, long nowMs) {
+    public Output handleTaskCompleted(TaskResult result, long nowMs) {
         return runStep(nowMs, output -> {
             try {
-                task.resume(nowMs, output);
+                dispatchResult(result, nowMs, output);
             } catch (MalformedDataException invalidPlan) {
                 closeLink(getLeaderLinkId().orElseThrow(), invalidPlan, nowMs, output);
             }
@@ -186,11 +187,32 @@ public final class SiteProtocol implements LinkProtocol {
         }
         eventClock
                 .takeCorrection()
-                .ifPresent(correction -> output.tasks().add(0, StoreTask.createWrite(store -> {
-                    store.saveClockCorrection(correction);
-                    return (savedAtMs, nextOutput) -> {};
-                })));
+                .ifPresent(correction -> output.tasks().add(0, new StoreTask.SaveClockCorrection(correction)));
         return output;
+    }
+
+    private void dispatchResult(TaskResult result, long nowMs, Output output) {
+        if (result instanceof TaskResult.CutSealed sealed) {
+            sealed.task().request().reporter().handleSealed(sealed.task().request(), sealed.cut(), output);
+        } else if (result instanceof TaskResult.CertificateBuilt built) {
+            built.task().request().reporter().handleBuilt(built.task().request(), built.result(), nowMs);
+        } else if (result instanceof TaskResult.CountRead read) {
+            read.task().responder().handleReply(read.reply());
+        } else if (result instanceof TaskResult.ReadFailed failed) {
+            handleReadFailure(failed.task(), failed.exception());
+        } else if (((TaskResult.Completed) result).task() instanceof StoreTask.SaveRegistration save) {
+            handleRegistrationSaved(save, nowMs, output);
+        }
+    }
+
+    private static void handleReadFailure(StoreTask.Read task, RuntimeException exception) {
+        task.stream().isBusy = false;
+        boolean isPlanOfEndedSession = exception instanceof MalformedDataException
+                && task instanceof StoreTask.BuildCertificate build
+                && build.request().reporter().isClosed();
+        if (!task.stream().isDeleted && !isPlanOfEndedSession) {
+            throw exception;
+        }
     }
 
     private void dispatch(long linkId, Message message, long nowMs, Output output) {
@@ -253,8 +275,7 @@ public final class SiteProtocol implements LinkProtocol {
                 resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog(), settings.labels());
         closeReporter();
         if (!received.equals(saved)) {
-            saveRegistration(
-                    linkId, received, output, (savedAtMs, next) -> handleResume(linkId, resume, savedAtMs, next));
+            output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume));
             return;
         }
         gate.handleAnswer(null);
@@ -278,10 +299,8 @@ public final class SiteProtocol implements LinkProtocol {
     private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, Output output) {
         Registration saved = log.getRegistration().orElseThrow();
         RankingCatalog counted = update.catalog().selectForSite(settings.labels());
-        List<RankingCatalog.Entry> added = counted.entries().stream()
-                .filter(entry -> !session.hasRanking(entry.id()))
-                .toList();
-        if (saved.catalog().isNewerThan(update.catalog()) || !answersLatestHello(update.streams(), added)) {
+        if (saved.catalog().isNewerThan(update.catalog())
+                || !answersLatestHello(update.streams(), findAddedRankings(session, counted))) {
             closeReporter();
             sendHellos(List.of(linkId), output);
             return;
@@ -294,22 +313,30 @@ public final class SiteProtocol implements LinkProtocol {
                 saved.versionEra(),
                 update.catalog(),
                 saved.labels());
-        saveRegistration(linkId, received, output, (savedAtMs, next) -> {
-            dropDeletedStreams(counted, next);
-            if (!startStreams(session, added, update.streams())) {
-                closeReporter();
-                sendHellos(locator.getLinkIds(), next);
-            }
-        });
+        output.tasks().add(new StoreTask.SaveRegistration(received, linkId, update));
     }
 
-    private void saveRegistration(long linkId, Registration registration, Output output, StoreTask.Continuation next) {
-        output.tasks().add(StoreTask.createWrite(store -> {
-            store.saveRegistrationAndSync(registration);
-            return log.getRegistration().equals(Optional.of(registration))
-                    ? next
-                    : (failedAtMs, failed) -> closeLink(linkId, "cannot save the registration", failedAtMs, failed);
-        }));
+    private void handleRegistrationSaved(StoreTask.SaveRegistration task, long nowMs, Output output) {
+        if (!log.getRegistration().equals(Optional.of(task.registration()))) {
+            closeLink(task.linkId(), "cannot save the registration", nowMs, output);
+        } else if (task.answer() instanceof Resume resume) {
+            handleResume(task.linkId(), resume, nowMs, output);
+        } else {
+            Reporter session = Objects.requireNonNull(reporter);
+            RankingCatalog counted = task.registration().catalog().selectForSite(settings.labels());
+            dropDeletedStreams(counted, output);
+            if (!startStreams(
+                    session, findAddedRankings(session, counted), ((CatalogUpdate) task.answer()).streams())) {
+                closeReporter();
+                sendHellos(locator.getLinkIds(), output);
+            }
+        }
+    }
+
+    private static List<RankingCatalog.Entry> findAddedRankings(Reporter session, RankingCatalog counted) {
+        return counted.entries().stream()
+                .filter(entry -> !session.hasRanking(entry.id()))
+                .toList();
     }
 
     private boolean answersLatestHello(List<StreamStart> starts, List<RankingCatalog.Entry> entries) {
@@ -325,10 +352,7 @@ public final class SiteProtocol implements LinkProtocol {
         streams.forEach((id, stream) -> stream.isDeleted = !catalog.containsId(id));
         streams.values().stream()
                 .filter(stream -> stream.isDeleted)
-                .forEach(stream -> output.tasks().add(StoreTask.createRead(() -> {
-                    stream.journal.delete();
-                    return (nowMs, nextOutput) -> {};
-                })));
+                .forEach(stream -> output.tasks().add(new StoreTask.DeleteJournal(stream)));
         streams.values().removeIf(stream -> stream.isDeleted);
     }
 

@@ -1,52 +1,49 @@
 package io.edgetopk.protocol.site;
 
-import io.edgetopk.protocol.Output;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.Message.CountQuery;
+import io.edgetopk.protocol.site.CertificateBuilder.CutKind;
+import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
+import io.edgetopk.protocol.site.LeaderClock.Tick;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Disk work that {@link SiteProtocol} leaves to its driver. The driver runs it, as {@link TaskRunner} does, and then
- * passes it to {@link SiteProtocol#handleTaskCompleted}.
+ * Disk work that {@link SiteProtocol} leaves to its driver. The driver performs it with {@link TaskRunner#performTask}, and
+ * passes the result to {@link SiteProtocol#handleTaskCompleted}. A task that is not a {@link Read} runs on the log's
+ * thread, in order, before the sends of its output.
  */
-public final class StoreTask {
-    /** The protocol's next step after a task. */
-    interface Continuation {
-        void resume(long nowMs, Output output);
+public sealed interface StoreTask {
+    /** It can take seconds, and may run on any thread. Nothing else uses its stream until its result is handled. */
+    sealed interface Read extends StoreTask {
+        RankingStream stream();
     }
 
-    private final boolean isRead;
-    private final Function<SiteLog, Continuation> work;
-    private @Nullable Continuation continuation;
+    /** What the next certificate of {@code reporter} adopts, and may add. {@code sealTick} is null if the cut stays. */
+    record CertificateRequest(
+            RankingReporter reporter, @Nullable Tick sealTick, List<Payload> plans, KeyBudget budget) {}
 
-    private StoreTask(boolean isRead, Function<SiteLog, Continuation> work) {
-        this.isRead = isRead;
-        this.work = work;
-    }
+    /** {@code answer} is the resume or the catalog update that {@code linkId} has brought. */
+    record SaveRegistration(Registration registration, long linkId, Message answer) implements StoreTask {}
 
-    static StoreTask createWrite(Function<SiteLog, Continuation> work) {
-        return new StoreTask(false, work);
-    }
+    record SaveClockCorrection(ClockCorrection correction) implements StoreTask {}
 
-    /** {@code work} may use only a cut, and objects that nothing else uses until its continuation runs. */
-    static StoreTask createRead(Supplier<Continuation> work) {
-        return new StoreTask(true, log -> work.get());
-    }
+    record SealCut(int rankingId, long windowStartMs, CertificateRequest request) implements StoreTask {}
 
-    /**
-     * Returns true if the task reads a cut, which can take seconds. It may run on any thread and end at any time. The
-     * other tasks run on the log's thread, in order, before the sends of their output.
-     */
-    public boolean isRead() {
-        return isRead;
-    }
+    /** Builds the successor of {@code base}, which is certificate {@code baseSequence}, and adds it to the journal. */
+    record BuildCertificate(
+            RankingStream stream,
+            long baseSequence,
+            SiteCertificate base,
+            CertificateBuilder builder,
+            Cut cut,
+            CutKind kind,
+            double elapsedTicks,
+            CertificateRequest request)
+            implements Read {}
 
-    public void run(SiteLog log) {
-        continuation = work.apply(log);
-    }
+    record ReadCount(RankingStream stream, Cut cut, CountQuery query, CountResponder responder) implements Read {}
 
-    void resume(long nowMs, Output output) {
-        Objects.requireNonNull(continuation, "the task has not run").resume(nowMs, output);
-    }
+    record DeleteJournal(RankingStream stream) implements Read {}
 }

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.message.Message.CountReply;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -20,11 +21,50 @@ public record TaskRunner(
     public Output runTasks(Output output) {
         while (!output.tasks().isEmpty()) {
             StoreTask task = output.tasks().remove(0);
-            if (!task.isRead() || !readDispatcher.test(task)) {
-                task.run(log);
-                output.addAll(protocol.handleTaskCompleted(task, clockMs.getAsLong()));
+            if (!(task instanceof StoreTask.Read) || !readDispatcher.test(task)) {
+                TaskResult result = performTask(task, log);
+                output.addAll(protocol.handleTaskCompleted(result, clockMs.getAsLong()));
             }
         }
         return output;
+    }
+
+    public static TaskResult performTask(StoreTask task, SiteLog log) {
+        if (task instanceof StoreTask.Read read) {
+            try {
+                return performRead(read);
+            } catch (RuntimeException exception) {
+                return new TaskResult.ReadFailed(read, exception);
+            }
+        } else if (task instanceof StoreTask.SealCut seal) {
+            return new TaskResult.CutSealed(seal, log.sealCut(seal.rankingId(), seal.windowStartMs()));
+        } else if (task instanceof StoreTask.SaveRegistration save) {
+            log.saveRegistrationAndSync(save.registration());
+        } else {
+            log.saveClockCorrection(((StoreTask.SaveClockCorrection) task).correction());
+        }
+        return new TaskResult.Completed(task);
+    }
+
+    private static TaskResult performRead(StoreTask.Read task) {
+        if (task instanceof StoreTask.BuildCertificate build) {
+            StoreTask.CertificateRequest request = build.request();
+            CertificateBuilder.Result result = build.builder()
+                    .build(request.plans(), build.cut(), build.kind(), build.elapsedTicks(), request.budget());
+            task.stream().journal.addReport(build.baseSequence(), build.base(), request.plans(), result);
+            return new TaskResult.CertificateBuilt(build, result);
+        } else if (task instanceof StoreTask.ReadCount read) {
+            Cut cut = read.cut();
+            return new TaskResult.CountRead(
+                    read,
+                    new CountReply(
+                            read.query().queryId(),
+                            cut.getCount(read.query().key()),
+                            cut.getWatermark(),
+                            cut.getCoverage().mergedLogs().size(),
+                            cut.getCoverage().total()));
+        }
+        task.stream().journal.delete();
+        return new TaskResult.Completed(task);
     }
 }

@@ -51,8 +51,8 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
         long delayUs = node.drawReadDelayUs();
         if (delayUs > 0) {
             process.schedule(delayUs, () -> {
-                task.run(tasks.log());
-                callProtocol(nowMs -> protocol.handleTaskCompleted(task, nowMs));
+                var result = TaskRunner.performTask(task, tasks.log());
+                callProtocol(nowMs -> protocol.handleTaskCompleted(result, nowMs));
             });
         }
         return delayUs > 0;
