@@ -176,7 +176,8 @@ public final class LinkScheduler<T> {
         bulkParts.add(new Waiting<>(channelId, part, byteCount, channel.finishTag, partCount++));
     }
 
-    private double getRoutineBytes() {
+    /** Returns how many bytes the routine parts of one tick or round may have together. */
+    public double getRoutineBytes() {
         return Math.min(bytesPerSecond, Math.max(MAX_FRAME_BYTES, ROUTINE_SECONDS * linkBytesPerSecond));
     }
 

@@ -45,8 +45,12 @@ public final class CertificateBuilder {
      */
     public record Result(SiteCertificate certificate, DiffCodec.Step step, Payload payload, boolean hasWaitingKeys) {}
 
-    /** How many bytes of new keys, before compression, the link can take in this report, and in a tick. */
-    public record KeyBudget(long reportBytes, long tickBytes) {}
+    /**
+     * How many bytes of new keys, before compression, the link can take in this report, and in a tick.
+     *
+     * @param deferrableBytes a key just above the border is added only within this many, and otherwise in a later tick
+     */
+    public record KeyBudget(long reportBytes, long deferrableBytes, long tickBytes) {}
 
     /** A key is rising if its share of the total has passed that of the border by this factor within one tick. */
     private static final double RISING_RATIO = 1.0625;
@@ -63,6 +67,8 @@ public final class CertificateBuilder {
     private long untrackedTotal;
 
     private double untrackedGrowth;
+
+    private boolean hasDeferredKeys;
 
     public CertificateBuilder(SiteCertificate base) {
         latest = base;
@@ -96,6 +102,7 @@ public final class CertificateBuilder {
                 : base.progressPerTick();
         Certificate draft = base.advanceTo(coverage, progressPerTick);
 
+        hasDeferredKeys = false;
         CertificateDiff diff = kind == CutKind.HELD && plans.isEmpty()
                 ? CertificateDiff.createEmpty(draft)
                 : computeDiff(draft, cut, kind == CutKind.NEW ? elapsedTicks : 0, budget);
@@ -106,16 +113,17 @@ public final class CertificateBuilder {
         // A bound that the store could not lower is no reason to report again before the next tick.
         boolean hasWaitingKeys = !diff.backlog().isEmpty()
                 && isBelowCapacity
-                && !diff.addedKeys().isEmpty();
+                && !diff.addedKeys().isEmpty()
+                && !hasDeferredKeys;
         return new Result(latest, step, DiffCodec.encode(List.of(step)), hasWaitingKeys);
     }
 
     /** Returns the changes that make {@code draft} true of {@code cut}. {@code elapsedTicks} is 0 unless that is new. */
     private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, KeyBudget budget) {
         DormantOffsets offsets = latest.offsets();
-        EntrySelection selection =
-                new EntrySelection(draft, offsets, cut, finder, budget.reportBytes(), dormancy.getReservedUnits());
+        EntrySelection selection = new EntrySelection(draft, offsets, cut, finder, budget, dormancy.getReservedUnits());
         dormancy.recordGrowth(selection.grownDormantCount, offsets.getKeyCount(), elapsedTicks);
+        hasDeferredKeys = selection.hasDeferredKeys;
         long[] counts = selection.counts;
         BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
         List<Integer> evicted = new ArrayList<>();

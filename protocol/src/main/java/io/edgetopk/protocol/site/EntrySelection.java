@@ -5,6 +5,7 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
 import io.edgetopk.protocol.site.Cut.LargestKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,6 +25,12 @@ final class EntrySelection {
 
     /** A key stays tracked until it falls to this fraction of the border, so that it is not sent repeatedly. */
     private static final double EVICTION_FRACTION = 0.8;
+
+    /**
+     * Many keys can pass the border in one tick, and would put the report in the bulk lane. The borders sum to at most
+     * 0.625 of the k-th count, so the proof holds while they are raised by this factor.
+     */
+    private static final double MAX_DEFERRED_BORDER_RATIO = 1.3;
 
     /** A key may become dormant if it has had less than one event in this many ticks. */
     private static final double MIN_INACTIVE_TICKS = 3;
@@ -47,9 +54,13 @@ final class EntrySelection {
     long dormantExcess;
     final int grownDormantCount;
 
+    /** True if the backlog has only keys that can wait for the next tick. */
+    boolean hasDeferredKeys;
+
     private final Certificate draft;
     private final DormantOffsets offsets;
     private final double minRetainedCount;
+    private final long minBytesForDeferrableKey;
     private int remainingCapacity;
     private long remainingBytes;
 
@@ -57,7 +68,7 @@ final class EntrySelection {
      * Selects the entries of the next certificate.
      *
      * @param draft the previous certificate, advanced to the cut
-     * @param byteBudget keys are added while this is positive
+     *
      * @param reservedUnits how far the entries may exceed the dormancy threshold
      */
     EntrySelection(
@@ -65,8 +76,10 @@ final class EntrySelection {
             DormantOffsets offsets,
             Cut cut,
             LargeKeyFinder finder,
-            long byteBudget,
+            KeyBudget budget,
             int reservedUnits) {
+        long byteBudget = budget.reportBytes();
+        minBytesForDeferrableKey = byteBudget - budget.deferrableBytes();
         this.draft = draft;
         this.offsets = offsets;
         minRetainedCount = Math.min(EVICTION_FRACTION * draft.getPlannedBorder(), (double)
@@ -142,8 +155,12 @@ final class EntrySelection {
         KeyCount last = null;
         for (KeyCount key : keys) {
             Integer index = indexes.get(key.key());
-            if (key.count() <= draft.getPlannedBorder() || !(index == null ? tryAdd(key) : tryRetain(index))) {
+            boolean isDeferred = index == null && isDeferrable(key) && remainingBytes <= minBytesForDeferrableKey;
+            if (key.count() <= draft.getPlannedBorder()
+                    || isDeferred
+                    || !(index == null ? tryAdd(key) : tryRetain(index))) {
                 omittedCount = key.count();
+                hasDeferredKeys = isDeferred && dormantExcess == 0;
                 break;
             }
             last = key;
@@ -161,6 +178,10 @@ final class EntrySelection {
                 tryRetain(index);
             }
         }
+    }
+
+    private boolean isDeferrable(KeyCount key) {
+        return minBytesForDeferrableKey > 0 && key.count() <= MAX_DEFERRED_BORDER_RATIO * draft.getPlannedBorder();
     }
 
     private boolean isNearBorder(int index) {

@@ -135,22 +135,28 @@ final class RankingReporter {
         return Optional.ofNullable(cut);
     }
 
-    /** {@code tickBytes} is the ranking's share of what the link carries in a tick. */
-    void startIfDue(double tickBytes, long nowMs, Output output) {
+    /** The ranking has shares of the routine lane, {@code routineBytes}, and of what the link carries in a tick, {@code tickBytes}. */
+    void startIfDue(double routineBytes, double tickBytes, long nowMs, Output output) {
         if (nowMs < getNextDeadlineMs()) {
             return;
         }
         Tick tick = pendingTick;
         List<Payload> plans = List.copyOf(pendingPlans);
+        boolean sealsCut =
+                tick != null && (cut == null || !CertificateBuilder.holdsCut(stream.certificates.getLatest(), plans));
+        double deferrableBytes =
+                sealsCut && !hasUrgentPlan && !hasWaitingKeys ? routineBytes : scheduler.getPartBytes();
         KeyBudget budget = new KeyBudget(
-                (long) (scheduler.getPartBytes() / compressionRatio), (long) (tickBytes / compressionRatio));
+                (long) (scheduler.getPartBytes() / compressionRatio),
+                (long) (deferrableBytes / compressionRatio),
+                (long) (tickBytes / compressionRatio));
         CutKind sameCutKind = hasUrgentPlan || hasWaitingKeys ? CutKind.SAME : CutKind.HELD;
         pendingTick = null;
         pendingPlans.clear();
         hasUrgentPlan = false;
         stream.isBusy = true;
         startedAtMs = nowMs;
-        if (tick != null && (cut == null || !CertificateBuilder.holdsCut(stream.certificates.getLatest(), plans))) {
+        if (tick != null && sealsCut) {
             long windowStartMs = Math.max(
                     minWindowStartMs, tick.getWindowStartMs(ranking.definition().window()));
             output.tasks()

@@ -174,7 +174,12 @@ final class Reporter {
                 .count();
         double tickBytes = latestTick == null ? 0 : scheduler.getBytesPerSecond() * latestTick.lengthMs() / 1000;
         for (RankingReporter ranking : rankings.values()) {
-            ranking.startIfDue(tickBytes / Math.max(1, waitingCount), nowMs, output);
+            // One share of the routine lane is left for the counts.
+            ranking.startIfDue(
+                    scheduler.getRoutineBytes() / (rankings.size() + 1),
+                    tickBytes / Math.max(1, waitingCount),
+                    nowMs,
+                    output);
             ranking.getCut().ifPresent(cut -> ranking.counts.startIfIdle(cut, output));
             ranking.counts.takeReplies().forEach(reply -> link.sendMessage(reply, Delivery.URGENT));
         }

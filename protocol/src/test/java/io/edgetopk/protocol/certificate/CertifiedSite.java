@@ -140,8 +140,15 @@ final class CertifiedSite {
         }
         cut = new MapCut(counts, createCoverage(), null).follow(cut);
         CutKind cutKind = !plans.isEmpty() && cut.coverage().equals(draft.coverage()) ? CutKind.SAME : CutKind.NEW;
-        CertificateBuilder.Result result =
-                builder.build(encodedPlans, cut, cutKind, 1, new KeyBudget(byteBudget, 3 * byteBudget));
+        CertificateBuilder.Result result = builder.build(
+                encodedPlans,
+                cut,
+                cutKind,
+                1,
+                new KeyBudget(
+                        byteBudget,
+                        cutKind == CertificateBuilder.CutKind.NEW ? byteBudget / 4 : byteBudget,
+                        3 * byteBudget));
         latest = result.certificate();
         // Only a release of its own could encode an earlier version. The golden streams cover its decoder.
         DiffCodec.Step step = kind == Kind.VERSION_2

@@ -54,7 +54,7 @@ class TotalLimitTest {
                         cut,
                         CertificateBuilder.CutKind.NEW,
                         1,
-                        new CertificateBuilder.KeyBudget(1000, 1000))
+                        new CertificateBuilder.KeyBudget(1000, 1000, 1000))
                 .payload();
         return DiffCodec.decode(List.of(empty.certificate().adopt(plan)), diff, index -> key -> key)
                 .get(0)

@@ -193,7 +193,7 @@ class PlannerTest {
         }
 
         void report(CutKind kind) {
-            certificate = builder.build(plans, new MapCut(counts), kind, 1, new KeyBudget(1 << 20, 1 << 20))
+            certificate = builder.build(plans, new MapCut(counts), kind, 1, new KeyBudget(1 << 20, 1 << 20, 1 << 20))
                     .certificate()
                     .certificate();
             plans.clear();

@@ -51,6 +51,12 @@ class EntrySelectionTest {
         Certificate draft = Certificate.createEmpty(Certificate.FORMAT_VERSION)
                 .adopt(new Plan(true, limits, List.of(), List.of()))
                 .advanceTo(cut.getCoverage(), 0);
-        return new EntrySelection(draft, DormantOffsets.EMPTY, cut, new LargeKeyFinder(), BYTE_BUDGET, 0);
+        return new EntrySelection(
+                draft,
+                DormantOffsets.EMPTY,
+                cut,
+                new LargeKeyFinder(),
+                new CertificateBuilder.KeyBudget(BYTE_BUDGET, BYTE_BUDGET, BYTE_BUDGET),
+                0);
     }
 }
