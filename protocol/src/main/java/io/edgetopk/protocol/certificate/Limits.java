@@ -12,8 +12,13 @@ import io.edgetopk.protocol.Key;
  * @param precisionBits if not 0, a reported sum of weights is rounded to this many significant bits
  */
 public record Limits(long borderShare, int capacity, boolean holdCut, int dormancyThreshold, int precisionBits) {
+
+    /** About what an entry takes in memory apart from its key. */
     public static final int BYTES_PER_UNIT = 128;
+
+    /** A site visits each entry in every tick, and must finish within one. */
     public static final int MAX_CAPACITY = 500_000;
+
     public static final int MAX_PRECISION_BITS = 60;
     public static final int MAX_KEY_UNITS = 1 + Key.MAX_LENGTH / BYTES_PER_UNIT;
 

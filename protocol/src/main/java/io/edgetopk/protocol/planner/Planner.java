@@ -158,7 +158,7 @@ public final class Planner {
         return targets;
     }
 
-    /** An exact sum of weights takes 20 bits or more, and the order needs only enough to tell neighbors apart. */
+    /** An exact sum of weights takes 30 bits or more, and the order needs only enough to tell neighbors apart. */
     private static int choosePrecisionBits(PlannerInput input) {
         double k = input.result().k();
         return input.isWeighted() && !input.exactCounts() ? Math.getExponent(TICKS_PER_ROUNDING_ROUND * k * k) + 1 : 0;

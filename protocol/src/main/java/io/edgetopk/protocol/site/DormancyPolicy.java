@@ -7,6 +7,15 @@ import io.edgetopk.protocol.certificate.Limits;
 /**
  * Keeps a site's dormant keys from being reactivated, because each reactivation costs the key's bytes again. An offset has
  * headroom for the events that dormant keys get on average. Where keys are still reactivated often, more entries stay active.
+ *
+ * <table>
+ *   <caption>States of a key at a site, which {@link EntrySelection} changes in each report</caption>
+ *   <tr><th>state<th>its count is bounded by<th>next
+ *   <tr><td>untracked<td>the border<td>active, above the border; watched, when a plan names it
+ *   <tr><td>active<td>its entry<td>untracked, well below the border; watched; dormant, when it is inactive and the entries exceed the threshold
+ *   <tr><td>watched<td>its entry, under a rule<td>active or dormant, as the plan that releases it says
+ *   <tr><td>dormant<td>its offset<td>active, above the offset; watched, when a plan names it
+ * </table>
  */
 final class DormancyPolicy {
     /** At the present rate of events, the headroom lasts for this multiple of the counts' age. */

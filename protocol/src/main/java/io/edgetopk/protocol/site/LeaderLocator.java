@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * </table>
  */
 final class LeaderLocator {
+
+    /** Longer than an election, after which a direct link would have brought a session. */
     private static final long RELAY_DELAY_MS = 1500;
 
     /** How long the site waits for a leader to which it probably has a direct link, and which may only be busy. */

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.FixedPointRatio;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EntrySelectionTest {
     private static final long BYTE_BUDGET = 40_000;
@@ -40,6 +43,20 @@ class EntrySelectionTest {
         assertThat(select(new Limits(0, 70, false)).addedKeys).hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"130, 10, true", "131, 100, false"})
+    void onlyKeysJustAboveTheBorderAreDeferred(long count, int expectedKeyCount, boolean expectsDeferral) {
+        addKeys(100, 96);
+        counts.replaceAll((key, unused) -> count);
+        long borderShare = FixedPointRatio.divide(100.5, 100.0 * count);
+
+        EntrySelection selection = select(new Limits(borderShare, 2000, false), 1000);
+
+        assertThat(selection.addedKeys).hasSize(expectedKeyCount);
+        assertThat(selection.hasDeferredKeys).isEqualTo(expectsDeferral);
+        assertThat(selection.raisedBorder).isEqualTo(expectsDeferral ? count : 0);
+    }
+
     private void addKeys(int keyCount, int keyLength) {
         for (int index = 0; index < keyCount; index++) {
             counts.put(Key.of(String.format("%04d", index) + "x".repeat(keyLength - 4)), 1L);
@@ -47,6 +64,10 @@ class EntrySelectionTest {
     }
 
     private EntrySelection select(Limits limits) {
+        return select(limits, BYTE_BUDGET);
+    }
+
+    private EntrySelection select(Limits limits, long deferrableBytes) {
         MapCut cut = new MapCut(counts);
         Certificate draft = Certificate.createEmpty(Certificate.FORMAT_VERSION)
                 .adopt(new Plan(true, limits, List.of(), List.of()))
@@ -56,7 +77,7 @@ class EntrySelectionTest {
                 DormantOffsets.EMPTY,
                 cut,
                 new LargeKeyFinder(),
-                new CertificateBuilder.KeyBudget(BYTE_BUDGET, BYTE_BUDGET, BYTE_BUDGET),
+                new CertificateBuilder.KeyBudget(BYTE_BUDGET, deferrableBytes, BYTE_BUDGET),
                 0);
     }
 }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * work in another. Bulk reports take the room that the others leave.
  */
 public final class Batcher {
+
+    /** Bounds the size of a log entry, and so the time for which it occupies the log. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
     /** A routine report may wait for one batch of bulk reports. This many bytes of new keys are applied in about 30 ms. */
@@ -136,6 +137,7 @@ public final class Batcher {
         if (inFlight != null) {
             return retryAtMs;
         }
+        // A bulk report is due as soon as the log is idle, which it has been at most since the last proposal.
         long dueMs = bulkReports.isEmpty() ? Math.min(proposeAtMs, nextVerificationMs) : proposedAtMs;
         return state.getTerm() == term ? Math.min(dueMs, state.rankings.getNextExpiryMs()) : dueMs;
     }
@@ -198,14 +200,19 @@ public final class Batcher {
             state.rankings.getAll().forEach(ranking -> verifyAtMs.put(ranking.id, nowMs));
             proposeAtMs = Long.MAX_VALUE;
         }
-        List<Integer> dueIds = verifyAtMs.keySet().stream()
-                .filter(id -> Objects.requireNonNull(verifyAtMs.get(id))
-                        <= nowMs - (updates.isEmpty() && !bulkReports.hasReports(id) ? 0 : MAX_DEFERRAL_MS))
+        List<Integer> dueIds = verifyAtMs.entrySet().stream()
+                .filter(due -> nowMs - getDeferralMs(due.getKey()) >= due.getValue())
+                .map(Map.Entry::getKey)
                 .toList();
         dueIds.forEach(verifyAtMs::remove);
         dueIds.stream().filter(bulkReports::hasReports).forEach(id -> verifyAtMs.put(id, nowMs));
         nextVerificationMs = verifyAtMs.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
         return dueIds;
+    }
+
+    /** A verification is wasted while more of the ranking's reports may be queued. */
+    private long getDeferralMs(int rankingId) {
+        return updates.isEmpty() && !bulkReports.hasReports(rankingId) ? 0 : MAX_DEFERRAL_MS;
     }
 
     private int getRankingCount() {

@@ -49,6 +49,8 @@ import java.util.function.Predicate;
  * <p>Nothing here is replicated, and nothing here can make an answer wrong.
  */
 public final class Leader {
+
+    /** The resolution of the reachability timeouts: half of the shortest one. */
     private static final long SCAN_INTERVAL_MS = 100;
 
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */

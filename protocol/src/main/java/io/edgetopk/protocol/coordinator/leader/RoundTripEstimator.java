@@ -10,7 +10,11 @@ import java.util.OptionalLong;
  * one round trip. A lasting change in that age is clock drift or a new route.
  */
 final class RoundTripEstimator {
+
+    /** The minimum of this many report ages excludes retransmissions and short pauses. */
     private static final int WINDOW = 4;
+
+    /** Above a link's jitter. A stale flag can be late by this much. */
     private static final long MAX_DRIFT_MS = 40;
 
     /** A longer round trip is more likely a schedule that was delayed, so it is measured again from time to time. */

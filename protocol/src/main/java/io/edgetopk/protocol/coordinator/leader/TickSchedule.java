@@ -12,8 +12,13 @@ import io.edgetopk.protocol.message.Message.Schedule;
  * never shorter than a commit, because an overloaded leader would then fall further behind with each tick.
  */
 final class TickSchedule {
+
+    /** A shorter tick would exceed one message a second. The longest leaves 500 ms for the proof. */
     private static final int MIN_TICK_MS = 1000;
+
     private static final int MAX_TICK_MS = 1500;
+
+    /** Steps are coarse, because each change costs one message a site. */
     private static final int TICK_STEP_MS = 250;
 
     /** Half of the silence after which a session ends. */

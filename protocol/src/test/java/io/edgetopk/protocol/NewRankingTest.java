@@ -1,0 +1,42 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The first reports of a ranking that is created in a running cluster. */
+class NewRankingTest {
+    private final TestCluster cluster = new TestCluster(4, new CoordinatorSettings(2, false, 100_000));
+
+    @Test
+    void plannerWaitsForTheFirstReportsOfAQuorum() {
+        cluster.commit(Commands.deleteRanking("default"));
+        cluster.runFor(3000);
+        TestSite fastSite = cluster.sites.get(0);
+        cluster.extraDelayMs = (site, message) -> site != fastSite && message instanceof Message.Report ? 700 : 0;
+        cluster.commit(Commands.putRanking("recent", RankingDefinition.fromFields(Map.of("window", "1h", "k", 2))));
+        cluster.runFor(100);
+        cluster.sent.clear();
+        cluster.sites.forEach(site -> {
+            site.add(site == fastSite ? "local" : "global", site == fastSite ? 20 : 1000);
+            site.add(site == fastSite ? "second-local" : "second-global", site == fastSite ? 10 : 500);
+        });
+
+        cluster.runFor(5000);
+
+        assertThat(cluster.sent)
+                .filteredOn(sent -> sent.message() instanceof Message.PlanUpdate update
+                        && update.plans().stream().anyMatch(plan -> plan.keyCount() > 0))
+                .as("the plans that name keys")
+                .isNotEmpty()
+                .allMatch(sent -> sent.site() == fastSite);
+        assertThat(cluster.coordinator.getRankings().get("recent").answer().status())
+                .isEqualTo(Answer.Status.LIVE);
+    }
+}
