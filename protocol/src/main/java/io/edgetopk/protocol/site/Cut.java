@@ -40,8 +40,13 @@ public interface Cut {
         return false;
     }
 
-    /** Returns the exact count of {@code key}, or 0 if it has no event. Called for every entry in every tick. */
+    /** Returns the exact count of {@code key}, or 0 if it has no event. */
     long getCount(Key key);
+
+    /** Returns the count of each of {@code keys}, as one query. Called for all entries in every tick. */
+    default long[] getCounts(List<Key> keys) {
+        return keys.stream().mapToLong(this::getCount).toArray();
+    }
 
     /**
      * Returns the largest keys whose count is greater than {@code threshold}: at most {@code limit}, and none after the

@@ -84,7 +84,7 @@ final class EntrySelection {
         this.offsets = offsets;
         minRetainedCount = Math.min(EVICTION_FRACTION * draft.getPlannedBorder(), (double)
                 (draft.getPlannedBorder() - draft.getBorderNoise()));
-        counts = draft.getKeys().stream().mapToLong(cut::getCount).toArray();
+        counts = cut.getCounts(draft.getKeys());
         remainingCapacity = draft.limits().capacity();
         remainingBytes = byteBudget;
         retainRequiredEntries();

@@ -105,10 +105,13 @@ final class LargeKeyFinder {
         LargestKeys largest = cut.findLargest(border, limit + 2 * dormant.size(), maxBytes + 2 * dormantBytes);
         bound = largest.maxOmittedCount();
         largest.keys().forEach(key -> putKey(key, offsets));
-        for (KeyCount offset : dormant) {
-            if (offset.count() < bound) {
-                putKey(new KeyCount(offset.key(), cut.getCount(offset.key())), offsets);
-            }
+        List<Key> unlistedKeys = dormant.stream()
+                .filter(offset -> offset.count() < bound)
+                .map(KeyCount::key)
+                .toList();
+        long[] counts = cut.getCounts(unlistedKeys);
+        for (int index = 0; index < counts.length; index++) {
+            putKey(new KeyCount(unlistedKeys.get(index), counts[index]), offsets);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.site;
 
+import java.util.Map;
+
 /** The site's storage as a {@link StoreTask} uses it. All calls come from the thread that drives the protocol. */
 public interface SiteLog extends LogMetadata {
     /**
@@ -15,6 +17,9 @@ public interface SiteLog extends LogMetadata {
      * @param windowStartMs earlier events expire for good. A start below the ranking's current one is ignored.
      */
     Cut sealCut(int rankingId, long windowStartMs);
+
+    /** Announces calls of {@link #sealCut} that follow at once, so that one sync can save all their window starts. */
+    default void advanceWindows(Map<Integer, Long> windowStartsMsById) {}
 
     /** Makes the cuts that {@code correction} affects {@link Cut#isMistimed() mistimed}, also after a restart. */
     default void saveClockCorrection(ClockCorrection correction) {}

@@ -2,6 +2,9 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.message.Message.CountReply;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -19,6 +22,7 @@ public record TaskRunner(
 
     /** Performs the tasks of {@code output} and those that follow from them, and returns it with their outputs added. */
     public Output runTasks(Output output) {
+        advanceWindows(output.tasks());
         while (!output.tasks().isEmpty()) {
             StoreTask task = output.tasks().remove(0);
             if (!(task instanceof StoreTask.Read) || !readDispatcher.test(task)) {
@@ -44,6 +48,21 @@ public record TaskRunner(
             log.saveClockCorrection(((StoreTask.SaveClockCorrection) task).correction());
         }
         return new TaskResult.Completed(task);
+    }
+
+    /** Ends at any other write, because a registration can change what a ranking id refers to. */
+    private void advanceWindows(List<StoreTask> tasks) {
+        Map<Integer, Long> windowStartsMsById = new LinkedHashMap<>();
+        for (StoreTask task : tasks) {
+            if (task instanceof StoreTask.SealCut seal) {
+                windowStartsMsById.put(seal.rankingId(), seal.windowStartMs());
+            } else if (!(task instanceof StoreTask.Read)) {
+                break;
+            }
+        }
+        if (windowStartsMsById.size() > 1) {
+            log.advanceWindows(windowStartsMsById);
+        }
     }
 
     private static TaskResult performRead(StoreTask.Read task) {

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -49,6 +50,11 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
         Cut cut = log.sealCut(rankingId, windowStartMs);
         cutHandler.accept(cut);
         return cut;
+    }
+
+    @Override
+    public void advanceWindows(Map<Integer, Long> windowStartsMsById) {
+        log.advanceWindows(windowStartsMsById);
     }
 
     @Override
