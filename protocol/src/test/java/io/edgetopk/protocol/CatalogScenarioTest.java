@@ -63,6 +63,19 @@ class CatalogScenarioTest {
         assertThat(samples).containsOnly(0L);
     }
 
+    @Test
+    void reportThatOutlastsItsDeletedRankingInAStalledLogClosesNoLink() {
+        putRanking(Map.of());
+        cluster.runFor(2000);
+        cluster.commitDelayMs = 6000;
+        cluster.runFor(2000);
+        cluster.commit(Commands.deleteRanking("r"));
+        cluster.runFor(3000);
+        cluster.commitDelayMs = 2500;
+        cluster.runFor(6000);
+        assertThat(cluster.closeReasons).isEmpty();
+    }
+
     private void putRanking(Map<String, ?> fields) {
         assertThat(cluster.commit(Commands.putRanking("r", RankingDefinition.fromFields(fields))))
                 .isEmpty();

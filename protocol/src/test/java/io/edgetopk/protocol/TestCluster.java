@@ -65,6 +65,7 @@ final class TestCluster {
 
     boolean expectsInvalidFrames;
     long leaderEpochOffsetMs;
+    long commitDelayMs = COMMIT_MS;
     int logBytesPerMs = Integer.MAX_VALUE;
     boolean checksRestoredReplica = true;
 
@@ -289,7 +290,7 @@ final class TestCluster {
         }
         long proposalTerm = term;
         for (Output.Proposal proposal : output.proposals()) {
-            schedule(COMMIT_MS + proposal.command().length / logBytesPerMs, () -> {
+            schedule(commitDelayMs + proposal.command().length / logBytesPerMs, () -> {
                 if (term == proposalTerm) {
                     commit(proposal.command());
                 }

@@ -119,6 +119,11 @@ public final class DormantKeys {
         }
     }
 
+    /** Returns true if {@code key} is dormant, and a lost site's offset cannot be subtracted from its total. */
+    public boolean lacksSiteOffsets(Key key) {
+        return records.containsKey(key) && !siteOffsets.hasKey(key);
+    }
+
     /** Keeps at most {@code maxOffsetCount} of the sites' single offsets: those of the keys with the highest totals. */
     public void trimSiteOffsets(long maxOffsetCount) {
         siteOffsets.trimTo(

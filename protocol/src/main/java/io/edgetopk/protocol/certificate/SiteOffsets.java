@@ -31,6 +31,10 @@ final class SiteOffsets {
         offsets.put(key, new float[0]);
     }
 
+    boolean hasKey(Key key) {
+        return offsets.containsKey(key);
+    }
+
     void removeKey(Key key) {
         offsets.remove(key);
     }

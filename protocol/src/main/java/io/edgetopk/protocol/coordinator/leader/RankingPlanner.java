@@ -103,7 +103,7 @@ final class RankingPlanner {
                                 && site.getCertificate().limits().dormancyThreshold() > 0)
                 && builder.getTargets().watchList().size()
                         >= Math.min(settings.k() + MAX_ACTIVE_KEYS, scope.siteCapacity() / 2)
-                && result.hasUnprovedDormantKey();
+                && result.unprovedKeys().stream().anyMatch(ranking.getDormantKeys()::lacksSiteOffsets);
         if (!ignoresOffsets) {
             return result;
         }

@@ -58,8 +58,10 @@ final class TickSchedule {
     private int shortTickCount;
     private double commitMs;
 
-    /** Since the last tick began. */
-    private long longestCommitMs;
+    private long lastCommitMs;
+
+    /** The shorter of the last two commits. A single slow one is a stall, which a longer tick would only prolong. */
+    private long sustainedCommitMs;
 
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
@@ -95,8 +97,7 @@ final class TickSchedule {
         double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
         double availableMs = Publication.MAX_FRESH_AGE_MS - marginMs - 3 * roundTripMs;
         int minTickMs = (int) Math.max(
-                MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (longestCommitMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
-        longestCommitMs = 0;
+                MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (sustainedCommitMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
         tickMs = Math.max(tickMs, minTickMs);
         while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {
             tickMs -= TICK_STEP_MS;
@@ -110,7 +111,8 @@ final class TickSchedule {
     /** Records how long a batch took from its proposal until it was verified. */
     void addCommitSample(long durationMs) {
         commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
-        longestCommitMs = Math.max(longestCommitMs, durationMs);
+        sustainedCommitMs = Math.min(lastCommitMs, durationMs);
+        lastCommitMs = durationMs;
     }
 
     Schedule createMessage(long maxRewindMs, long nowMs) {

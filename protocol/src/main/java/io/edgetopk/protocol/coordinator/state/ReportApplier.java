@@ -133,14 +133,14 @@ final class ReportApplier {
     }
 
     /**
-     * The state ends a stream without telling the site: when the window of an unreachable site expires, or when a merge
-     * ends its generation. Returns true if that explains why {@code report} cannot be stored.
+     * The state ends a stream without telling the site: when the window of an unreachable site expires, when a merge ends its generation, or when a deleted ranking is forgotten. Returns true if that explains why {@code report} cannot be stored.
      */
     private boolean recordIfOutdated(PendingReport report) {
         boolean isOutdated = report.certify.generation() < report.site.generation;
         for (int index = 0; index < report.certify.certificates().size(); index++) {
             NextCertificate next = report.certify.certificates().get(index);
             StreamEnd end = findStreamEnd(report.site.id, next.rankingId());
+            isOutdated |= end == null;
             if (end != null && end.sequence() == 0) {
                 isOutdated |= next.sequence() > 1
                         || (index < report.steps.size()
