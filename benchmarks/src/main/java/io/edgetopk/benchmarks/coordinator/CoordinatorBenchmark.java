@@ -1,5 +1,6 @@
 package io.edgetopk.benchmarks.coordinator;
 
+import java.util.TreeMap;
 import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.benchmarks.readload.ReadLoad;
 import io.edgetopk.benchmarks.readload.ReadLoadReport;
@@ -39,6 +40,17 @@ import picocli.CommandLine.Parameters;
 public final class CoordinatorBenchmark implements Callable<Integer> {
     private static final int AGE_SECONDS = 3_600;
     private static final int FLASH_CROWD_AGE_SECONDS = 600;
+
+    /** Windows of 5 minutes are full from the start. */
+    private static final int CDN_AGE_SECONDS = 300;
+
+    private static final Map<String, Map<String, Object>> CDN_RANKINGS = Map.of(
+            "hot", Map.of("window", "5m"),
+            "hour", Map.of("window", "1h"),
+            "heavy", Map.of("weight", "bytes", "window", "1h"),
+            "clients", Map.of("key", List.of("client"), "window", "5m"),
+            "errors", Map.of("key", List.of("path"), "where", List.of("status>=500"), "window", "5m"));
+
     private static final int FAULT_MS = 5_000;
     private static final int START_TIMEOUT_SECONDS = 300;
 
@@ -76,6 +88,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
 
     @Option(names = "--flash-crowd", description = "300 keys climb to rank 100 in the first 30 s, and stay there.")
     private boolean hasFlashCrowd;
+
+    @Option(names = "--cdn", description = "Six rankings of CDN records, at 60,000 events/s a site.")
+    private boolean hasCdnRankings;
 
     @Option(names = "--https-token", description = "Serve HTTPS, and require this token of 16 or more characters.")
     private @Nullable String token;
@@ -117,8 +132,15 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             authority.issueCertificate(new NodeIdentity(NodeRole.COORDINATOR, id), tlsDirectory.resolve(id));
             replicas.add(new ReplicaProcess(launcher, directory, index, basePort, token));
         }
-        Traffic traffic = createTraffic();
+        Map<String, RankingDefinition> definitions = createDefinitions();
+        var traffic = new Traffic(createTrafficSpec(), seed, System.currentTimeMillis(), definitions);
         replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
+        if (hasCdnRankings) {
+            for (Map.Entry<String, Map<String, Object>> ranking : CDN_RANKINGS.entrySet()) {
+                String path = "/v1/admin/rankings/" + ranking.getKey();
+                replicas.get(0).getAdminClient().put(path, ranking.getValue(), Object.class);
+            }
+        }
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
         try (var fleet = new SiteFleet(traffic);
                 var poller = new AnswerPoller(traffic, fleet, replicas)) {
@@ -136,13 +158,29 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private Traffic createTraffic() {
+    private TrafficSpec createTrafficSpec() {
         var spec = new TrafficSpec();
         spec.siteCount = siteCount;
+        spec.followsSearchThreshold = false;
         spec.kind = hasFlashCrowd ? WorkloadKind.MIXED : WorkloadKind.DRIFTING;
         spec.ageSeconds = hasFlashCrowd ? FLASH_CROWD_AGE_SECONDS : AGE_SECONDS;
-        var definition = RankingDefinition.createDefault(spec.k, false);
-        return new Traffic(spec, seed, System.currentTimeMillis(), Map.of(RankingDefinition.DEFAULT_NAME, definition));
+        if (hasCdnRankings) {
+            spec.kind = WorkloadKind.CDN;
+            spec.ageSeconds = CDN_AGE_SECONDS;
+            spec.eventsPerSecond = 60_000;
+            spec.singleUseShare = 0.1;
+            spec.hasRecords = true;
+        }
+        return spec;
+    }
+
+    private Map<String, RankingDefinition> createDefinitions() {
+        Map<String, RankingDefinition> definitions = new TreeMap<>();
+        definitions.put(RankingDefinition.DEFAULT_NAME, RankingDefinition.fromFields(Map.of()));
+        if (hasCdnRankings) {
+            CDN_RANKINGS.forEach((name, fields) -> definitions.put(name, RankingDefinition.fromFields(fields)));
+        }
+        return definitions;
     }
 
     private void measurePhase(Phase phase, AnswerPoller poller)

@@ -64,7 +64,7 @@ public final class RankingCounter {
     }
 
     void recordSearch(long threshold, long bound, long total) {
-        lastThreshold = threshold;
+        lastThreshold = traffic.followsSearchThreshold() ? threshold : Long.MAX_VALUE;
         searchCount++;
         truncatedSearchCount += (double) (bound + 1) < traffic.getMinTailShare() * (double) total ? 1 : 0;
     }

@@ -91,6 +91,10 @@ public final class Traffic {
         return MIN_TAIL_SHARE_TIMES_K / spec.k;
     }
 
+    boolean followsSearchThreshold() {
+        return spec.followsSearchThreshold;
+    }
+
     ProjectionCounter createCounter(Projection projection) {
         return new ProjectionCounter(projection, keys.table, random.split());
     }

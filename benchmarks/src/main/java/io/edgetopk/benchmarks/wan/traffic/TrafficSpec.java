@@ -33,6 +33,12 @@ public final class TrafficSpec {
     /** If positive, the clients are this many and equally active, which {@code load} cannot generate. */
     public int flatClientCount;
 
+    /**
+     * Whether events of the tail become keys once a site has searched below their weight. A site's first search has
+     * threshold 0, so each event then takes 4 bytes until its next one, and a run in real time cannot keep up with that.
+     */
+    public boolean followsSearchThreshold = true;
+
     Workload createWorkload(long seed) {
         var settings = new WorkloadSettings(
                 kind,
