@@ -145,6 +145,8 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     public void handleLeadershipChanged(Leadership leadership) {
         submitStep(nowMs ->
                 protocol.handleLeaderChanged(leadership.term(), leadership.leaderId(), leadership.isSelf(), nowMs));
+        // The protocol's notice uses TCP, which a firewall may have dropped.
+        links.values().forEach(Link::requestTest);
         environment.handleLeadershipChanged(leadership);
     }
 

@@ -1,6 +1,5 @@
 package io.edgetopk.benchmarks.coordinator;
 
-import java.util.TreeMap;
 import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.benchmarks.readload.ReadLoad;
 import io.edgetopk.benchmarks.readload.ReadLoadReport;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;

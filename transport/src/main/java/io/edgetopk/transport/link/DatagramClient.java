@@ -10,14 +10,16 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The UDP socket of one link of a site. It opens with the first datagram, so a link to a follower has none. */
+/** The UDP socket of one link of a site. It opens with the first datagram. */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that is not bound loses its datagrams.
 final class DatagramClient implements DatagramPath.Factory {
     private final EventLoops loops;
+    private final AddressAnnouncer announcer;
     private @Nullable DatagramPath path;
     private @Nullable DatagramSocket socket;
 
-    DatagramClient(EventLoops loops) {
+    DatagramClient(EventLoops loops, AddressAnnouncer announcer) {
+        this.announcer = announcer;
         this.loops = loops;
     }
 
@@ -32,6 +34,9 @@ final class DatagramClient implements DatagramPath.Factory {
                 this::closeSocket);
         if (link.getChannel() instanceof EpollSocketChannel stream) {
             link.setTester(new ConnectionTester(loops, link, stream));
+        }
+        if (!link.isRelayed()) {
+            announcer.addPath(link, path);
         }
         return path;
     }

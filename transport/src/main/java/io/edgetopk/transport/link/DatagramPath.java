@@ -2,10 +2,12 @@ package io.edgetopk.transport.link;
 
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.CoordinatorEnd;
+import io.edgetopk.protocol.datagram.DatagramCodec;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.datagram.LinkEnd;
 import io.edgetopk.protocol.datagram.SiteEnd;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -31,6 +33,15 @@ final class DatagramPath {
     /** The probes that follow a suspicion have ended by then, and their own datagrams must not cause the next one. */
     private static final long MIN_SUSPICION_INTERVAL_MS = 5000;
 
+    /**
+     * The length of a coordinator's request that the site test its links. It cannot be authenticated, and is too short to
+     * be answered in turn, or to amplify a flood.
+     */
+    static final int TEST_REQUEST_BYTES = 1;
+
+    /** One retransmission timeout follows any lost packet, and a test costs the site a probe on each link. */
+    private static final int STALL_TIMEOUT_COUNT = 2;
+
     /** Creates the path of a link that has negotiated one. */
     interface Factory {
         /** Returns null if the link cannot have one. */
@@ -46,7 +57,12 @@ final class DatagramPath {
     private final Runnable suspicionHandler;
     private final Runnable releaser;
     private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_DATAGRAMS);
+
+    /** Null without epoll. */
+    private final @Nullable AcknowledgementMonitor streamMonitor;
+
     private @Nullable InetSocketAddress peerAddress;
+    private volatile @Nullable InetSocketAddress announcedAddress;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = NEVER;
     private int acceptedWhileSuspendedCount;
@@ -70,6 +86,10 @@ final class DatagramPath {
         this.releaser = releaser;
         channel = link.getChannel();
         peerAddress = end instanceof SiteEnd ? link.getRemoteAddress() : null;
+        streamMonitor = channel instanceof EpollSocketChannel socket
+                ? new AcknowledgementMonitor(
+                        socket, info -> info.retransmits() >= STALL_TIMEOUT_COUNT, this::handleStreamStalled)
+                : null;
     }
 
     boolean usesDatagrams() {
@@ -78,7 +98,29 @@ final class DatagramPath {
 
     /** Thread-safe. */
     void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond) {
-        execute(nowMs -> end.sendFrame(frame, delivery, linkBytesPerSecond, nowMs));
+        boolean needsStream = delivery == Delivery.BULK
+                || frame.length > DatagramCodec.MAX_DATAGRAM_BYTES - DatagramCodec.OVERHEAD_BYTES;
+        execute(nowMs -> {
+            end.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
+            if (needsStream && usesDatagrams && streamMonitor != null) {
+                streamMonitor.startPolling();
+            }
+        });
+    }
+
+    /** Thread-safe. */
+    void setAnnouncedAddress(InetSocketAddress address) {
+        announcedAddress = address;
+    }
+
+    /** Thread-safe. */
+    void requestTest() {
+        execute(nowMs -> sendDatagram(new byte[TEST_REQUEST_BYTES], usesDatagrams ? peerAddress : announcedAddress));
+    }
+
+    /** Call it on the I/O thread. */
+    void sendDatagram(byte[] datagram) {
+        sendDatagram(datagram, peerAddress);
     }
 
     /** Thread-safe. */
@@ -120,7 +162,7 @@ final class DatagramPath {
         boolean isSuspended = !channel.config().isAutoRead();
         LinkEnd.Receipt receipt = end.handleDatagram(datagram, nowMs);
         link.getCounters().countReceivedDatagram(datagram.length, receipt != LinkEnd.Receipt.REJECTED);
-        if (end instanceof SiteEnd && datagram.length == DatagramServer.UNKNOWN_LINK_REPLY_BYTES) {
+        if (end instanceof SiteEnd && datagram.length == TEST_REQUEST_BYTES) {
             reportSuspicion();
         }
         if (receipt != LinkEnd.Receipt.REJECTED && isSuspended) {
@@ -152,12 +194,7 @@ final class DatagramPath {
             link.close("malformed packet: " + e.getMessage());
         }
         LinkEnd.Output output = end.takeOutput();
-        for (byte[] datagram : output.datagrams()) {
-            if (peerAddress != null) {
-                link.getCounters().countSentDatagram(datagram.length);
-                sender.accept(datagram, peerAddress);
-            }
-        }
+        output.datagrams().forEach(this::sendDatagram);
         output.streamWrites().forEach(link::writeFrame);
         output.receivedFrames().forEach(frameHandler);
         if (end instanceof SiteEnd site && site.hasTimedOut()) {
@@ -167,6 +204,21 @@ final class DatagramPath {
         }
         updateStatus();
         armTimer(end.getNextDeadlineMs());
+    }
+
+    private void sendDatagram(byte[] datagram, @Nullable InetSocketAddress destination) {
+        if (destination != null) {
+            link.getCounters().countSentDatagram(datagram.length);
+            sender.accept(datagram, destination);
+        }
+    }
+
+    private void handleStreamStalled() {
+        if (end instanceof SiteEnd) {
+            reportSuspicion();
+        } else {
+            requestTest();
+        }
     }
 
     private void reportSuspicion() {

@@ -6,7 +6,9 @@ import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
 import io.netty.channel.ChannelFuture;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,17 +19,15 @@ import org.slf4j.LoggerFactory;
 
 /** A coordinator's UDP port, which passes each datagram to the link that its connection id names. Thread-safe. */
 final class DatagramServer implements DatagramPath.Factory {
-    /**
-     * The reply to a datagram of an unknown link, as after a restart. It cannot be authenticated, so the site only tests
-     * its links. It is too short to be answered in turn, or to amplify a flood.
-     */
-    static final int UNKNOWN_LINK_REPLY_BYTES = 1;
+    /** An announcement counts only if it comes from the host of the site's link. */
+    private record Announcer(InetAddress host, int siteIdChecksum) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(DatagramServer.class);
 
     private final LinkCounters counters;
     private final SecureRandom random = new SecureRandom();
     private final Map<Integer, DatagramPath> paths = new ConcurrentHashMap<>();
+    private final Map<Announcer, DatagramPath> pathsByAnnouncer = new ConcurrentHashMap<>();
     private volatile @Nullable DatagramSocket socket;
 
     DatagramServer(LinkCounters counters) {
@@ -62,6 +62,11 @@ final class DatagramServer implements DatagramPath.Factory {
         var path = new DatagramPath(
                 link, end, this::sendDatagram, frameHandler, suspicionHandler, () -> paths.remove(connectionId));
         paths.put(connectionId, path);
+        var announcer = new Announcer(
+                link.getRemoteAddress().getAddress(),
+                AddressAnnouncer.computeChecksum(link.getPeer().id()));
+        pathsByAnnouncer.put(announcer, path);
+        var unused = link.getChannel().closeFuture().addListener(closed -> pathsByAnnouncer.remove(announcer, path));
         LinkHandler.leaveKeepalivesToPeer(link.getChannel());
         return path;
     }
@@ -73,9 +78,15 @@ final class DatagramServer implements DatagramPath.Factory {
             path.handleDatagram(datagram, source);
             return;
         }
-        counters.countReceivedDatagram(datagram.length, false);
-        if (connectionId >= 0) {
-            sendDatagram(new byte[UNKNOWN_LINK_REPLY_BYTES], source);
+        DatagramPath announced = datagram.length == AddressAnnouncer.ANNOUNCEMENT_BYTES
+                ? pathsByAnnouncer.get(new Announcer(
+                        source.getAddress(), ByteBuffer.wrap(datagram).getInt()))
+                : null;
+        counters.countReceivedDatagram(datagram.length, announced != null);
+        if (announced != null) {
+            announced.setAnnouncedAddress(source);
+        } else if (connectionId >= 0) {
+            sendDatagram(new byte[DatagramPath.TEST_REQUEST_BYTES], source); // The link may be from before a restart.
         }
     }
 

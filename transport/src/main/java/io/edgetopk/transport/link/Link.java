@@ -34,6 +34,7 @@ public final class Link {
     private volatile @Nullable DatagramPath datagramPath;
     private volatile @Nullable ConnectionTester tester;
     private volatile boolean hasTimedOut;
+    private volatile boolean wasDropped;
 
     Link(Channel channel, WritePacer pacer, NodeIdentity peer, LinkCounters counters) {
         this.channel = channel;
@@ -104,6 +105,14 @@ public final class Link {
         }
     }
 
+    /** Asks the site by UDP to probe its links, in case a firewall has dropped them. It needs the site's UDP address. */
+    public void requestTest() {
+        DatagramPath path = datagramPath;
+        if (path != null) {
+            path.requestTest();
+        }
+    }
+
     void writeFrame(byte[] frame) {
         if (channel.isActive() && !channel.isWritable()) {
             close("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
@@ -147,6 +156,15 @@ public final class Link {
     void handleTimeout() {
         hasTimedOut = true;
         close("the connection timed out");
+    }
+
+    void handleSilentDrop() {
+        wasDropped = true;
+        close("the connection was dropped silently, though its peer is reachable");
+    }
+
+    boolean wasDropped() {
+        return wasDropped;
     }
 
     /** Records that the peer still answered datagrams when the connection ended. */

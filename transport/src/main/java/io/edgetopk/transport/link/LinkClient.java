@@ -18,12 +18,14 @@ public final class LinkClient {
     private final EventLoops loops;
     private final SslContext tlsContext;
     private final LinkCounters counters;
+    private final AddressAnnouncer announcer;
 
     public LinkClient(EventLoops loops, NodeCredentials credentials, NodeRole serverRole, LinkCounters counters)
             throws IOException {
         this.loops = loops;
         this.tlsContext = credentials.createClientContext(serverRole);
         this.counters = counters;
+        announcer = new AddressAnnouncer(credentials.getIdentity().id());
     }
 
     /** Makes one attempt. If the result fails, {@code listener} receives no call. */
@@ -55,7 +57,11 @@ public final class LinkClient {
                 channel.write(channel.alloc().buffer().writeInt(Relay.PREAMBLE));
             }
             return LinkHandler.install(
-                    channel, tlsContext.newHandler(channel.alloc()), counters, listener, new DatagramClient(loops));
+                    channel,
+                    tlsContext.newHandler(channel.alloc()),
+                    counters,
+                    listener,
+                    new DatagramClient(loops, announcer));
         });
         // Started on the loop, so that the pipeline is installed before the channel can deliver any event.
         loop.execute(() -> connectSocket(loop, address, connected));

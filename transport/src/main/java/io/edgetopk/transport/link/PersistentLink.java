@@ -164,7 +164,11 @@ public final class PersistentLink implements AutoCloseable {
             LOG.info("Disconnected from {} at {}: {}", closed.getPeer(), addressText, reason);
             link = null;
             listener.handleDisconnected(closed, reason);
-            scheduleRetry(System.nanoTime() - connectedNanos < STABLE_LINK_NANOS, 0);
+            boolean wasStable = System.nanoTime() - connectedNanos >= STABLE_LINK_NANOS;
+            scheduleRetry(!wasStable, 0);
+            if (wasStable && closed.wasDropped()) {
+                advanceRetry(); // The peer has just answered a test connection.
+            }
         }
     }
 }

@@ -47,6 +47,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class LinkTest {
@@ -369,6 +371,36 @@ class LinkTest {
     }
 
     @Test
+    void followerReachesASiteThatReportsInDatagrams() throws Exception {
+        LinkClient client = createSiteClient();
+        connectWithDatagrams(client);
+        NodeCredentials credentials = issueCredentials("ca", NodeRole.COORDINATOR, "c2");
+        Link link = client.connect(startServer(credentials, ANY_PORT).getAddress(), clientEvents)
+                .get();
+        Link follower = serverEvents.links.take();
+
+        await().until(() -> {
+            follower.requestTest();
+            return clientEvents.suspectedLinks.contains(link);
+        });
+    }
+
+    /** TCP's user timeout would close the link after 4 s, without a suspicion. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @EnabledOnOs(OS.LINUX)
+    void siteSuspectsALinkWhoseBulkFrameIsNotAcknowledged(boolean isSentBySite) throws Exception {
+        Link accepted = connectWithDatagrams(createSiteClient());
+        Link link = clientEvents.links.take();
+        SilentDrop.setDropping((isSentBySite ? accepted : link).getChannel(), true);
+
+        (isSentBySite ? link : accepted).send(createFrame(100), Delivery.BULK, 32_000);
+
+        assertThat(clientEvents.suspectedLinks.poll(3500, TimeUnit.MILLISECONDS))
+                .isSameAs(link);
+    }
+
+    @Test
     void standbyLinkRetriesRarelyUntilItIsNeeded() throws Exception {
         EventLoop loop = loops.getNextLoop();
         var attemptCount = new AtomicInteger();
@@ -410,6 +442,15 @@ class LinkTest {
                 .connect(server.getAddress(), clientEvents)
                 .handle((link, failure) -> failure == null ? "connected" : LinkHandler.describeFailure(failure))
                 .get();
+    }
+
+    /** Returns the leader's end. */
+    private Link connectWithDatagrams(LinkClient client) throws Exception {
+        client.connect(startLeader(ANY_PORT).getAddress(), clientEvents).get();
+        Link accepted = serverEvents.links.take();
+        accepted.expectFrame(60_000);
+        await().until(accepted::usesDatagrams);
+        return accepted;
     }
 
     private Listener startLeader(InetSocketAddress address) throws IOException {
