@@ -326,9 +326,13 @@ public final class RaftReplica implements Closeable {
     private CompletableFuture<Long> commitBarrier() {
         int timeoutMs = settings.getRequestTimeoutMs();
         byte[] command = stateMachine.createBarrierCommand(!recovery.isRecovered());
-        CompletableFuture<Long> applied = callLeader(PeerMethods.SUBMIT, command, node::appendCommand, timeoutMs)
-                .thenCompose(result -> node.awaitApplied(result.logIndex()).thenApply(ignored -> result.logIndex()));
-        return limitRead(applied).thenApply(logIndex -> {
+        return limitRead(callLeader(PeerMethods.SUBMIT, command, node::appendCommand, timeoutMs)
+                .thenCompose(result -> awaitBarrierApplied(result.logIndex())));
+    }
+
+    /** A barrier ends the recovery even after its read has failed, or a busy replica would never recover. */
+    private CompletableFuture<Long> awaitBarrierApplied(long logIndex) {
+        return node.awaitApplied(logIndex).thenApply(ignored -> {
             recovery.markRecovered();
             return logIndex;
         });

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** Appends each command to a list, refuses one that is already in it, and ignores the empty barrier command. */
@@ -15,6 +17,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     volatile boolean isRestored;
     volatile FeatureLevels featureLevels = new FeatureLevels(1, 1);
     volatile int groupFeatureLevel;
+    volatile long barrierDurationMs;
 
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
@@ -24,6 +27,8 @@ final class ListStateMachine implements ReplicatedStateMachine {
         }
         if (!value.isEmpty()) {
             values.add(value);
+        } else {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(barrierDurationMs));
         }
         return Optional.empty();
     }

@@ -93,6 +93,20 @@ class RaftReplicaTest {
     }
 
     @Test
+    void restartedReplicaRecoversAlthoughEachBarrierTimesOut() throws Exception {
+        group.startGroup("a", "b", "c");
+        String follower = group.getOtherPeers(group.awaitLeader()).get(0);
+        group.stopReplica(follower);
+
+        group.startReplica(follower);
+        group.getStateMachine(follower).barrierDurationMs = 1500;
+
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> group.getReplica(follower).createReport().isRecovered());
+        group.getStateMachine(follower).barrierDurationMs = 0;
+    }
+
+    @Test
     void partitionedLeaderServesNoRead() throws Exception {
         group.startGroup("a", "b", "c");
         String leader = group.awaitLeader();
