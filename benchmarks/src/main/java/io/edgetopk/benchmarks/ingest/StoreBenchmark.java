@@ -42,6 +42,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -101,7 +102,7 @@ public final class StoreBenchmark implements Callable<Integer> {
     private final ThreadMXBean threadTimes = ManagementFactory.getThreadMXBean();
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<Reader> readers = new ArrayList<>();
-    private final AtomicLong maxQueryNanos = new AtomicLong();
+    private final Recorder queryMicros = new Recorder(3);
     private final AtomicLong boundedQueryCount = new AtomicLong();
     private long generatorNanos;
     private long singleUseCount;
@@ -134,9 +135,9 @@ public final class StoreBenchmark implements Callable<Integer> {
     private void runIntervals(SiteStore store, Path directory)
             throws IOException, InterruptedException, ExecutionException {
         System.out.println(
-                "| event time s | CPU ns/event | writer ns/event | commit p99 ms | p99.9 | max | slowest query ms"
-                        + " | bounded queries | table MB | peak RSS MB | disk MB | of runs | written B/event | spills | scans |\n"
-                        + "|---".repeat(15) + "|");
+                "| event time s | CPU ns/event | writer ns/event | commit p99 ms | p99.9 | max | query p50 ms | max"
+                        + " | bounded queries | table MB | peak RSS MB | disk MB | of runs | B/run entry | written B/event | spills | scans |\n"
+                        + "|---".repeat(17) + "|");
         Workload workload = IngestLoad.createWorkload(1, keyCount);
         SiteStream stream = workload.openStream(0);
         byte[] body = new byte[2 * BATCH_SIZE * workload.getKeyFormat().getMaxWriteLength()];
@@ -166,16 +167,18 @@ public final class StoreBenchmark implements Callable<Integer> {
             }
             double eventCount = (double) (store.getWatermark() - startWatermark);
             StoreStatistics statistics = store.getStatistics();
+            Histogram queries = queryMicros.getIntervalHistogram();
             System.out.printf(
                     Locale.ROOT,
-                    "| %d | %.0f | %.0f | %.1f | %.1f | %.0f | %d | %d | %d | %d | %d | %d | %.1f | %d | %d |%n",
+                    "| %d | %.0f | %.0f | %.1f | %.1f | %.0f | %.1f | %.0f | %d | %d | %d | %d | %d | %.1f | %.1f | %d | %d |%n",
                     (long) seconds * row / rowCount,
                     (usage.getCpuSeconds() * 1e9 - generatorNanos - startCpuNanos) / eventCount,
                     (double) (threadTimes.getCurrentThreadCpuTime() - generatorNanos - startWriterNanos) / eventCount,
                     (double) commitMicros.getValueAtPercentile(99) / 1e3,
                     (double) commitMicros.getValueAtPercentile(99.9) / 1e3,
                     (double) commitMicros.getMaxValue() / 1e3,
-                    maxQueryNanos.getAndSet(0) / 1_000_000,
+                    (double) queries.getValueAtPercentile(50) / 1e3,
+                    (double) queries.getMaxValue() / 1e3,
                     boundedQueryCount.getAndSet(0),
                     statistics.tableBytes() / 1_000_000,
                     usage.getPeakResidentBytes() / 1_000_000,
@@ -184,6 +187,7 @@ public final class StoreBenchmark implements Callable<Integer> {
                                     .sum()
                             / 1_000_000,
                     statistics.coldBytes() / 1_000_000,
+                    (double) statistics.coldBytes() / (double) Math.max(1, statistics.coldEntryCount()),
                     (double) (statistics.writtenBytes() - startWrittenBytes) / eventCount,
                     statistics.spillCount(),
                     statistics.coldScanCount());
@@ -269,7 +273,7 @@ public final class StoreBenchmark implements Callable<Integer> {
             boolean isComplete = largest.keys().size() > BORDER_RANK;
             boundedQueryCount.addAndGet(isComplete || largest.maxOmittedCount() == border * 9 / 10 ? 0 : 1);
             border = isComplete ? largest.keys().get(BORDER_RANK).count() : border * 9 / 10;
-            maxQueryNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
+            queryMicros.recordValue((System.nanoTime() - startNanos) / 1000);
         }
     }
 }
