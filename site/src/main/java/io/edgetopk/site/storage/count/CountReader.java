@@ -160,7 +160,7 @@ final class CountReader {
 
     private void applyUpdate(TableCounts.Update update) {
         update.applyChanges();
-        for (TableCounts.Change change : update.changes()) {
+        for (CountArray.Change change : update.changes()) {
             grownEntryCount += change.sign() > 0 ? change.delta().getEntryCount() : 0;
         }
         Stream.of(finishedScan, runningScan).filter(Objects::nonNull).forEach(scan -> scan.recordGrowth(update));

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.run.RunCursor;
 import io.edgetopk.site.storage.run.RunEntry;
+import io.edgetopk.site.storage.table.CountArray;
 import io.edgetopk.site.storage.table.Delta;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -100,7 +101,7 @@ final class KeyScan {
 
     /** Notes the keys that {@code update} raises. */
     void recordGrowth(TableCounts.Update update) {
-        for (TableCounts.Change change : update.changes()) {
+        for (CountArray.Change change : update.changes()) {
             if (grownKeys == null || change.sign() < 0) {
                 continue;
             }

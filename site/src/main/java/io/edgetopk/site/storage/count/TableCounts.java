@@ -2,6 +2,7 @@ package io.edgetopk.site.storage.count;
 
 import io.edgetopk.site.storage.disk.ReferenceCount;
 import io.edgetopk.site.storage.table.CountArray;
+import io.edgetopk.site.storage.table.CountArray.Change;
 import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import io.edgetopk.site.storage.table.PageMemory;
@@ -29,9 +30,6 @@ final class TableCounts {
     /** The newest pane is merged after this many deltas, which are about four million events and 8 MB. */
     private static final int DELTAS_PER_MERGE = 128;
 
-    /** A delta that enters the sum, or with a {@code sign} of -1 leaves it. */
-    record Change(Delta delta, int sign) {}
-
     /** Deltas of one pane that are either all in the latest cut or all after it. */
     record Part(long pane, boolean isSealed, List<Delta> deltas) {}
 
@@ -41,7 +39,7 @@ final class TableCounts {
             if (startsFromZero) {
                 table.sealedCounts.clear();
             }
-            changes.forEach(change -> table.sealedCounts.addDelta(change.delta(), change.sign()));
+            table.sealedCounts.applyChanges(changes);
         }
     }
 

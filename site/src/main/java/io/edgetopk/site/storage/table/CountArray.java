@@ -16,6 +16,9 @@ public final class CountArray {
 
     private static final int MIN_LARGE_ID_COUNT = 1024;
 
+    /** A delta that enters the sum, or with a {@code sign} of -1 leaves it. */
+    public record Change(Delta delta, int sign) {}
+
     private final PageMemory memory;
     private final List<CountSegment> segments = new ArrayList<>();
 
@@ -29,17 +32,26 @@ public final class CountArray {
         this.memory = memory;
     }
 
-    /** Adds the amounts of {@code delta}, multiplied by {@code sign}. */
-    public void addDelta(Delta delta, int sign) {
-        for (Delta.Cursor cursor = delta.openCursor(); cursor.getId() != Delta.Cursor.END; ) {
-            int id = cursor.getId();
-            while (segments.size() <= id / CountSegment.SIZE) {
-                segments.add(new CountSegment(memory, segments.size() * CountSegment.SIZE, 0));
+    /**
+     * Applies {@code changes} in order, one segment at a time. A delta's ids are far apart, so each would otherwise be a
+     * cache miss, and the segment stays in the cache for all deltas.
+     */
+    public void applyChanges(List<Change> changes) {
+        List<Delta.Cursor> cursors =
+                changes.stream().map(change -> change.delta().openCursor()).toList();
+        long entryCount = changes.stream()
+                .mapToLong(change -> change.delta().getEntryCount())
+                .sum();
+        for (int index = 0; cursors.stream().anyMatch(cursor -> cursor.getId() != Delta.Cursor.END); index++) {
+            if (index == segments.size()) {
+                segments.add(new CountSegment(memory, index * CountSegment.SIZE, 0));
             }
-            segments.get(id / CountSegment.SIZE).addSmallAmounts(cursor, sign, floor);
-            if (cursor.getId() == id) {
-                addAmount(id, sign * cursor.getAmount());
-                cursor.advance();
+            segments.get(index).prefetchIfDense(entryCount / segments.size());
+            for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
+                addToSegment(
+                        index,
+                        cursors.get(changeIndex),
+                        changes.get(changeIndex).sign());
             }
         }
     }
@@ -77,6 +89,16 @@ public final class CountArray {
         segments.forEach(CountSegment::freePages);
         segments.clear();
         clearLargeIds();
+    }
+
+    private void addToSegment(int index, Delta.Cursor cursor, int sign) {
+        for (int id; (id = cursor.getId()) / CountSegment.SIZE == index; ) {
+            segments.get(index).addSmallAmounts(cursor, sign, floor);
+            if (cursor.getId() == id) {
+                addAmount(id, sign * cursor.getAmount());
+                cursor.advance();
+            }
+        }
     }
 
     private void addAmount(int id, long amount) {

@@ -15,6 +15,9 @@ final class CountSegment {
     private static final int MAX_OVERFLOW_COUNT = 256;
     private static final int BLOCK_SHIFT = 9;
 
+    /** Reading a page in order takes about as long as this many cache misses. */
+    private static final int MIN_PREFETCH_ENTRIES_PER_PAGE = 200;
+
     private final PageMemory memory;
     private final int startId;
 
@@ -56,9 +59,16 @@ final class CountSegment {
         return overflowCounts.size() > MAX_OVERFLOW_COUNT ? widenCells() : this;
     }
 
+    /** Brings all cells into the cache, if that is faster than the cache misses of {@code entryCount} entries. */
+    void prefetchIfDense(long entryCount) {
+        if (entryCount >= (long) MIN_PREFETCH_ENTRIES_PER_PAGE * pages.length) {
+            Arrays.stream(pages).forEach(memory::prefetchPage);
+        }
+    }
+
     /**
      * Adds entries until one is in another page, or has or gets a count of {@code countLimit} or one that overflows its
-     * cell. No load depends on another, and the loop is short, so its cache misses overlap.
+     * cell.
      */
     void addSmallAmounts(Delta.Cursor cursor, int sign, long countLimit) {
         int pageIndex = (cursor.getId() - startId) << widthShift >>> PageMemory.PAGE_SHIFT;

@@ -18,6 +18,7 @@ public final class PageMemory {
     /** Every address is below 2^34. */
     private static final int ADDRESS_BITS = 34;
 
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int SLAB_SHIFT = 23;
     private static final int FIRST_SLAB_SHIFT = 18;
 
@@ -87,6 +88,15 @@ public final class PageMemory {
         for (int i = 0; i < count; i++) {
             ByteBuffer slab = getSlab(firstAddresses[i]);
             sum += slab.get(getOffset(firstAddresses[i])) + slab.get(getOffset(lastAddresses[i]));
+        }
+        prefetchSum = sum;
+    }
+
+    void prefetchPage(long address) {
+        ByteBuffer slab = getSlab(address);
+        int sum = 0;
+        for (int offset = getOffset(address), end = offset + PAGE_BYTES; offset < end; offset += CACHE_LINE_BYTES) {
+            sum += slab.get(offset);
         }
         prefetchSum = sum;
     }

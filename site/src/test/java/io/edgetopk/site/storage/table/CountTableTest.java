@@ -188,7 +188,7 @@ final class CountTableTest {
     }
 
     private static void addDelta(CountArray counts, long[] expected, Delta delta, int sign) {
-        counts.addDelta(delta, sign);
+        counts.applyChanges(List.of(new CountArray.Change(delta, sign)));
         new DeltaMerger().visitSums(List.of(delta), (id, amount) -> expected[id] += sign * amount);
     }
 }
