@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -158,9 +159,7 @@ public final class StoreBenchmark implements Callable<Integer> {
                 if (nowMs >= nextTickMs) {
                     nextTickMs += TICK_MS;
                     store.maintain();
-                    for (Reader reader : readers) {
-                        reader.startTick(store, START_MS + nowMs);
-                    }
+                    startTick(store, START_MS + nowMs);
                 }
                 commitBatch(store, batch);
                 commitMicros.recordValue(Math.max(0, System.nanoTime() - dueNanos) / 1000);
@@ -191,6 +190,20 @@ public final class StoreBenchmark implements Callable<Integer> {
                     (double) (statistics.writtenBytes() - startWrittenBytes) / eventCount,
                     statistics.spillCount(),
                     statistics.coldScanCount());
+        }
+    }
+
+    private void startTick(SiteStore store, long nowMs) throws InterruptedException, ExecutionException {
+        List<Reader> idleReaders =
+                readers.stream().filter(reader -> reader.read.isDone()).toList();
+        Map<Integer, Long> startsMsById = new LinkedHashMap<>();
+        idleReaders.forEach(reader -> startsMsById.put(
+                reader.ranking.id(), reader.ranking.definition().window().getStartMs(nowMs)));
+        store.advanceWindows(startsMsById);
+        for (Reader reader : idleReaders) {
+            reader.read.get();
+            Cut cut = store.sealCut(reader.ranking.id(), requireNonNull(startsMsById.get(reader.ranking.id())));
+            reader.read = threads.submit(() -> reader.readCut(cut));
         }
     }
 
@@ -240,7 +253,7 @@ public final class StoreBenchmark implements Callable<Integer> {
     /** Does what a site's protocol does with one ranking in each tick. */
     private final class Reader {
         final RankingCatalog.Entry ranking;
-        private Future<?> read = CompletableFuture.completedFuture(0);
+        Future<?> read = CompletableFuture.completedFuture(0);
         private long border;
 
         Reader(int id, String spec) {
@@ -253,16 +266,7 @@ public final class StoreBenchmark implements Callable<Integer> {
             ranking = new RankingCatalog.Entry(id, "r" + id, new RankingDefinition(projection, window, 100, false));
         }
 
-        void startTick(SiteStore store, long nowMs) throws InterruptedException, ExecutionException {
-            if (read.isDone()) {
-                read.get();
-                Cut cut = store.sealCut(
-                        ranking.id(), ranking.definition().window().getStartMs(nowMs));
-                read = threads.submit(() -> readCut(cut));
-            }
-        }
-
-        private void readCut(Cut cut) {
+        void readCut(Cut cut) {
             long startNanos = System.nanoTime();
             Cut.LargestKeys largest = cut.findLargest(border * 9 / 10, 2 * BORDER_RANK, Long.MAX_VALUE);
             for (KeyCount entry : largest.keys()) {

@@ -1,7 +1,6 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
-import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
@@ -16,6 +15,7 @@ import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -170,23 +170,26 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public Cut sealCut(int rankingId, long windowStartMs) {
-        int countsId = getRegistration().stream()
-                .flatMap(registration -> registration.catalog().allEntries().stream())
-                .filter(entry -> entry.id() == rankingId)
-                .mapToInt(RankingCatalog.Entry::getCountsId)
-                .findAny()
-                .orElse(rankingId);
-        RankingCounts ranking = counts.findById(countsId)
-                .orElseThrow(() -> new IllegalArgumentException("the log has no ranking with id=" + rankingId));
-        Window window = ranking.getDefinition().window();
-        long startMs = window.getPaneStartMs(Math.max(0, windowStartMs));
-        if (startMs > ranking.getWindowStartMs()) {
+    public void advanceWindows(Map<Integer, Long> windowStartsMsById) {
+        var records = new ByteWriter();
+        windowStartsMsById.forEach((rankingId, windowStartMs) -> {
+            RankingCounts ranking = getRanking(rankingId);
+            long startMs = ranking.getDefinition().window().getPaneStartMs(Math.max(0, windowStartMs));
+            if (startMs > ranking.getWindowStartMs()) {
+                LogRecords.writeWindowStart(records, ranking.getNumber(), startMs);
+            }
+        });
+        if (records.getSize() > 0) {
             checkNoUnwrittenBatch();
-            // On a full disk the window keeps its start, and the cut says so.
-            trySaveRecord(output -> LogRecords.writeWindowStart(output, ranking.getNumber(), startMs));
+            // On a full disk the windows keep their starts, and their cuts say so.
+            trySaveRecord(output -> output.writeBytes(records.getBytes(), 0, records.getSize()));
         }
-        return ranking.sealCut(getWatermark());
+    }
+
+    @Override
+    public Cut sealCut(int rankingId, long windowStartMs) {
+        advanceWindows(Map.of(rankingId, windowStartMs));
+        return getRanking(rankingId).sealCut(getWatermark());
     }
 
     @Override
@@ -311,6 +314,17 @@ final class DurableSiteStore implements SiteStore {
         logged.close();
     }
 
+    private RankingCounts getRanking(int rankingId) {
+        int countsId = getRegistration().stream()
+                .flatMap(registration -> registration.catalog().allEntries().stream())
+                .filter(entry -> entry.id() == rankingId)
+                .mapToInt(RankingCatalog.Entry::getCountsId)
+                .findAny()
+                .orElse(rankingId);
+        return counts.findById(countsId)
+                .orElseThrow(() -> new IllegalArgumentException("the log has no ranking with id=" + rankingId));
+    }
+
     private boolean refuseIfUnavailable(Consumer<AppendResult> callback) {
         // While writes fail, a batch could only add keys that have to be logged later.
         if (reserve.isInUse() || (writeFailed && !tryWriteFrame(new ByteWriter()))) {
@@ -399,7 +413,7 @@ final class DurableSiteStore implements SiteStore {
         loggedKeyBytes = counts.getDictionary().getKeyBytes();
     }
 
-    /** Writes, syncs and applies one record in a frame of its own. */
+    /** Writes, syncs and applies records in a frame of their own. */
     private boolean trySaveRecord(Consumer<ByteWriter> recordWriter) {
         var record = new ByteWriter();
         recordWriter.accept(record);

@@ -15,6 +15,7 @@ import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,27 @@ final class WindowTest {
         assertThat(fixture.store.getStatistics().memoryKeyCount()).isZero();
         assertThat(StoreFixture.readText(fixture.disk) + StoreFixture.readText(mirrorDisk))
                 .doesNotContain("secret");
+    }
+
+    @Test
+    void startsOfSeveralWindowsAreSavedInOneFrame() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.DEFAULT_SETTINGS);
+        RankingDefinition minute = createDefinition(RecordProjection.KEY, MINUTE);
+        fixture.saveRankings(ALL_KEYS, minute, minute);
+        commitAt(fixture, START_MS, List.of("a"));
+        commitAt(fixture, START_MS + 10_000, List.of("a"));
+        long startPosition = fixture.store.getEnd().position();
+
+        fixture.store.advanceWindows(Map.of(0, Coverage.NO_WINDOW, 1, START_MS + 10_000, 2, START_MS + 20_000));
+        fixture.store.sealCut(1, START_MS + 10_000);
+        fixture.store.sealCut(2, START_MS + 20_000);
+
+        assertThat(fixture.store.readFrames(startPosition, 1).orElseThrow())
+                .hasSize((int) (fixture.store.getEnd().position() - startPosition));
+        fixture.restartAfterPowerLoss();
+        assertThat(List.of(0, 1, 2))
+                .map(id -> fixture.store.sealCut(id, Coverage.NO_WINDOW).getCount(Key.of("a")))
+                .containsExactly(2L, 1L, 0L);
     }
 
     @Test
