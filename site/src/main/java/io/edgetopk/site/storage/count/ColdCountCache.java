@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up keys in a ranking's runs. For a recently used key it reads only the runs that are new. Not thread-safe. */
 final class ColdCountCache {
-    /** Enough for about 60,000 keys, several times what a site tracks for the largest k. */
-    private static final long MAX_BYTES = 16 << 20;
+    /** About 60,000 keys besides the tracked ones. */
+    private static final long SPARE_BYTES = 16 << 20;
 
     private static final long ENTRY_OVERHEAD_BYTES = 176;
 
@@ -22,11 +22,20 @@ final class ColdCountCache {
     private final CountContext context;
     private final RunSet runSet;
     private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private long maxBytes = SPARE_BYTES;
     private long usedBytes;
 
     ColdCountCache(CountContext context, RunSet runSet) {
         this.context = context;
         this.runSet = runSet;
+    }
+
+    /** Each tick reads {@code trackedKeys} in the same order, so a smaller cache would evict each before its next use. */
+    void ensureCapacity(List<Key> trackedKeys) {
+        var entry = new Entry(new ColdCount(0), 0);
+        long trackedBytes =
+                trackedKeys.stream().mapToLong(key -> estimateBytes(key, entry)).sum();
+        maxBytes = Math.max(maxBytes, SPARE_BYTES + trackedBytes);
     }
 
     boolean containsKey(Key key) {
@@ -67,7 +76,7 @@ final class ColdCountCache {
     private void putEntry(Key key, Entry entry) {
         Entry previous = entries.put(key, entry);
         usedBytes += estimateBytes(key, entry) - (previous == null ? 0 : estimateBytes(key, previous));
-        for (var eldest = entries.entrySet().iterator(); usedBytes > MAX_BYTES; eldest.remove()) {
+        for (var eldest = entries.entrySet().iterator(); usedBytes > maxBytes; eldest.remove()) {
             Map.Entry<Key, Entry> removed = eldest.next();
             usedBytes -= estimateBytes(removed.getKey(), removed.getValue());
         }

@@ -89,6 +89,15 @@ final class CountReader {
         return scannedCount == null ? getTableCount(view, key) + coldCounts.getCount(view, key) : scannedCount;
     }
 
+    long[] getCounts(CountView view, List<Key> keys) throws IOException {
+        coldCounts.ensureCapacity(keys);
+        long[] counts = new long[keys.size()];
+        for (int index = 0; index < counts.length; index++) {
+            counts[index] = getCount(view, keys.get(index));
+        }
+        return counts;
+    }
+
     Cut.LargestKeys findLargest(CountView view, KeySelection.Query query) throws IOException {
         if (scanTask != null && scanTask.isDone()) {
             finishedScan = scanTask.getResult();

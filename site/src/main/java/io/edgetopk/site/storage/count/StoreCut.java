@@ -32,6 +32,11 @@ record StoreCut(CountReader reader, CutScope scope, Coverage coverage, EventCoun
     }
 
     @Override
+    public long[] getCounts(List<Key> keys) {
+        return reader.readCut(scope, view -> reader.getCounts(view, keys));
+    }
+
+    @Override
     public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
         var query = new KeySelection.Query(threshold, limit, maxKeyBytes);
         return reader.readCut(scope, view -> reader.findLargest(view, query));
