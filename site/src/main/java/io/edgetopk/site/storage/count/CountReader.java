@@ -161,6 +161,7 @@ final class CountReader {
                     applyUpdate(update);
                 }
             }
+            streamScans().forEach(scan -> scan.discardObsoleteKeys(view));
             return query.run(view);
         } finally {
             lock.unlock();
@@ -172,7 +173,11 @@ final class CountReader {
         for (CountArray.Change change : update.changes()) {
             grownEntryCount += change.sign() > 0 ? change.delta().getEntryCount() : 0;
         }
-        Stream.of(finishedScan, runningScan).filter(Objects::nonNull).forEach(scan -> scan.recordGrowth(update));
+        streamScans().forEach(scan -> scan.recordGrowth(update));
+    }
+
+    private Stream<KeyScan> streamScans() {
+        return Stream.of(finishedScan, runningScan).filter(Objects::nonNull);
     }
 
     private Cut.LargestKeys findWithBounds(CountView view, KeySelection.Query query) throws IOException {

@@ -7,11 +7,13 @@ import io.edgetopk.site.storage.run.RunCursor;
 import io.edgetopk.site.storage.run.RunEntry;
 import io.edgetopk.site.storage.table.CountArray;
 import io.edgetopk.site.storage.table.Delta;
+import io.edgetopk.site.storage.table.LargestIds;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,29 +37,34 @@ final class KeyScan {
 
     private static final long HASH_COUNT = 1L << Integer.SIZE;
 
-    private final KeySelection.Query query;
     private final CutScope scope;
     private final long growthEpoch;
     private final long spilledMaxSum;
     private final long runEntryCount;
     private final long hashesPerStep;
-    private final KeySelection largest;
-    private final KeySelection largestCold;
+    private final CountBuckets largestCold;
+    /** Finds the count that follows the query's last key. */
+    private final LargestIds askedCounts;
+
     private final long recordedThreshold;
+    /** Null once the scan is done, or its largest keys can serve no cut. */
+    private @Nullable KeySelection largest;
+
+    private boolean isObsolete;
     private long nextHash = Integer.MIN_VALUE;
 
     /** The keys that have grown since the scan began, or null if they are too many. */
     private @Nullable Set<Key> grownKeys = new LinkedHashSet<>();
 
     // The results, by descending count.
-    private final Map<Key, Long> counts = new LinkedHashMap<>();
-    private final Map<Key, Long> coldCounts = new LinkedHashMap<>();
+    private Map<Key, Long> counts = Map.of();
+    private Map<Key, Long> coldCounts = Map.of();
+    private Optional<KeyCount> firstOmitted = Optional.empty();
     private long coldBound;
     private boolean hasUsefulColdBound;
 
     /** Records more than {@code query} needs, because its threshold may fall and its limit may rise. */
     KeyScan(CountView view, KeySelection.Query query) {
-        this.query = query;
         scope = view.scope();
         growthEpoch = view.growthEpoch();
         spilledMaxSum = view.spilledMaxSum();
@@ -73,7 +80,8 @@ final class KeyScan {
                 (int) Math.min(Integer.MAX_VALUE, 2L * query.limit() + MAX_EXTRA_KEYS),
                 2 * Math.min(query.maxKeyBytes(), Integer.MAX_VALUE) + (1 << 20));
         largest = new KeySelection(recorded);
-        largestCold = new KeySelection(recorded);
+        largestCold = new CountBuckets(recorded);
+        askedCounts = new LargestIds(query.limit(), query.threshold());
     }
 
     /** Returns true if the scan is short enough for a query to wait for it. */
@@ -90,7 +98,10 @@ final class KeyScan {
         int lastHash = (int) Math.min(Integer.MAX_VALUE, nextHash + hashesPerStep - 1);
         RunCursor merged = view.openCursor(firstHash, lastHash);
         for (RunEntry entry = merged.readNext(); entry != null; entry = merged.readNext()) {
-            largest.offerKey(entry.key(), entry.values()[0]);
+            if (largest != null) {
+                largest.offerKey(entry.key(), entry.values()[0]);
+            }
+            askedCounts.offerId(0, entry.values()[0]);
             largestCold.offerKey(entry.key(), entry.values()[1]);
         }
         nextHash = lastHash + 1L;
@@ -116,10 +127,21 @@ final class KeyScan {
         }
     }
 
+    /** Frees the largest keys once they can serve neither the cut of {@code view} nor a later one. */
+    void discardObsoleteKeys(CountView view) {
+        if (getGrownKeys(view) == null) {
+            isObsolete = true;
+            largest = null;
+            counts = Map.of();
+        }
+    }
+
     /** Returns the keys whose count may have grown since the scan, or null if they are unknown. */
     @Nullable
     Set<Key> getGrownKeys(CountView view) {
-        if (view.scope().equals(scope)) {
+        if (isObsolete) {
+            return null;
+        } else if (view.scope().equals(scope)) {
             return Set.of();
         }
         return view.growthEpoch() == growthEpoch ? grownKeys : null;
@@ -141,7 +163,7 @@ final class KeyScan {
 
     /** Returns the result of {@code selection}, to which the largest and the grown keys have been offered. */
     Cut.LargestKeys createResult(KeySelection selection) {
-        largest.getFirstOmitted().ifPresent(selection::omitFrom);
+        firstOmitted.ifPresent(selection::omitFrom);
         return selection.createResult(recordedThreshold);
     }
 
@@ -175,13 +197,15 @@ final class KeyScan {
     }
 
     private void collectResults() {
-        List<KeyCount> keys = largest.createResult(0).keys();
-        keys.forEach(entry -> counts.put(entry.key(), entry.count()));
-        Cut.LargestKeys cold = largestCold.createResult(0);
-        cold.keys().forEach(entry -> coldCounts.put(entry.key(), entry.count()));
-        coldBound = cold.maxOmittedCount();
-        long lastAskedCount =
-                keys.size() > query.limit() ? keys.get(query.limit()).count() : 0;
-        hasUsefulColdBound = coldBound < Math.max(query.threshold(), lastAskedCount);
+        if (largest != null) {
+            counts = new LinkedHashMap<>();
+            largest.createResult(0).keys().forEach(entry -> counts.put(entry.key(), entry.count()));
+            firstOmitted = largest.getFirstOmitted();
+            largest = null;
+        }
+        coldCounts = largestCold.takeCounts();
+        coldBound = largestCold.getMaxOmittedCount();
+        askedCounts.selectIds();
+        hasUsefulColdBound = coldBound < askedCounts.getFloor();
     }
 }
