@@ -10,6 +10,7 @@ import io.edgetopk.protocol.site.Cut;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ColdKeyTest {
@@ -94,6 +95,40 @@ final class ColdKeyTest {
             fixture.finishTasks();
         }
         assertThat(fixture.store.getStatistics().coldScanCount()).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void eachOfManyTrackedKeysIsReadFromTheRunsOnce() throws IOException {
+        var fixture = new StoreFixture(SMALL_TABLE);
+        addSingleUseKeys(fixture, 1);
+        List<Key> trackedKeys = createKeys("0/", 100_000).stream().map(Key::of).toList();
+        for (int tick = 0; tick < 2; tick++) {
+            fixture.commitKeys("hot");
+            assertThat(LongStream.of(fixture.store.sealCut().getCounts(trackedKeys))
+                            .sum())
+                    .isEqualTo(1000);
+        }
+        assertThat(fixture.store.getStatistics().coldLookupCount()).isEqualTo(trackedKeys.size());
+    }
+
+    @Test
+    void scanThatLaterCutsHaveMadeObsoleteIsRepeatedForAHeldCut() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(50_000, 1 << 30, 1 << 20));
+        Cut cut = fixture.store.sealCut();
+        for (int tick = 9; tick >= 0; tick--) {
+            fixture.commitKeys(createKeys(tick + "/", 20_000));
+            cut = fixture.store.sealCut();
+            StoreFixture.findLargest(cut, 0, 2);
+            fixture.finishTasks();
+        }
+        for (int query = 0; query < 5; query++) {
+            StoreFixture.findLargest(cut, 0, 2);
+            fixture.finishTasks();
+        }
+
+        assertThat(cut.findLargest(0, 2, Long.MAX_VALUE))
+                .isEqualTo(new Cut.LargestKeys(
+                        List.of(new KeyCount(Key.of("0/0"), 1), new KeyCount(Key.of("0/1"), 1)), 1, true));
     }
 
     @Test

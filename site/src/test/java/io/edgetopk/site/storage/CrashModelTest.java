@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -299,10 +300,12 @@ final class CrashModelTest {
         }
 
         private void checkQueries(SealedCut sealed) {
-            for (int i = 0; i < 5; i++) {
-                Key key = Key.of(createKey());
-                assertThat(sealed.cut().getCount(key)).isEqualTo(sealed.counts().getOrDefault(key, 0L));
-            }
+            List<Key> keys =
+                    Stream.generate(this::createKey).limit(5).map(Key::of).toList();
+            assertThat(sealed.cut().getCounts(keys))
+                    .isEqualTo(keys.stream()
+                            .mapToLong(key -> sealed.counts().getOrDefault(key, 0L))
+                            .toArray());
             StoreModel.checkLargest(
                     sealed.cut(),
                     sealed.counts(),
