@@ -13,11 +13,11 @@ import java.nio.file.Path;
 final class FollowedLog implements AutoCloseable {
     private static final int LINES_PER_APPEND = 2000;
 
+    private final CheckedLoad load;
     private final String siteId;
     private final String siteUrl;
     private final Path directory;
     private final Path file;
-    private CheckedLoad load;
     private ProgramRun shipper;
     private long lineCount;
     private int rotationCount;
@@ -29,10 +29,6 @@ final class FollowedLog implements AutoCloseable {
         siteUrl = cluster.getSpec(siteId).url().toString();
         directory = Files.createTempDirectory(cluster.getDirectory(), "ship");
         file = Files.createFile(directory.resolve("keys.log"));
-    }
-
-    void setLoad(CheckedLoad newLoad) {
-        load = newLoad;
     }
 
     void startShipper(String jar) throws IOException {
