@@ -11,6 +11,7 @@ from pathlib import Path
 
 from all_rules import check_history
 from cluster import LAUNCHER
+from full_disk_faults import FullDiskFaults, can_mount
 from history import Finding, History, load_history, save_history
 from rate_rules import measure_peak_rates
 from rules import count_skipped_versions, measure_failovers, measure_healthy_delays
@@ -19,9 +20,8 @@ from self_test import find_missed_errors, find_untested_rules
 from site_logs import build_logs
 
 PORTS_PER_SCENARIO = 200
-DEFAULT_BASE_PORT = (
-    2600  # All ports are below the product's defaults, and those of the Java tests, which CI runs at the same time.
-)
+# All ports are below the product's defaults, and those of the Java tests, which CI runs at the same time.
+DEFAULT_BASE_PORT = 2600
 CORES_PER_SCENARIO = 4  # A cluster whose JVMs keep restarting uses about 3.
 
 
@@ -63,6 +63,9 @@ def check_scenario(scenario: Scenario, options: argparse.Namespace) -> set[str]:
     directory: Path = options.output_directory.resolve() / scenario.name
     if options.recheck:
         history = load_history(directory / "history.pickle.gz")
+    elif scenario.fault_type is FullDiskFaults and not can_mount():
+        print(f"{scenario.name}: not run, because it needs the privilege to mount a tmpfs", flush=True)
+        return set()
     else:
         directory.mkdir(parents=True)
         base_port = options.base_port + PORTS_PER_SCENARIO * SCENARIOS.index(scenario)

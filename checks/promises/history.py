@@ -16,11 +16,11 @@ Rule = Literal[
     "availability", "batch-boundary", "changes", "client-error", "count-bounds", "created-at", "definition", "entry-limit",
     "event-time", "failover", "fencing", "final-answer", "final-watermark", "first", "fork", "freshness", "generation",
     "history", "idle-stale", "inexact-count", "input-limit", "isolated-read", "key-count", "lagging-senders", "leader-rate",
-    "link-rate", "lost-log-ack", "membership", "message-share", "no-datagrams", "no-reads", "period-abandoned",
-    "period-final", "period-grace", "period-ranking", "positions", "ranking", "ranks", "read-status", "rebuild", "recovery",
-    "refusal", "reply", "resend", "scope", "site-list", "slow-reader", "stale-flag", "state-limit", "status",
-    "stream-delay", "stream-id", "stream-order", "total", "unacknowledged", "unverified", "version-content",
-    "version-order", "view-freshness", "watermark-order", "window-length", "window-time",
+    "link-rate", "lost-log-ack", "membership", "message-rate", "message-share", "no-datagrams", "no-reads",
+    "period-abandoned", "period-final", "period-grace", "period-ranking", "positions", "ranking", "ranks", "read-status",
+    "rebuild", "recovery", "refusal", "reply", "resend", "scope", "site-list", "slow-reader", "stale-flag",
+    "state-limit", "status", "stream-delay", "stream-id", "stream-order", "total", "unacknowledged", "unverified",
+    "version-content", "version-order", "view-freshness", "watermark-order", "window-length", "window-time",
 ]  # fmt: skip
 
 STREAM_SOURCES: dict[Resource, Resource] = {"stream": "topk", "slow-stream": "topk", "current-stream": "current"}
@@ -131,6 +131,7 @@ class History:
     wan_samples: dict[str, list[WanSample]] = field(default_factory=dict)  # By site, during one burst without a fault.
     stable_message_count: int = 0
     stable_event_count: int = 0
+    idle_message_rates: dict[str, float] = field(default_factory=dict)  # Per second, by site, after the last event.
     final_answer: Json | None = None
     fault_findings: list[Finding] = field(default_factory=list)
     rankings: list[RankingLifetime] = field(default_factory=list)

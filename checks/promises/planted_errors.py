@@ -94,6 +94,10 @@ def exceed_message_share(history: History) -> None:
     history.stable_message_count, history.stable_event_count = 101, 10_000
 
 
+def exceed_message_rate(history: History) -> None:
+    history.idle_message_rates = {"s1": 2.0}
+
+
 def return_server_error(history: History) -> None:
     read = get_last_poll(history)
     read.status, read.answer = 500, None
@@ -177,6 +181,7 @@ PLANTED_ERRORS: list[PlantedError] = [
     (exceed_message_share, "message-share"),
     (return_server_error, "read-status"),
     (delay_streams, "stream-delay"),
+    (exceed_message_rate, "message-rate"),
     (exceed_link_rate, "link-rate"),
     (exceed_leader_rate, "leader-rate"),
     (refuse_batch, "refusal"),

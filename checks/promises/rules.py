@@ -11,6 +11,7 @@ from site_logs import LogId, PrefixCounter, SiteLog, build_logs, get_watermark
 FRESHNESS_SECONDS = 2.0
 FAILOVER_SECONDS = 3.0
 MAX_MESSAGE_SHARE = 0.01
+MAX_IDLE_MESSAGES_PER_SECOND = 1.3  # One a second, and three more in the 10 s that are measured, for rounding and probes.
 STREAM_DELAY_SECONDS = 1.0
 FIXED_SCOPES = {"topk": "all", "reachable": "reachable", "prefix": "prefix"}
 
@@ -71,9 +72,10 @@ def check_acknowledgements(history: History, logs: Logs) -> Findings:
         elif batch.reply["rejected"] or batch.reply["duplicate"] and batch.attempt_count == 1:
             yield Finding("safety", "reply", f"{label}: {batch.reply}")
         expected = (batch.reply or {}) | {"duplicate": True, "rankings": None}  # No ranking counts a duplicate.
-        if history.label_changes:
-            expected.pop("untimed", None)  # A site that has lost its last window no longer states it.
+        is_relabelled = any(c.site == batch.site and c.restart.end_time > batch.send_time for c in history.label_changes)
         for reply in batch.resend_replies:
+            if is_relabelled and "untimed" in expected:
+                reply = {"untimed": expected["untimed"]} | reply  # A site that has lost its last window no longer states it.
             if any(reply.get(name) != value for name, value in expected.items()):
                 yield Finding("safety", "resend", f"{label}: first {batch.reply}, then {reply}")
     for log_id, log in logs.items():
@@ -254,6 +256,9 @@ def check_totals(history: History, logs: Logs) -> Findings:
     if history.stable_message_count > MAX_MESSAGE_SHARE * history.stable_event_count:
         evidence = f"{history.stable_message_count} messages for {history.stable_event_count} events"
         yield Finding("safety", "message-share", evidence)
+    for site_id, rate in history.idle_message_rates.items():
+        if rate > MAX_IDLE_MESSAGES_PER_SECOND:
+            yield Finding("safety", "message-rate", f"{site_id} sent {rate:.2f} messages per second while no site had events")
     if not history.final_answer:
         yield Finding("liveness", "final-answer", "the run ended without an answer at rest")
         return

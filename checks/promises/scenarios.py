@@ -14,6 +14,7 @@ from clock_faults import ClockFaults
 from cluster import Cluster, wait_until
 from faults import Faults, drain_producers
 from flood_faults import FloodFaults
+from full_disk_faults import FullDiskFaults
 from history import Finding, History, Interval
 from identity_faults import IdentityFaults
 from label_faults import LabelFaults
@@ -63,6 +64,7 @@ SCENARIOS = [
     Scenario("partitions", workloads.generate_light_churn, 2, 30, fault_type=PartitionFaults),
     Scenario("power", workloads.generate_light_churn, 2, 30, fault_type=PowerFaults),
     Scenario("mirrored-power", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=PowerFaults),
+    Scenario("full-disks", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=FullDiskFaults),
 ]
 
 
@@ -78,6 +80,18 @@ def read_site_totals(cluster: Cluster) -> tuple[int, int]:
     statuses = [get_json(site.url, "/v1/status") for site in cluster.sites]
     message_count = sum(status["wan"]["messages_sent"] + status["wan"]["messages_received"] for status in statuses)
     return message_count, sum(status["watermark"] for status in statuses)
+
+
+def measure_idle_message_rates(cluster: Cluster, history: History) -> dict[str, float]:
+    """Returns the messages per second that each site sends during a healthy interval."""
+
+    def count_messages() -> list[int]:
+        return [get_json(site.url, "/v1/status")["wan"]["messages_sent"] for site in cluster.sites]
+
+    start_time, start_counts = time.monotonic(), count_messages()
+    record_healthy_interval(history, 7.0)
+    counts = zip(cluster.sites, start_counts, count_messages())
+    return {site.id: (end - start) / (time.monotonic() - start_time) for site, start, end in counts}
 
 
 def run_phases(scenario: Scenario, cluster: Cluster, clients: Clients, history: History, seed: str, deadline: float) -> None:
@@ -100,6 +114,8 @@ def run_phases(scenario: Scenario, cluster: Cluster, clients: Clients, history: 
         record_healthy_interval(history, 1.5)
     drain_producers(clients.producers)
     record_healthy_interval(history, 2.0)
+    if scenario.is_stable:
+        history.idle_message_rates = measure_idle_message_rates(cluster, history)
     wait_until(lambda: cluster.get_answer().get("status") == "live", "a live answer at rest")
     history.final_answer = cluster.get_answer()
 
