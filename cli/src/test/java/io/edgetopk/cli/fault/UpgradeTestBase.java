@@ -100,11 +100,22 @@ abstract class UpgradeTestBase extends FaultTestBase {
         List<String> upgraded = new ArrayList<>();
         List<String> remaining = new ArrayList<>(cluster.getCoordinatorIds());
         while (!remaining.isEmpty()) {
-            String id = remaining.remove(0);
+            String leaderId = cluster.waitForLeader();
+            String id = remaining.stream()
+                    .filter(other -> !other.equals(leaderId))
+                    .findFirst()
+                    .orElse(leaderId);
+            remaining.remove(id);
             upgradeNode(id);
             upgraded.add(id);
             waitUntilServing(id);
-            for (List<String> leaders : remaining.isEmpty() ? List.of(upgraded) : List.of(upgraded, remaining)) {
+            // The current release starts an election sooner, so the previous one rarely wins against it.
+            List<List<String>> leaderSequence = switch (remaining.size()) {
+                case 2 -> List.of(upgraded, remaining);
+                case 1 -> List.of(remaining, upgraded);
+                default -> List.of(upgraded);
+            };
+            for (List<String> leaders : leaderSequence) {
                 electLeader(leaders);
                 restartSite("s2"); // A new session and certificate stream with this version of the leader.
                 checkSteadyState();
