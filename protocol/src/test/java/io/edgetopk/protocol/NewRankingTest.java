@@ -19,7 +19,7 @@ class NewRankingTest {
         cluster.commit(Commands.deleteRanking("default"));
         cluster.runFor(3000);
         TestSite fastSite = cluster.sites.get(0);
-        cluster.extraDelayMs = (site, message) -> site != fastSite && message instanceof Message.Report ? 700 : 0;
+        cluster.sites.forEach(site -> site.readDelayMs = site == fastSite ? 0 : 700);
         cluster.commit(Commands.putRanking("recent", RankingDefinition.fromFields(Map.of("window", "1h", "k", 2))));
         cluster.runFor(100);
         cluster.sent.clear();

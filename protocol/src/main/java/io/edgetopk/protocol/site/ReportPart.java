@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.message.Message.RankingReport;
+import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,10 @@ record ReportPart(
         boolean isAligned,
         int adoptedPlanCount,
         CertificateBuilder.Result result) {
+    RecordProjection getProjection() {
+        return source.ranking.definition().projection();
+    }
+
     RankingReport createHeader(Tick latestTick) {
         long sealAgeMs = RankingReport.SAME_CUT;
         if (sealTick != null) {

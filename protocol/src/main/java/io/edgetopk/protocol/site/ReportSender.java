@@ -13,10 +13,12 @@ import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.TickTimeCoder;
+import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the certificates of one session into frames, in the lanes that its {@link LinkScheduler} chooses. */
@@ -46,16 +48,15 @@ final class ReportSender {
 
     /** Sends the routine parts. If {@code isTick}, the first frame announces {@code tick}, even without a part. */
     void sendRoutineParts(Tick tick, boolean isTick, @Nullable SiteStatus status, long nowMs, MessageSender link) {
-        // A ranking in which nothing expires gives the increments that predict the others' counts.
-        List<ReportPart> parts = scheduler.takeRoutineParts().stream()
-                .sorted(Comparator.comparing(
-                        part -> part.result().step().draft().expiredShare() > 0))
-                .toList();
+        List<ReportPart> parts = sortForSharing(scheduler.takeRoutineParts());
         List<Group> groups = new ArrayList<>();
         if (!parts.isEmpty()) {
             addGroups(parts, groups);
-        } else if (isTick) {
-            groups.add(new Group(parts, new Payload(new byte[0], List.of())));
+        }
+        // The loss of a tick's last large frame shows as a gap before an empty one, which is cheaper than a second
+        // copy.
+        if (isTick && groups.size() != 1) {
+            groups.add(new Group(List.of(), new Payload(new byte[0], List.of())));
         }
         for (int index = 0; index < groups.size(); index++) {
             boolean announcesTick = isTick && index == 0;
@@ -79,15 +80,38 @@ final class ReportSender {
         });
     }
 
-    /** Halves {@code parts} until each group fits one datagram. */
+    /** Splits {@code parts} until each group fits one datagram. */
     private void addGroups(List<ReportPart> parts, List<Group> groups) {
         Payload payload = parts.size() == 1 ? parts.get(0).result().payload() : DiffCodec.encode(getSteps(parts));
         if (parts.size() == 1 || estimateByteCount(payload) + parts.size() <= LinkScheduler.MAX_FRAME_BYTES) {
             groups.add(new Group(parts, payload));
         } else {
-            addGroups(parts.subList(0, parts.size() / 2), groups);
-            addGroups(parts.subList(parts.size() / 2, parts.size()), groups);
+            int splitIndex = findSplitIndex(parts);
+            addGroups(parts.subList(0, splitIndex), groups);
+            addGroups(parts.subList(splitIndex, parts.size()), groups);
         }
+    }
+
+    /** Rankings of one projection share their increments. Those in which nothing expires come first, because they state them. */
+    private static List<ReportPart> sortForSharing(List<ReportPart> parts) {
+        List<RecordProjection> projections =
+                parts.stream().map(ReportPart::getProjection).distinct().toList();
+        return parts.stream()
+                .sorted(Comparator.<ReportPart>comparingInt(part -> projections.indexOf(part.getProjection()))
+                        .thenComparing(part -> part.result().step().draft().expiredShare() > 0))
+                .toList();
+    }
+
+    /** Returns the boundary of two projections that is nearest to the middle, or the middle if there is none. */
+    private static int findSplitIndex(List<ReportPart> parts) {
+        int middle = parts.size() / 2;
+        return IntStream.range(1, parts.size())
+                .filter(index -> !parts.get(index)
+                        .getProjection()
+                        .equals(parts.get(index - 1).getProjection()))
+                .boxed()
+                .min(Comparator.comparingInt(index -> Math.abs(index - middle)))
+                .orElse(middle);
     }
 
     private Report createReport(
