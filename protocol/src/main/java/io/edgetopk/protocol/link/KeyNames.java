@@ -8,12 +8,16 @@ import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One end's memory of the keys that a session has carried, for all rankings and both directions. A key's bytes cross
@@ -43,6 +47,22 @@ public final class KeyNames {
     private static final int TABLE_BITS = 2;
     private static final int TABLE_MASK = (1 << TABLE_BITS) - 1;
     private static final long NO_REFERENCE = -1;
+
+    private static final class DeferredKeys {
+        final byte[] bytes;
+        final int keyCount;
+
+        @Nullable
+        List<Key> keys;
+
+        DeferredKeys(byte[] bytes) {
+            this.bytes = bytes;
+            keyCount = bytes.length == 0 ? 0 : new BitReader(bytes).readInt("key count");
+        }
+    }
+
+    private final Queue<DeferredKeys> deferredKeys = new ArrayDeque<>();
+    private long deferredKeyCount;
 
     private final List<NameTable> tables =
             Stream.generate(NameTable::new).limit(1 << TABLE_BITS).toList();
@@ -114,6 +134,24 @@ public final class KeyNames {
         return writer.toByteArray();
     }
 
+    /**
+     * Returns what decodes the keys of the next bulk frame when they are needed. It must run before that frame is
+     * acknowledged, because routine frames may then refer to its keys.
+     */
+    public Supplier<List<Key>> deferBulkKeys(byte[] bytes) {
+        DeferredKeys deferred = new DeferredKeys(bytes);
+        deferredKeys.add(deferred);
+        deferredKeyCount += deferred.keyCount;
+        return () -> {
+            while (deferred.keys == null) {
+                DeferredKeys oldest = deferredKeys.remove();
+                deferredKeyCount -= oldest.keyCount;
+                oldest.keys = decodeKeys(oldest.bytes, Lane.BULK);
+            }
+            return deferred.keys;
+        };
+    }
+
     /** Decodes the keys of the next frame that has arrived in {@code lane}. */
     public List<Key> decodeKeys(byte[] bytes, Lane lane) {
         if (bytes.length == 0) {
@@ -158,7 +196,12 @@ public final class KeyNames {
 
     private long findReference(Key key, boolean mayFollowBulk) {
         long reference = references.getLong(key);
-        return (reference & TABLE_MASK) == BULK && !mayFollowBulk ? NO_REFERENCE : reference;
+        long tableIndex = reference & TABLE_MASK;
+        // The peer's table is ahead by the deferred keys, so it may have dropped the oldest ones of this one.
+        boolean mayBeDropped = tableIndex == (RECEIVED | BULK)
+                && (reference >> TABLE_BITS)
+                        < tables.get(RECEIVED | BULK).getKeyCount() + deferredKeyCount - NameTable.WINDOW_SIZE;
+        return (tableIndex == BULK && !mayFollowBulk) || mayBeDropped ? NO_REFERENCE : reference;
     }
 
     private void rememberKey(int tableIndex, Key key) {

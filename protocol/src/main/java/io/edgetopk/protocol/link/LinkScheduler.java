@@ -46,8 +46,11 @@ public final class LinkScheduler<T> {
     /** Compressing the keys of such a part takes a few milliseconds, during which a site acknowledges nothing. */
     private static final int MAX_BULK_BYTES = 1 << 17;
 
-    /** The bulk lane stops with this much unacknowledged, as with a slow link or a slow replicated log. It exceeds any round trip. */
+    /** The bulk lane stops with this much unacknowledged, as on a link that is slower than stated. It exceeds any round trip. */
     private static final double MAX_IN_FLIGHT_SECONDS = 2;
+
+    /** The second part fills the link during the round trip of the first, and is not blocked by one lost acknowledgement. */
+    private static final int MAX_CHANNEL_PARTS = 2;
 
     /** {@code finishTag} is the bulk lane's virtual time, in bytes, at which a fair share would have sent the part. */
     private record Waiting<T>(int channel, T part, int byteCount, long finishTag, long number) {}
@@ -153,6 +156,12 @@ public final class LinkScheduler<T> {
         }
     }
 
+    /** Returns true if a ranking's next part would only wait behind its earlier ones, at either end, and be old when it is used. */
+    public boolean isChannelFull(int channelId) {
+        BulkChannel channel = bulkChannels.get(channelId);
+        return channel != null && channel.queuedCount + channel.inFlightByteCounts.size() >= MAX_CHANNEL_PARTS;
+    }
+
     public boolean hasAllBulkArrived() {
         return inFlightBytes == 0;
     }
@@ -164,7 +173,7 @@ public final class LinkScheduler<T> {
 
     /** Returns when a bulk part is due, or {@link Long#MAX_VALUE} if none is queued or the peer must acknowledge first. */
     public long getNextDeadlineMs() {
-        return bulkParts.isEmpty() || inFlightBytes > MAX_IN_FLIGHT_SECONDS * bytesPerSecond
+        return bulkParts.isEmpty() || inFlightBytes > MAX_IN_FLIGHT_SECONDS * linkBytesPerSecond
                 ? Long.MAX_VALUE
                 : getIdleAtMs();
     }

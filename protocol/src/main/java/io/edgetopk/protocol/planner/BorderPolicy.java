@@ -132,8 +132,7 @@ final class BorderPolicy {
     private void adaptRatio(PlannerInput input) {
         long nowMs = input.nowMs();
 
-        double maxNamedKeys =
-                NAMING_COST_RATIO * Math.max(MIN_COST_K, input.result().k()) / ratio;
+        double maxNamedKeys = NAMING_COST_RATIO * estimateHalvingCost(input);
         if (ratio > MIN_RATIO && getRecentlyNamedKeys(nowMs) > maxNamedKeys) {
             setRatio(ratio / 2, nowMs);
         } else if (ratio < MAX_RATIO
@@ -142,6 +141,18 @@ final class BorderPolicy {
                 && 2 * getRecentlyNamedKeys(nowMs) < maxNamedKeys / 2) {
             setRatio(ratio * 2, nowMs);
         }
+    }
+
+    /** Returns how many more keys a site would send under half the ratio. A window has no old keys, so its entries would double. */
+    private double estimateHalvingCost(PlannerInput input) {
+        double zipfKeyCount = Math.max(MIN_COST_K, input.result().k()) / ratio;
+        double entryCount = input.hasWindow()
+                ? input.getReachableCertificates().stream()
+                        .mapToInt(certificate -> certificate.entries().size())
+                        .average()
+                        .orElse(0)
+                : 0;
+        return Math.max(zipfKeyCount, entryCount);
     }
 
     private void setRatio(double newRatio, long nowMs) {

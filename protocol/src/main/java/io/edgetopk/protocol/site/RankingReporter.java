@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * One ranking in one session: decides when it needs a certificate, and has the driver seal the cut and build it. One
  * certificate is in progress at a time. A tick or an urgent plan that arrives meanwhile is served by the next.
  *
- * <p>The next certificate starts only when the last is in a frame, so a ranking that waits for the link skips ticks.
+ * <p>The next certificate starts only when the last is in a frame, and the bulk lane has room for it. So a ranking
+ * that waits for the link or for the leader skips ticks.
  */
 final class RankingReporter {
     /** The size of keys on the link relative to their bytes, before the first measurement and at best. */
@@ -122,7 +123,7 @@ final class RankingReporter {
 
     /** Returns when the next certificate is due: for a tick or an urgent plan at once, and for waiting keys when the link is idle. */
     long getNextDeadlineMs() {
-        if (stream.isBusy || hasUnsentPart) {
+        if (stream.isBusy || hasUnsentPart || scheduler.isChannelFull(index)) {
             return Long.MAX_VALUE;
         } else if (pendingTick != null || (hasUrgentPlan && cut != null)) {
             return builtAtMs;

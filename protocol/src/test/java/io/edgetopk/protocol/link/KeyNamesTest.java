@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,26 @@ class KeyNamesTest {
             transfer(site, leader, createKeys(1000), Lane.BULK);
         }
         assertThat(site.decodeKeys(delayed, Lane.ROUTINE)).isEqualTo(keys);
+    }
+
+    @Test
+    void deferredFramesAreDecodedInOrderAndTheirPeerIsNotSentANumberThatItHasDropped() {
+        List<Key> oldKeys = createKeys(1);
+        transfer(site, leader, oldKeys, Lane.BULK);
+        List<Key> keys = createKeys(6000);
+        List<Supplier<List<Key>>> deferred = new ArrayList<>();
+        for (int index = 0; index < keys.size(); index += 2000) {
+            nowMs += 10_000;
+            deferred.add(
+                    leader.deferBulkKeys(site.encodeKeys(keys.subList(index, index + 2000), Lane.BULK, false, nowMs)));
+        }
+        List<Key> repeatedKeys = keys.subList(5990, 6000);
+        Supplier<List<Key>> last = leader.deferBulkKeys(site.encodeKeys(repeatedKeys, Lane.BULK, false, nowMs));
+
+        assertThat(site.decodeKeys(leader.encodeKeys(oldKeys, Lane.ROUTINE, true, nowMs), Lane.ROUTINE))
+                .isEqualTo(oldKeys);
+        assertThat(last.get()).isEqualTo(repeatedKeys);
+        assertThat(deferred.stream().flatMap(each -> each.get().stream())).containsExactlyElementsOf(keys);
     }
 
     @Test

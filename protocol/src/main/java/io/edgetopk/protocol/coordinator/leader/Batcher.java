@@ -28,7 +28,7 @@ public final class Batcher {
     /** Bounds the size of a log entry, and so the time for which it occupies the log. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
-    /** A routine report may wait for one batch of bulk reports. This many bytes of new keys are applied in about 30 ms. */
+    /** A routine report may wait for one batch of bulk reports. This many bytes are 6,000 to 27,000 keys. */
     private static final int MAX_BULK_BYTES = 1 << 19;
 
     private static final long RETRY_DELAY_MS = 50;
@@ -180,11 +180,8 @@ public final class Batcher {
             byteCount += CommandCodec.measureByteCount(updates.getFirst(), certifyCodec);
             taken.add(updates.removeFirst());
         }
-        for (int byteCount = 0; updates.isEmpty() && !bulkReports.isEmpty() && byteCount < MAX_BULK_BYTES; ) {
-            BulkQueue.Report report = bulkReports.takeReport();
-            byteCount += CommandCodec.measureByteCount(report.certify(), certifyCodec);
-            taken.add(report.certify());
-            report.acknowledger().accept(output);
+        if (updates.isEmpty()) {
+            taken.addAll(bulkReports.takeReports(MAX_BULK_BYTES, certifyCodec, output));
         }
         List<Integer> rankingIds = takeDueRankings(nowMs);
         if (!updates.isEmpty()) {

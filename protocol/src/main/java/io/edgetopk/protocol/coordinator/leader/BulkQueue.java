@@ -1,29 +1,50 @@
 package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.log.CertifyCodec;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** The bulk reports that wait for room in the replicated log. Rankings are served round-robin. */
+/**
+ * The bulk reports that wait for room in the replicated log. The ranking that has had the fewest bytes is served next, so
+ * one with many distinct keys does not delay those whose sites all send the same.
+ */
 final class BulkQueue {
+    /** Decoding and applying a key takes about as long as replicating this many bytes, even if the batch has it already. */
+    private static final int BYTES_PER_KEY = 16;
+
     /**
      * One ranking's report.
      *
-     * @param acknowledger runs once the report is in a batch. Until then the site keeps the ranking in the bulk lane, whose
-     *     window is limited, so a slow log slows that lane alone.
+     * @param decoder runs when the report enters a batch: it decodes the keys and acknowledges the frame. Until then the report
+     *     costs the leader nothing, and the site sends little more of that ranking.
      */
-    record Report(Certify certify, Consumer<Output> acknowledger) {}
+    record Report(String siteId, int rankingId, Function<Output, List<Certify>> decoder) {}
 
-    /** By ranking id, the next to be served first. None is empty. */
-    private final Map<Integer, Deque<Report>> queues = new LinkedHashMap<>();
+    private static final class RankingQueue {
+        final Deque<Report> reports = new ArrayDeque<>();
+        long servedBytes;
+    }
+
+    /** By ranking id. None is empty. */
+    private final Map<Integer, RankingQueue> queues = new LinkedHashMap<>();
+
+    /** What the queue that was served last had had before. A new queue starts there. */
+    private long virtualBytes;
 
     void addReport(Report report) {
-        queues.computeIfAbsent(report.certify().certificates().get(0).rankingId(), id -> new ArrayDeque<>())
-                .add(report);
+        RankingQueue queue = queues.computeIfAbsent(report.rankingId(), id -> new RankingQueue());
+        queue.servedBytes = Math.max(queue.servedBytes, virtualBytes);
+        queue.reports.add(report);
     }
 
     boolean isEmpty() {
@@ -34,20 +55,31 @@ final class BulkQueue {
         return queues.containsKey(rankingId);
     }
 
-    Report takeReport() {
-        Map.Entry<Integer, Deque<Report>> next = queues.entrySet().iterator().next();
-        Report report = next.getValue().remove();
-        queues.remove(next.getKey());
-        if (!next.getValue().isEmpty()) {
-            queues.put(next.getKey(), next.getValue());
+    /** Removes reports until they have reached {@code maxBytes} in the batch that {@code codec} measures. */
+    List<Certify> takeReports(int maxBytes, CertifyCodec codec, Output output) {
+        List<Certify> taken = new ArrayList<>();
+        for (long batchBytes = 0; batchBytes < maxBytes && !queues.isEmpty(); ) {
+            RankingQueue queue = Collections.min(queues.values(), Comparator.comparingLong(each -> each.servedBytes));
+            Report report = queue.reports.remove();
+            if (queue.reports.isEmpty()) {
+                queues.remove(report.rankingId());
+            }
+            virtualBytes = queue.servedBytes;
+            for (Certify certify : report.decoder().apply(output)) {
+                int byteCount = CommandCodec.measureByteCount(certify, codec)
+                        + BYTES_PER_KEY * certify.diffs().keys().size();
+                queue.servedBytes += byteCount;
+                batchBytes += byteCount;
+                taken.add(certify);
+            }
         }
-        return report;
+        return taken;
     }
 
     void removeSite(String siteId) {
         queues.values()
                 .forEach(queue ->
-                        queue.removeIf(report -> report.certify().siteId().equals(siteId)));
-        queues.values().removeIf(Deque::isEmpty);
+                        queue.reports.removeIf(report -> report.siteId().equals(siteId)));
+        queues.values().removeIf(queue -> queue.reports.isEmpty());
     }
 }

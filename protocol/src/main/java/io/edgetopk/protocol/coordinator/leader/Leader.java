@@ -39,7 +39,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * One term of leadership. It holds the sessions, and routes each event to the class that has the job: {@link Admission}
@@ -247,25 +249,20 @@ public final class Leader {
         session.handleReport(report, nowMs);
         boolean isCurrentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
         long proposeByMs = getLateTimeMs(nowMs);
-        Lane lane = bulkTickTimeMs.isPresent() ? Lane.BULK : Lane.ROUTINE;
-        List<Certify> updates = session.createUpdates(report, lane, bulkTickTimeMs.orElse(session.getReportedAtMs()));
-        if (lane == Lane.BULK && updates.isEmpty()) {
-            session.acknowledgeBulk(report, output);
+        List<NextCertificate> certificates =
+                session.takeCertificates(report, bulkTickTimeMs.orElse(session.getReportedAtMs()));
+        if (bulkTickTimeMs.isPresent()) {
+            addBulkReport(session, report, certificates, output);
+        } else {
+            session.createUpdates(report, certificates, session.getNames().decodeKeys(report.keyNames(), Lane.ROUTINE))
+                    .forEach(batcher::add);
         }
-        for (Certify certify : updates) {
-            if (lane == Lane.BULK) {
-                batcher.addBulkReport(
-                        new BulkQueue.Report(certify, nextOutput -> session.acknowledgeBulk(report, nextOutput)));
-            } else {
-                batcher.add(certify);
-            }
-            for (NextCertificate next : certify.certificates()) {
-                if (session.hasRanking(next.rankingId())) {
-                    boolean isReply = !session.hasUnansweredUrgentPlan(next.rankingId());
-                    proposeByMs = plans.getRanking(next.rankingId())
-                            .handleReport(siteId, isReply, isCurrentTick, schedule, nowMs);
-                    batcher.verifyBy(next.rankingId(), proposeByMs);
-                }
+        for (NextCertificate next : certificates) {
+            if (session.hasRanking(next.rankingId())) {
+                boolean isReply = !session.hasUnansweredUrgentPlan(next.rankingId());
+                proposeByMs = plans.getRanking(next.rankingId())
+                        .handleReport(siteId, isReply, isCurrentTick, schedule, nowMs);
+                batcher.verifyBy(next.rankingId(), proposeByMs);
             }
         }
         if (report.status() != null) {
@@ -274,6 +271,26 @@ public final class Leader {
         reachability.handleReport(session, getNextTickMs(session), proposeByMs, nowMs);
         renewHolder(session, nowMs);
         expectNextTick(session, nowMs, output);
+    }
+
+    private void addBulkReport(Session session, Report report, List<NextCertificate> certificates, Output output) {
+        Supplier<List<Key>> keys = session.getNames().deferBulkKeys(report.keyNames());
+        Function<Output, List<Certify>> decoder = nextOutput -> {
+            try {
+                List<Certify> updates = session.createUpdates(report, certificates, keys.get());
+                session.acknowledgeBulk(report, nextOutput);
+                return updates;
+            } catch (MalformedDataException exception) {
+                closeSession(session.getSiteId(), "malformed frame: " + exception.getMessage(), nextOutput);
+                return List.of();
+            }
+        };
+        if (certificates.isEmpty()) {
+            var unused = decoder.apply(output);
+        } else {
+            batcher.addBulkReport(new BulkQueue.Report(
+                    session.getSiteId(), certificates.get(0).rankingId(), decoder));
+        }
     }
 
     /** Returns when the site's next tick is due. */

@@ -16,7 +16,6 @@ import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SiteRecord;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.link.KeyNames;
-import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.message.Message.BulkReceived;
 import io.edgetopk.protocol.message.Message.CatalogUpdate;
 import io.edgetopk.protocol.message.Message.RankingReport;
@@ -186,12 +185,11 @@ final class Session {
     }
 
     /**
-     * Returns the log records of the last report, whose seal times refer to {@code tickTimeMs}.
+     * Returns the certificates of the last report, whose seal times refer to {@code tickTimeMs}.
      *
      * @throws MalformedDataException if it does not fit the session
      */
-    List<Certify> createUpdates(Report report, Lane lane, long tickTimeMs) {
-        List<Key> keys = names.decodeKeys(report.keyNames(), lane);
+    List<NextCertificate> takeCertificates(Report report, long tickTimeMs) {
         List<RankingReport> parts = report.rankings();
         if (parts.size() == 1
                 && parts.get(0).rankingIndex() < nextIndex
@@ -201,10 +199,18 @@ final class Session {
                 && parts.stream().map(RankingReport::rankingIndex).distinct().count() < parts.size()) {
             throw new MalformedDataException("the report has two certificates of one ranking");
         }
-        List<NextCertificate> certificates = parts.stream()
+        return parts.stream()
                 .map(part -> createNextCertificate(part, tickTimeMs))
                 .toList();
-        return IntStream.range(0, report.diffs().size())
+    }
+
+    KeyNames getNames() {
+        return names;
+    }
+
+    /** Returns the log records of {@code report}, which has {@code certificates} and {@code keys}. */
+    List<Certify> createUpdates(Report report, List<NextCertificate> certificates, List<Key> keys) {
+        return IntStream.range(0, certificates.isEmpty() ? 0 : report.diffs().size())
                 .mapToObj(index -> new Certify(
                         getSiteId(),
                         generation,

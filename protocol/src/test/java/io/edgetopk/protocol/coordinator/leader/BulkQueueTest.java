@@ -35,12 +35,13 @@ final class BulkQueueTest {
     }
 
     @Test
-    void rankingsAreServedRoundRobin() {
+    void rankingsGetEqualBytes() {
         addBulkReport("s1", 2);
         addBulkReport("s2", 2);
-        addBulkReport("s3", 3);
+        List.of("s3", "s4", "s5", "s6").forEach(siteId -> addBulkReport(siteId, 3, 210_000));
         assertThat(commitBatch()).containsExactly("s1");
-        assertThat(commitBatch()).containsExactly("s3");
+        assertThat(commitBatch()).containsExactly("s3", "s4", "s5");
+        assertThat(commitBatch()).containsExactly("s2");
     }
 
     @Test
@@ -54,8 +55,14 @@ final class BulkQueueTest {
 
     /** Each fills a batch. */
     private void addBulkReport(String siteId, int rankingId) {
-        batcher.addBulkReport(new BulkQueue.Report(
-                createReport(siteId, rankingId, 600_000), output -> acknowledgedSites.add(siteId)));
+        addBulkReport(siteId, rankingId, 600_000);
+    }
+
+    private void addBulkReport(String siteId, int rankingId, int byteCount) {
+        batcher.addBulkReport(new BulkQueue.Report(siteId, rankingId, output -> {
+            acknowledgedSites.add(siteId);
+            return List.of(createReport(siteId, rankingId, byteCount));
+        }));
     }
 
     private List<String> commitBatch() {
