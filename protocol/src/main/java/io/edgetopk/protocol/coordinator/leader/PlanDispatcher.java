@@ -95,11 +95,11 @@ final class PlanDispatcher {
 
     /** Starts and ends rankings in {@code sessions}. A new ranking has nothing to report before the next tick. */
     void updateCatalog(Collection<Session> sessions, long nowMs, Output output) {
-        followCatalog(nowMs);
+        followCatalog();
         Set<RankingLeader> started = new LinkedHashSet<>();
         for (Session session : sessions) {
             for (int rankingId : session.updateCatalog(registry, output)) {
-                addFirstPlan(session, getRanking(rankingId), false);
+                addFirstPlan(session, getRanking(rankingId), false, nowMs);
                 started.add(getRanking(rankingId));
             }
             sendDuePlans(session, nowMs, output);
@@ -114,7 +114,7 @@ final class PlanDispatcher {
 
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
     void handleCommitted(List<Update> updates, Collection<Session> sessions, Batcher batcher, long nowMs) {
-        followCatalog(nowMs);
+        followCatalog();
         Set<Integer> certifiedIds = new HashSet<>();
         boolean changesAll = updates.isEmpty();
         for (Update update : updates) {
@@ -130,17 +130,27 @@ final class PlanDispatcher {
                 sessions.forEach(session -> session.handleCommitted(ranking.state));
                 ranking.markChanged();
             }
-            if (ranking.takePlannerRun(batcher, nowMs)) {
+            boolean awaitsFirstSession = !ranking.planner.hasTargets() && sessions.isEmpty();
+            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, nowMs)) {
                 dueRankingIds.add(entry.id());
             }
         }
     }
 
-    /** Sends the plans that ask for the first report of a new session. */
+    /**
+     * Sends the plans that ask for the first report of a new session. A new leader keeps the rules of its predecessor
+     * until it has those reports, because planning for all sites would delay its first answer (journal/failover-time.md).
+     */
     void startSession(Session session, long nowMs, Output output) {
         for (RankingLeader ranking : rankings.values()) {
-            if (session.hasRanking(ranking.state.id)) {
-                addFirstPlan(session, ranking, true);
+            int rankingId = ranking.state.id;
+            if (!session.hasRanking(rankingId)) {
+                continue;
+            } else if (!ranking.planner.hasTargets() && session.hasInheritedRules(rankingId)) {
+                WireAccounting.selectRanking(rankingId);
+                session.addReportRequest(rankingId);
+            } else {
+                addFirstPlan(session, ranking, true, nowMs);
             }
         }
         sendDuePlans(session, nowMs, output);
@@ -179,18 +189,23 @@ final class PlanDispatcher {
         }
     }
 
-    private void followCatalog(long nowMs) {
+    private void followCatalog() {
         rankings.values().removeIf(ranking -> registry.find(ranking.state.id) == null);
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             rankings.computeIfAbsent(
-                    entry.id(),
-                    id -> new RankingLeader(
-                            registry.get(id), new RankingPlanner(registry, entry, schedule.getTickMs(), nowMs)));
+                    entry.id(), id -> new RankingLeader(registry.get(id), new RankingPlanner(registry, id)));
         }
     }
 
-    private static void addFirstPlan(Session session, RankingLeader ranking, boolean isUrgent) {
+    private void addFirstPlan(Session session, RankingLeader ranking, boolean isUrgent, long nowMs) {
         WireAccounting.selectRanking(ranking.state.id);
+        if (!ranking.planner.hasTargets()) {
+            RankingCatalog.Entry entry = registry.getCatalog().entries().stream()
+                    .filter(candidate -> candidate.id() == ranking.state.id)
+                    .findFirst()
+                    .orElseThrow();
+            ranking.planner.update(registry.getSettings(entry), Set.of(), schedule.getTickMs(), nowMs);
+        }
         session.addFirstPlan(ranking.state.id, ranking.planner.getFirstDecision(isUrgent));
     }
 

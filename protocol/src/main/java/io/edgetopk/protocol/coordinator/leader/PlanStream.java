@@ -80,6 +80,17 @@ final class PlanStream {
         return addPlan(computePlan(decision));
     }
 
+    /** Returns true if the site continues with rules from an earlier session. */
+    boolean hasInheritedRules() {
+        return committed.planEpoch() > 0;
+    }
+
+    /** Returns the encoded plan that starts the ranking with its inherited rules. The next plan has the targets. */
+    Payload createReportRequest() {
+        planIncomplete = true;
+        return addPlan(new Plan(/* urgent= */ true, null, List.of(), List.of()));
+    }
+
     /** Returns the encoded plan with what the site lacks of the decision's targets, if that is anything. */
     Optional<Payload> createPlan(RankingPlanner.Decision decision) {
         if (!decision.isChanged() && !decision.isUrgent() && !planIncomplete) {

@@ -13,7 +13,6 @@ import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.PlannerInput;
 import io.edgetopk.protocol.planner.Targets;
-import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Set;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
@@ -40,12 +39,16 @@ final class RankingPlanner {
 
     private long provedAtMs = Long.MIN_VALUE;
 
-    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry, int tickMs, long nowMs) {
+    private boolean hasTargets;
+
+    RankingPlanner(RankingRegistry registry, int rankingId) {
         this.registry = registry;
-        ranking = registry.get(entry.id());
-        CoordinatorSettings settings = registry.getSettings(entry);
-        builder = new PlanBuilder(planner.update(createPlannerInput(settings, Set.of(), tickMs, nowMs))
-                .targets());
+        ranking = registry.get(rankingId);
+    }
+
+    /** Returns false until the first {@link #update}. */
+    boolean hasTargets() {
+        return hasTargets;
     }
 
     /** Returns the decision with which a session starts the ranking. */
@@ -74,6 +77,7 @@ final class RankingPlanner {
         PlannerInput input = createPlannerInput(settings, sharedKeys, tickMs, nowMs);
         provedAtMs = input.reachableResult().isProved() ? nowMs : provedAtMs;
         Planner.Decision decision = planner.update(input);
+        hasTargets = true;
         return createDecision(decision.targets(), decision.urgent(), decision.unprovedKeys());
     }
 

@@ -251,6 +251,15 @@ final class Session {
         addPlan(rankingId, getChannel(rankingId).plans.createFirstPlan(decision));
     }
 
+    boolean hasInheritedRules(int rankingId) {
+        return getChannel(rankingId).plans.hasInheritedRules();
+    }
+
+    /** Adds a first plan that changes no rule to the next frame. */
+    void addReportRequest(int rankingId) {
+        addPlan(rankingId, getChannel(rankingId).plans.createReportRequest());
+    }
+
     /** Returns what the site lacks of the decision's targets, for {@link #addPlan}. Changes only that ranking's stream. */
     Optional<Payload> createPlan(int rankingId, RankingPlanner.Decision decision) {
         return getChannel(rankingId).plans.createPlan(decision);
