@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Rule;
 import io.edgetopk.protocol.certificate.SlackLevel;
@@ -84,6 +85,11 @@ public final class Planner {
     /** True while the capacity limits the watch list. More rounds would not help, so it changes only at reviews. */
     private boolean watchListFull;
 
+    /** The dormant keys that truncated watch lists have named since {@link #reactivatedCuts} and the limits last changed. */
+    private final Set<Key> reactivatedKeys = new HashSet<>();
+
+    private List<Coverage> reactivatedCuts = List.of();
+
     private long updatedAtMs = Long.MIN_VALUE;
     private long reviewedAtMs = Long.MIN_VALUE;
 
@@ -137,7 +143,8 @@ public final class Planner {
         double savedBytes =
                 (createAllocator(outlook, targets.limits()).estimateCurrentBytes(trends) - allocation.reportBytes())
                         * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
-        if (!planNeeded && !roundNeeded && savedBytes < allocation.planBytes()) {
+        if ((!planNeeded && !roundNeeded && savedBytes < allocation.planBytes())
+                || repeatsReactivation(outlook, nextLimits, allocation)) {
             return new Decision(targets, !input.isProved(), exactKeys);
         }
         adoptAllocation(outlook, nextLimits, allocation);
@@ -196,8 +203,28 @@ public final class Planner {
             // again.
             watchListFull = allocation.truncated()
                     && allocation.watchList().keySet().stream().noneMatch(key -> isDormant(key, trends));
+            reactivatedKeys.addAll(listReactivatedKeys(allocation, trends));
             borderPolicy.recordPlan(allocation.newKeysPerSite(), input.nowMs());
         }
+    }
+
+    /** A released key can get the bound that it had before. Lists that each hold a part of such keys would alternate for ever. */
+    private boolean repeatsReactivation(Outlook outlook, Limits limits, Allocation allocation) {
+        List<Coverage> cuts = outlook.input().getReachableCertificates().stream()
+                .map(certificate -> certificate.coverage())
+                .toList();
+        if (!cuts.equals(reactivatedCuts) || !limits.equals(targets.limits())) {
+            reactivatedCuts = cuts;
+            reactivatedKeys.clear();
+        }
+        List<Key> keys = listReactivatedKeys(allocation, outlook.trends());
+        return !keys.isEmpty() && reactivatedKeys.containsAll(keys);
+    }
+
+    private static List<Key> listReactivatedKeys(Allocation allocation, Map<Key, Trend> trends) {
+        return allocation.watchList().keySet().stream()
+                .filter(key -> allocation.truncated() && isDormant(key, trends))
+                .toList();
     }
 
     private RoundCause findRoundCause(VerificationResult result) {
