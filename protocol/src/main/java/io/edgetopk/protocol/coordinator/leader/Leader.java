@@ -380,7 +380,7 @@ public final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
-        reachability.expireSites(plans.isWaitingForCounts(nowMs), getLateTimeMs(nowMs), nowMs);
+        reachability.expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), nowMs);
         plans.retainAwaited(reachability::isReachable);
         for (Session session : List.copyOf(sessions.values())) {
             if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {

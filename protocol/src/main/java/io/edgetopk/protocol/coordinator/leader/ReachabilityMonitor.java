@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.coordinator.log.Command.SetReachable;
+import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.coordinator.state.SiteRecord;
 import java.util.Collection;
 import java.util.Iterator;
@@ -14,6 +15,9 @@ final class ReachabilityMonitor {
 
     /** The timeout, beyond the site's round trip, while the ranking over the reachable sites waits for it. */
     private static final long UNPROVED_TIMEOUT_MS = 200;
+
+    /** From a timeout to the answer without that site: a scan, a collection of updates and a commit. */
+    private static final long PUBLICATION_MS = 300;
 
     private record Expectation(long dueMs, long roundTripMs) {}
 
@@ -47,16 +51,22 @@ final class ReachabilityMonitor {
         }
     }
 
-    void expireSites(boolean rankingWaits, long proposeByMs, long nowMs) {
+    void expireSites(boolean rankingWaits, int tickMs, long proposeByMs, long nowMs) {
         Iterator<Map.Entry<String, Expectation>> iterator =
                 reachableSites.entrySet().iterator();
         while (iterator.hasNext()) {
             Map.Entry<String, Expectation> entry = iterator.next();
-            long shortTimeoutMs = entry.getValue().roundTripMs() + UNPROVED_TIMEOUT_MS;
+            long shortTimeoutMs = getShortTimeoutMs(entry.getValue().roundTripMs(), tickMs);
             if (nowMs - entry.getValue().dueMs() > (rankingWaits ? shortTimeoutMs : TIMEOUT_MS)) {
                 batcher.add(new SetReachable(entry.getKey(), false), proposeByMs);
                 iterator.remove();
             }
         }
+    }
+
+    /** Allows for the repair of a lost report, which takes another round trip, as far as the current view then stays fresh. */
+    private static long getShortTimeoutMs(long roundTripMs, int tickMs) {
+        long maxRepairMs = Publication.MAX_FRESH_AGE_MS - PUBLICATION_MS - tickMs - roundTripMs - UNPROVED_TIMEOUT_MS;
+        return roundTripMs + UNPROVED_TIMEOUT_MS + Math.max(0, Math.min(roundTripMs, maxRepairMs));
     }
 }

@@ -11,12 +11,14 @@ public final class EntryShares {
     /** A share has this many significant bits, so that it changes rarely: each change can cost a plan at every site. */
     private static final int SIGNIFICANT_BITS = 4;
 
+    /** Twice what skewed traffic takes, so that a new ranking has room for its first reports. */
+    private static final int MIN_UNITS_PER_RANK = 6;
+
     private EntryShares() {}
 
     /** Returns the entries that a ranking should have room for, if its largest certificate takes {@code maxSiteUnits}. */
     static long computeDemand(int k, int siteCount, int maxSiteUnits) {
-        return (long) siteCount
-                * Math.max(Limits.INITIAL_UNITS_PER_RANK * k, 2 * (maxSiteUnits + Limits.MAX_KEY_UNITS));
+        return (long) siteCount * Math.max(MIN_UNITS_PER_RANK * k, 2 * (maxSiteUnits + Limits.MAX_KEY_UNITS));
     }
 
     /** Returns a share for each demand. They sum to at most {@code limit}. */
