@@ -33,7 +33,8 @@ Three more causes came from real processes. Their gains were not measured alone.
   large site's ticks had a second frame, which shares no increments. It now waits up to 150 ms.
 - Plans name many keys in a ranking's first seconds, which lowered its border, and that recovered by one doubling in two minutes. The
   real run had 1.1 million entries until a new leader started afresh, and then 0.8. A recovery time that follows the counts' age kept borders from falling
-  where they should, and was reverted. This is not fixed.
+  where they should, and was reverted. The ranking was `errors`: halving its border
+  took it from 620 to 1,500 entries a site, where the policy had assumed 200 more. In a window it now assumes that the entries double.
 - Any part above one datagram was bulk. Simulated video at 40 sites then took 2.02 messages/s, and 0.97 with the routine budget as the limit.
 
 Options for the site's end, on 40 simulated sites with five new rankings. Longest delay of `default` in four seeds:
@@ -45,9 +46,51 @@ Options for the site's end, on 40 simulated sites with five new rankings. Longes
 | And acknowledgements in the bulk lane | 1.55, 1.84, 1.75, 1.61 |
 | And ticks sent twice during bulk transfers | 1.45, 1.56, 1.81, 1.56 |
 
+## Rounds and the leader's queue
+The figures are the first proofs of the five new rankings, in seconds, with 400 simulated sites and one run each. "Measured" charges the
+leader's real computation on one core of a busy machine, and is the only mode that resembled real sites.
+
+| | `default` | `hot` | `hour` | `heavy` | `clients` | `errors` |
+|---|---|---|---|---|---|---|
+| Before, 150 ns an entry | 1.95 | 4.1 | 3.0 | 9.5 | 3.9 | 8.2 |
+| A round waits for nine tenths of its replies (5d048bc), 30 ns | 1.76 | 3.1 | 3.1 | 4.7 | 2.0 | 5.3 |
+| The same with deferred keys, on 400 real sites (447714b) | 7.7 | 27 | 27 | 27 | 9.6 | 7.6, and blocked again until 27 |
+| The same, measured | 2.25 | 8.0 | 8.1 | 10.8 | 3.9 | 15.0 |
+| Late decoding, two parts a ranking, equal bytes, measured | 1.95 | 4.0 | 3.7 | 8.4 | 2.1 | 10.4 |
+| The same with a longer short timeout, measured at a higher load | 2.84 | 4.7 | 5.5 | 8.3 | 5.0 | 12.2 |
+
+The first two rows differ in the modelled cost too, so they do not isolate the quorum.
+
+*Wrong guess:* that the modelled cost for each entry predicts a creation. The real leader was limited by names, which that model does not charge.
+- It decoded each frame's names on arrival, at about 5 µs a name (0.8 to 1.3 µs in a microbenchmark). Frames arrived faster than that, and
+  commits waited in the same inbox, so no ranking had a version for 4.7 s.
+- The log then took about 45,000 distinct names a second, and each site could have 2 s of its link queued there: over 10 s in all. A reply to a
+  round waited behind that, and so did every later tick of its ranking.
+- Round-robin by reports gave `errors`, whose keys are all distinct, most of each batch.
+
+Removing the halving had a second cost. A leader whose commits took longer than the tick fell behind without limit, because slow commits also
+*shorten* the tick. The tick now has the commit time as its floor. The first form used the longest commit, and one stall then set a tick of 4 s
+after it had ended. It uses the shorter of the last two.
+
+## Keys that pass the border together
+In a flash crowd, 300 keys passed the border in one tick. Their 10 kB put every site's report in the bulk lane, over TCP, with 1% loss. A key
+within 30% of the border need not be sent for the proof to hold, so such keys now take only a share of the routine lane in each tick.
+`flash-crowd-300ms-loss`, 400 sites, seed 9301: the longest delay in the climb fell from 3.27 to 1.76 s.
+
+A repair request sent twice was considered for the remaining 2.31 s of that run, and not built: the three losses that it needs occur about once in 90
+minutes with 48 sites at 300 ms.
+
+## Ticks of several frames
+With 32 rankings a tick has three or four frames. The last was sent twice, because no gap would show its loss, and halving the list separated
+rankings that share increments. `rankings-32`, 40 sites, seed 1:
+
+| IP bytes/s a site | Payload | Retransmission and upkeep | In all |
+|---|---|---|---|
+| Before | 2,343 | 900 | 3,548 |
+| Split between projections (the payload); an empty last frame (the rest) | 2,083 | 209 | 2,606 |
+
 ## Still open
-- A new ranking's first cut can hold 5 ms of events. In one trace its border then fell to 0, and each site sent 226 keys of one or two
-  events. A first cut of at least one tick should remove that. Not tried.
-- The planner runs on the first site's report, and sends every site that site's top 100.
+- A new ranking's first cut can hold 5 ms of events, and its keys are then sent for nothing. Skipping that tick would make a small cluster's first
+  answer later than 2 s.
 - A sparse ranking must send every key until its k-th count exceeds the number of sites ([report coding](report-coding.md)).
-- While any ranking resolves, the short timeout applies to all, so up to 56 of 400 running sites were called unreachable for a moment.
+- One round fits in 2 s at 300 ms with a repaired report, and two do not. Sealing earlier at distant sites would gain about 0.1 s.

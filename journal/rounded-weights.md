@@ -16,11 +16,12 @@ about k² e of the ticks, at any age and rate, so the precision is constant. A r
 |---|---|---|
 | Fraction of the deviation | 184.5; 0.021 | |
 | 1/e = 400 k² | 193; 0.017 | |
-| 100 k² | 181; 0.021 | |
-| **25 k²** | 170; 0.025 | 156; 0.020 |
+| **100 k²** | 181; 0.021 | |
+| 25 k² | 170; 0.025 | 156; 0.020 |
 | 12 k² | | 149; 0.015 |
 | 6 k² | | 157; 0.070 |
 | 3 k² | | 162; 0.115 |
 
-25 leaves a factor of two to where the rounds rise. Counts of requests are not rounded: an error of 1 would need 260,000 events of a key
+25 was chosen first, a factor of two from where the rounds rise. With 400 sites, all 7 rounds of `six` in 180 s were then of this kind, and
+a round is what passes 2 s there. On 100 sites for 900 s with two seeds, 100 k² has 0.008 rounds/s against 0.009 and 0.018, for 141 against 135 IP bytes/s. Counts of requests are not rounded: an error of 1 would need 260,000 events of a key
 at one site.
