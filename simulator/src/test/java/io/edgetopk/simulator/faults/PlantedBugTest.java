@@ -12,6 +12,7 @@ import java.lang.reflect.Proxy;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -40,13 +41,20 @@ final class PlantedBugTest {
     }
 
     @Test
+    @Tag("system")
     void undetectedRollbackIsCaught() {
         assertCaught("P3", wrapStore(store -> replace(SiteStore.class, store, "containsHistory", original -> true)));
     }
 
     @Test
     void wrongCountIsCaught() {
-        assertCaught("P2", wrapCut("getCount", original -> (long) original.invoke() & ~1L));
+        assertCaught(
+                "P2",
+                wrapCut(
+                        "getCounts",
+                        original -> LongStream.of((long[]) original.invoke())
+                                .map(count -> count & ~1L)
+                                .toArray()));
     }
 
     @Test
