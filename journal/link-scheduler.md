@@ -47,7 +47,7 @@ Options for the site's end, on 40 simulated sites with five new rankings. Longes
 | And ticks sent twice during bulk transfers | 1.45, 1.56, 1.81, 1.56 |
 
 ## Rounds and the leader's queue
-The figures are the first proofs of the five new rankings, in seconds, with 400 simulated sites and one run each. "Measured" charges the
+The figures are the longest delay of `default` and the first proofs of the five new rankings, in seconds, with 400 simulated sites and one run each. "Measured" charges the
 leader's real computation on one core of a busy machine, and is the only mode that resembled real sites.
 
 | | `default` | `hot` | `hour` | `heavy` | `clients` | `errors` |
