@@ -194,7 +194,7 @@ public final class Batcher {
 
     private List<Integer> takeDueRankings(long nowMs) {
         if (nowMs >= proposeAtMs) {
-            state.rankings.getAll().forEach(ranking -> verifyAtMs.put(ranking.id, nowMs));
+            state.rankings.getAll().forEach(ranking -> verifyBy(ranking.id, nowMs));
             proposeAtMs = Long.MAX_VALUE;
         }
         List<Integer> dueIds = verifyAtMs.entrySet().stream()

@@ -60,7 +60,8 @@ final class PlanSender {
         List<Part> frame = new ArrayList<>(version2Parts);
         version2Parts.clear();
         for (Part part : scheduler.takeRoutineParts()) {
-            if (frame.stream().mapToInt(Part::byteCount).sum() + part.byteCount() > LinkScheduler.MAX_FRAME_BYTES) {
+            int frameBytes = frame.stream().mapToInt(Part::byteCount).sum();
+            if (!frame.isEmpty() && frameBytes + part.byteCount() > LinkScheduler.MAX_FRAME_BYTES) {
                 sendRoutineFrame(frame, nowMs, output);
                 frame.clear();
             }

@@ -11,10 +11,14 @@ import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
+import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
+import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class BulkQueueTest {
@@ -51,6 +55,26 @@ final class BulkQueueTest {
         batcher.discardBulkReports("s1");
         assertThat(commitBatch()).containsExactly("s2");
         assertThat(batcher.hasQueuedReports(2)).isFalse();
+    }
+
+    @Test
+    void statusUpdatesDoNotExtendTheDeferralOfAVerification() {
+        int rankingId = RankingCatalog.BUILT_IN_ID;
+        IntStream.range(0, 10).forEach(index -> addBulkReport("s" + index, rankingId));
+        batcher.raiseFormatVersion(FormatVersion.LATEST, 0);
+        List<Long> verifiedAtMs = new ArrayList<>();
+        for (long nowMs = 0; nowMs <= 4000; nowMs += 500) {
+            batcher.add(new Command.SetStatus("s1", SiteStatus.DEFAULT), nowMs);
+            Output output = Output.create();
+            batcher.runDueWork(nowMs, output);
+            var batch = (Command.Batch)
+                    CommandCodec.decode(output.proposals().get(0).command()).command();
+            if (batch.scheduledRankingIds().contains(rankingId)) {
+                verifiedAtMs.add(nowMs);
+            }
+            var unused = commitBatch();
+        }
+        assertThat(verifiedAtMs).containsExactly(1500L, 3000L);
     }
 
     /** Each fills a batch. */
