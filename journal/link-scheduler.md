@@ -35,6 +35,7 @@ Three more causes came from real processes. Their gains were not measured alone.
   real run had 1.1 million entries until a new leader started afresh, and then 0.8. A recovery time that follows the counts' age kept borders from falling
   where they should, and was reverted. The ranking was `errors`: halving its border
   took it from 620 to 1,500 entries a site, where the policy had assumed 200 more. In a window it now assumes that the entries double.
+  `six-from-empty` at 80 sites then costs 451 IP bytes/s with full windows, against 511, with 155,000 entries against 232,000 (with the finer weights and deferred keys too).
 - Any part above one datagram was bulk. Simulated video at 40 sites then took 2.02 messages/s, and 0.97 with the routine budget as the limit.
 
 Options for the site's end, on 40 simulated sites with five new rankings. Longest delay of `default` in four seeds:
