@@ -146,7 +146,8 @@ final class PlanDispatcher {
             int rankingId = ranking.state.id;
             if (!session.hasRanking(rankingId)) {
                 continue;
-            } else if (!ranking.planner.hasTargets() && session.hasInheritedRules(rankingId)) {
+            }
+            if (!ranking.planner.hasTargets() && session.hasInheritedRules(rankingId)) {
                 WireAccounting.selectRanking(rankingId);
                 session.addReportRequest(rankingId);
             } else {
