@@ -630,7 +630,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json:
+          application/cbor:
             schema: {type: object}
       responses:
         "200":

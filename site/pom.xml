@@ -31,6 +31,10 @@
       <artifactId>aircompressor</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-cbor</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-protocol</artifactId>
     </dependency>

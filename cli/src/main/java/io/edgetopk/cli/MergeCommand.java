@@ -3,7 +3,6 @@ package io.edgetopk.cli;
 import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.site.MergeApi;
 import io.edgetopk.site.storage.RetiredDirectory;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.FileDisk;
@@ -14,8 +13,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,24 +51,15 @@ final class MergeCommand implements Callable<Integer> {
         ClientOptions options =
                 connection.createBuilder().retryTimeout(RETRY_TIMEOUT).build();
         String siteId = new SiteClient(url, options).getStatus().site();
-        var client = new AdminClient(List.of(url), options);
         try (Disk disk = FileDisk.open(directory);
                 RetiredDirectory retired = RetiredDirectory.open(disk)) {
-            SortedMap<String, String> labels = new TreeMap<>();
-            RetiredDirectory.Receiver receiver = step -> {
-                MergeApi.StepResult result = client.post(MergeApi.PATH, step, MergeApi.StepResult.class);
-                if (result.labels() == null) {
-                    throw new IOException("site " + siteId + " runs an earlier release: upgrade it first");
-                }
-                labels.putAll(result.labels());
-                return result.wasMerged();
-            };
+            var receiver = new MergeSender(new AdminClient(List.of(url), options), siteId);
             boolean isNew = retired.mergeInto(siteId, receiver, new SecureRandom());
             spec.commandLine()
                     .getOut()
                     .println("Site " + siteId + (isNew ? " now counts" : " already counts") + " the "
                             + retired.getWatermark() + " events of " + directory + ".");
-            for (String name : retired.listRankingsForOtherLabels(labels)) {
+            for (String name : retired.listRankingsForOtherLabels(receiver.getLabels())) {
                 spec.commandLine()
                         .getOut()
                         .println("Ranking " + name + " is not merged, because site " + siteId

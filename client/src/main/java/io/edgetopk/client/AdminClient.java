@@ -4,8 +4,10 @@ import io.edgetopk.client.api.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** JSON calls to the administration API of the first coordinator that answers. Thread-safe. */
@@ -28,6 +30,18 @@ public final class AdminClient {
      */
     public <T> T post(String path, @Nullable Object body, Class<T> responseType) throws IOException {
         return sendCommand("POST", path, body, responseType);
+    }
+
+    /** Posts a command that is safe to repeat, and repeats it after any transient failure. */
+    public <T> T postIdempotent(String path, String mediaType, byte[] body, Class<T> responseType) throws IOException {
+        return endpoints.retry(
+                Endpoints::isTransient,
+                baseUrl -> endpoints.exchangeBulk(
+                        "POST",
+                        baseUrl + path,
+                        Map.of("Content-Type", mediaType),
+                        ByteBuffer.wrap(body),
+                        responseType));
     }
 
     /** Like {@link #post}, with the method PUT. */

@@ -1,6 +1,8 @@
 package io.edgetopk.site;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.MergeStep;
@@ -10,6 +12,7 @@ import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.concurrent.CompletionStage;
@@ -17,6 +20,14 @@ import java.util.concurrent.CompletionStage;
 /** The route by which {@code edgetopk merge} adds a retired site's counts, one {@link MergeStep} a request. */
 public final class MergeApi {
     public static final String PATH = "/v1/admin/merge";
+
+    /** In JSON, encoding and decoding the keys took more time than counting them. */
+    public static final String MEDIA_TYPE = "application/cbor";
+
+    /** Loaded by the first merge, not by a site's start. */
+    private static final class Cbor {
+        static final ObjectMapper MAPPER = new CBORMapper();
+    }
 
     /**
      * The answer to a step that is saved.
@@ -27,6 +38,10 @@ public final class MergeApi {
     public record StepResult(boolean wasMerged, SortedMap<String, String> labels) {}
 
     private MergeApi() {}
+
+    public static byte[] encodeStep(MergeStep step) throws IOException {
+        return Cbor.MAPPER.writeValueAsBytes(step);
+    }
 
     static void register(Router router, IngestQueue queue, SortedMap<String, String> labels) {
         router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue, labels));
@@ -46,14 +61,16 @@ public final class MergeApi {
 
     private static MergeStep parseStep(Request request) {
         try {
-            MergeStep step = Json.MAPPER.readValue(request.copyBody(), MergeStep.class);
+            ByteBuffer body = request.getBody();
+            MergeStep step = Cbor.MAPPER.readValue(
+                    body.array(), body.arrayOffset() + body.position(), body.remaining(), MergeStep.class);
             if (step == null) {
                 throw new HttpException(400, "invalid_body", "the body must be a step of a merge");
             }
             return step;
         } catch (IOException e) {
             String cause = e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage();
-            throw new HttpException(400, "invalid_body", "the body is not a step of a merge: " + cause);
+            throw new HttpException(400, "invalid_body", "the body is not a step of this release's merge: " + cause);
         }
     }
 }

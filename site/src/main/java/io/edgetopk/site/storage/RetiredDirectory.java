@@ -32,7 +32,10 @@ public final class RetiredDirectory implements Closeable {
 
     /** The site that receives the counts. */
     public interface Receiver {
-        /** Saves a step. Returns true if the log had been merged before. */
+        /**
+         * Saves a step. Returns true if the log had been merged before. For a step with counts it may return early, and
+         * leave the failure to the next call.
+         */
         boolean saveStep(MergeStep step) throws IOException;
     }
 
