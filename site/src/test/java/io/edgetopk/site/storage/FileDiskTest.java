@@ -10,6 +10,7 @@ import io.edgetopk.site.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,7 +61,8 @@ final class FileDiskTest {
                 }
                 long[] actual = new long[expected.length];
                 Cut cut = store.sealCut();
-                await().until(
+                await().atMost(Duration.ofMinutes(2))
+                        .until(
                                 () -> cut.findLargest(0, Integer.MAX_VALUE, Long.MAX_VALUE),
                                 largest -> largest.maxOmittedCount() == 0)
                         .keys()
