@@ -200,7 +200,7 @@ final class KeyScan {
         if (largest != null) {
             counts = new LinkedHashMap<>();
             largest.createResult(0).keys().forEach(entry -> counts.put(entry.key(), entry.count()));
-            firstOmitted = largest.getFirstOmitted();
+            firstOmitted = largest.findFirstOmitted();
             largest = null;
         }
         coldCounts = largestCold.takeCounts();

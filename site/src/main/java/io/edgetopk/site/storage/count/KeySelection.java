@@ -1,14 +1,13 @@
 package io.edgetopk.site.storage.count;
 
-import static java.util.Objects.requireNonNull;
-
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.site.Cut;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the first keys in ranking order from candidates that come in any order, some more than once. */
@@ -33,14 +32,31 @@ final class KeySelection {
         }
     }
 
+    /** An estimate of the heap that a candidate takes besides its key. */
+    private static final int CANDIDATE_OVERHEAD_BYTES = 48;
+
+    /** Ordered like {@link KeyCount#RANKING_ORDER}. */
+    @SuppressWarnings("ArrayRecordComponent") // Compared only by compareTo.
+    private record Candidate(byte[] key, long count) implements Comparable<Candidate> {
+        @Override
+        public int compareTo(Candidate other) {
+            return count != other.count ? Long.compare(other.count, count) : Arrays.compareUnsigned(key, other.key);
+        }
+
+        KeyCount toKeyCount() {
+            return new KeyCount(Key.copyOf(key, 0, key.length), count);
+        }
+    }
+
     private final Query query;
-    private final TreeSet<KeyCount> selected = new TreeSet<>(KeyCount.RANKING_ORDER);
+    /** Sorted and truncated whenever they have grown by half. In a tree, each insertion is dozens of cache misses. */
+    private final List<Candidate> candidates = new ArrayList<>();
+
     private long keyBytes;
+    private long truncatedHeapBytes;
 
-    /** The first candidate, in ranking order, that had no room. */
-    private @Nullable KeyCount firstOmitted;
-
-    private byte[] firstOmittedKey = new byte[0];
+    /** The first candidate, in ranking order, that is known to have no room. */
+    private @Nullable Candidate firstOmitted;
 
     KeySelection(Query query) {
         this.query = query;
@@ -51,37 +67,38 @@ final class KeySelection {
         return firstOmitted == null ? count > query.threshold() : count >= firstOmitted.count();
     }
 
-    /** Creates no object for a key that cannot change the result. */
+    /** Can keep a reference to {@code key}. */
     void offerKey(byte[] key, long count) {
-        if (acceptsCount(count)
-                && (firstOmitted == null
-                        || count > firstOmitted.count()
-                        || Arrays.compareUnsigned(key, firstOmittedKey) < 0)
-                && selected.add(new KeyCount(Key.copyOf(key, 0, key.length), count))) {
+        var candidate = new Candidate(key, count);
+        if (acceptsCount(count) && (firstOmitted == null || candidate.compareTo(firstOmitted) < 0)) {
+            candidates.add(candidate);
             keyBytes += key.length;
-            while (selected.size() > query.limit()
-                    || (!selected.isEmpty() && keyBytes - selected.last().key().getLength() >= query.maxKeyBytes())) {
-                omitLast();
+            if ((candidates.size() > query.limit() || keyBytes > query.maxKeyBytes())
+                    && estimateHeapBytes() > truncatedHeapBytes + truncatedHeapBytes / 2) {
+                sortAndTruncate();
             }
         }
     }
 
     /** Omits the keys from {@code first} on, in ranking order. */
     void omitFrom(KeyCount first) {
-        offerKey(first.key().toByteArray(), first.count());
-        while (!selected.isEmpty() && KeyCount.RANKING_ORDER.compare(selected.last(), first) >= 0) {
-            omitLast();
+        var candidate = new Candidate(first.key().toByteArray(), first.count());
+        if (acceptsCount(first.count()) && (firstOmitted == null || candidate.compareTo(firstOmitted) < 0)) {
+            firstOmitted = candidate;
         }
     }
 
-    Optional<KeyCount> getFirstOmitted() {
-        return Optional.ofNullable(firstOmitted);
+    Optional<KeyCount> findFirstOmitted() {
+        sortAndTruncate();
+        return Optional.ofNullable(firstOmitted).map(Candidate::toKeyCount);
     }
 
     /** Returns the result, given that no key which was not offered has a count above {@code unseenBound}. */
     Cut.LargestKeys createResult(long unseenBound) {
-        List<KeyCount> keys = selected.stream()
-                .takeWhile(entry -> entry.count() >= unseenBound)
+        sortAndTruncate();
+        List<KeyCount> keys = candidates.stream()
+                .takeWhile(candidate -> candidate.count() >= unseenBound)
+                .map(Candidate::toKeyCount)
                 .toList();
         return new Cut.LargestKeys(
                 keys,
@@ -89,10 +106,28 @@ final class KeySelection {
                 keys.isEmpty() || keys.get(keys.size() - 1).count() > unseenBound);
     }
 
-    private void omitLast() {
-        KeyCount omitted = requireNonNull(selected.pollLast());
-        firstOmitted = omitted;
-        firstOmittedKey = omitted.key().toByteArray();
-        keyBytes -= firstOmittedKey.length;
+    /** Also removes duplicates. */
+    private void sortAndTruncate() {
+        Collections.sort(candidates);
+        int size = 0;
+        keyBytes = 0;
+        for (Candidate candidate : candidates) {
+            if (size > 0 && candidate.compareTo(candidates.get(size - 1)) == 0) {
+                continue;
+            } else if (firstOmitted != null && candidate.compareTo(firstOmitted) >= 0) {
+                break;
+            } else if (size == query.limit() || keyBytes >= query.maxKeyBytes()) {
+                firstOmitted = candidate;
+                break;
+            }
+            candidates.set(size++, candidate);
+            keyBytes += candidate.key().length;
+        }
+        candidates.subList(size, candidates.size()).clear();
+        truncatedHeapBytes = estimateHeapBytes();
+    }
+
+    private long estimateHeapBytes() {
+        return keyBytes + (long) CANDIDATE_OVERHEAD_BYTES * candidates.size();
     }
 }
