@@ -15,6 +15,7 @@ import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.run.ColumnSelector;
 import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.run.RunKey;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -163,7 +164,8 @@ final class FormatTest {
 
         Run run = Run.open(disk, "run", ColumnSelector.NONE);
 
-        assertThat(run.findValues(7, "a".repeat(40).getBytes(UTF_8))).containsExactly(300);
+        assertThat(run.findValues(List.of(new RunKey(7, "a".repeat(40).getBytes(UTF_8))))[0])
+                .containsExactly(300);
         assertThat(run.getNewestPane()).isEqualTo(5000);
     }
 

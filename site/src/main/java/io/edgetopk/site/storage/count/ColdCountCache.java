@@ -1,12 +1,17 @@
 package io.edgetopk.site.storage.count;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgetopk.protocol.Key;
-import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.run.RunKey;
 import io.edgetopk.site.storage.run.RunSet;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up keys in a ranking's runs. For a recently used key it reads only the runs that are new. Not thread-safe. */
@@ -18,6 +23,11 @@ final class ColdCountCache {
 
     /** A key's count in the first {@code spillCount} spills. */
     private record Entry(ColdCount count, long spillCount) {}
+
+    /** {@code baseCount} is the key's count in the spills that need not be read. */
+    private record Lookup(Key key, RunKey runKey, ColdCount baseCount) {}
+
+    private static final Entry EMPTY_ENTRY = new Entry(new ColdCount(0), 0);
 
     private final CountContext context;
     private final RunSet runSet;
@@ -32,9 +42,9 @@ final class ColdCountCache {
 
     /** Each tick reads {@code trackedKeys} in the same order, so a smaller cache would evict each before its next use. */
     void ensureCapacity(List<Key> trackedKeys) {
-        var entry = new Entry(new ColdCount(0), 0);
-        long trackedBytes =
-                trackedKeys.stream().mapToLong(key -> estimateBytes(key, entry)).sum();
+        long trackedBytes = trackedKeys.stream()
+                .mapToLong(key -> estimateBytes(key, EMPTY_ENTRY))
+                .sum();
         maxBytes = Math.max(maxBytes, SPARE_BYTES + trackedBytes);
     }
 
@@ -48,29 +58,59 @@ final class ColdCountCache {
             return 0;
         }
         Entry entry = entries.get(key);
-        if (entry == null || entry.spillCount() != view.spillCount()) {
-            entry = new Entry(readCount(view, key, entry), view.spillCount());
-            putEntry(key, entry);
+        if (!isCurrent(view, entry)) {
+            loadKeys(view, List.of(key));
+            entry = entries.get(key);
         }
-        return entry.count().getSealed(view.scope());
+        return requireNonNull(entry).count().getSealed(view.scope());
     }
 
-    private ColdCount readCount(CountView view, Key key, @Nullable Entry cached) throws IOException {
-        List<Run> runs = view.runs();
-        var count = new ColdCount(0);
-        if (cached != null) {
-            List<Run> newer = runs.stream()
-                    .filter(run -> run.getEndSpill() > cached.spillCount())
-                    .toList();
-            if (newer.stream().allMatch(run -> run.getFirstSpill() >= cached.spillCount())) {
-                runs = newer;
-                count = cached.count().retainPanes(pane -> pane >= view.scope().firstPane());
+    /** Reads those of {@code keys} that {@link #getCount} would. Keys that share a block share its decompression. */
+    void loadKeys(CountView view, List<Key> keys) throws IOException {
+        if (view.runs().isEmpty()) {
+            return;
+        }
+        Map<Long, List<Lookup>> lookupsByFirstSpill = new TreeMap<>();
+        for (Key key : keys) {
+            Entry cached = entries.get(key);
+            if (!isCurrent(view, cached)) {
+                Entry base = cached != null && endsBetweenRuns(view, cached) ? cached : EMPTY_ENTRY;
+                byte[] bytes = key.toByteArray();
+                lookupsByFirstSpill
+                        .computeIfAbsent(base.spillCount(), unused -> new ArrayList<>())
+                        .add(new Lookup(key, new RunKey(context.hasher().computeHash(bytes), bytes), base.count()));
             }
         }
-        context.lookupCount().incrementAndGet();
-        byte[] bytes = key.toByteArray();
-        long[] values = runSet.findValues(runs, context.hasher().computeHash(bytes), bytes);
-        return values == null ? count : count.add(ColdCount.fromValues(values));
+        for (Map.Entry<Long, List<Lookup>> group : lookupsByFirstSpill.entrySet()) {
+            readCounts(view, group.getKey(), group.getValue());
+        }
+    }
+
+    private void readCounts(CountView view, long firstSpill, List<Lookup> lookups) throws IOException {
+        context.lookupCount().addAndGet(lookups.size());
+        lookups.sort(Comparator.comparingInt(lookup -> lookup.runKey().hash()));
+        long[][] values = runSet.findValues(
+                view.runs().stream()
+                        .filter(run -> run.getEndSpill() > firstSpill)
+                        .toList(),
+                lookups.stream().map(Lookup::runKey).toList());
+        for (int index = 0; index < values.length; index++) {
+            ColdCount count = lookups.get(index)
+                    .baseCount()
+                    .retainPanes(pane -> pane >= view.scope().firstPane());
+            count = values[index] == null ? count : count.add(ColdCount.fromValues(values[index]));
+            putEntry(lookups.get(index).key(), new Entry(count, view.spillCount()));
+        }
+    }
+
+    private static boolean isCurrent(CountView view, @Nullable Entry entry) {
+        return entry != null && entry.spillCount() == view.spillCount();
+    }
+
+    /** Returns false if a merge has joined spills that {@code entry} includes with later ones. */
+    private static boolean endsBetweenRuns(CountView view, Entry entry) {
+        return view.runs().stream()
+                .noneMatch(run -> run.getFirstSpill() < entry.spillCount() && entry.spillCount() < run.getEndSpill());
     }
 
     private void putEntry(Key key, Entry entry) {

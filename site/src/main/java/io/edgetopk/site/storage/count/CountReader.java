@@ -91,6 +91,9 @@ final class CountReader {
 
     long[] getCounts(CountView view, List<Key> keys) throws IOException {
         coldCounts.ensureCapacity(keys);
+        coldCounts.loadKeys(
+                view,
+                keys.stream().filter(key -> findScannedCount(view, key) == null).toList());
         long[] counts = new long[keys.size()];
         for (int index = 0; index < counts.length; index++) {
             counts[index] = getCount(view, keys.get(index));

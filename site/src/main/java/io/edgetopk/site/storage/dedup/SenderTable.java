@@ -2,11 +2,13 @@ package io.edgetopk.site.storage.dedup;
 
 import io.edgetopk.site.storage.run.RunCursor;
 import io.edgetopk.site.storage.run.RunEntry;
+import io.edgetopk.site.storage.run.RunKey;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.KeyHasher;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -52,7 +54,7 @@ public final class SenderTable implements SenderStates {
         long[] state = states.get(sender);
         if (state == null) {
             byte[] name = sender.toBytes();
-            state = runs.findValues(runs.getRuns(), hasher.computeHash(name), name);
+            state = runs.findValues(runs.getRuns(), List.of(new RunKey(hasher.computeHash(name), name)))[0];
         }
         return state == null ? INITIAL_STATE : state;
     }

@@ -7,8 +7,8 @@ import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** The sorted entries of one map: a {@link RunFile}, or a column of one that several rankings share. Thread-safe. */
 public final class Run {
@@ -106,14 +106,28 @@ public final class Run {
         return StoreDirectory.parseNumber(name, name.lastIndexOf('-') + 1);
     }
 
-    public long @Nullable [] findValues(int hash, byte[] key) throws IOException {
-        RunCursor entries = openCursor(hash, hash);
-        for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
-            if (Arrays.equals(entry.key(), key)) {
-                return entry.values();
+    /** Returns the values of each key, or null if it has none. The keys ascend by hash, so no block is read twice. */
+    public long[][] findValues(List<RunKey> keys) throws IOException {
+        long[][] values = new long[keys.size()][];
+        for (int start = 0, end = 0; start < keys.size(); start = end) {
+            int blockIndex = file.findBlockIndex(keys.get(start).hash());
+            while (end < keys.size() && file.findBlockIndex(keys.get(end).hash()) == blockIndex) {
+                end++;
+            }
+            RunCursor entries =
+                    openCursor(keys.get(start).hash(), keys.get(end - 1).hash());
+            for (RunEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
+                while (keys.get(start).hash() < entry.hash()) {
+                    start++;
+                }
+                for (int index = start; index < end && keys.get(index).hash() == entry.hash(); index++) {
+                    if (Arrays.equals(keys.get(index).key(), entry.key())) {
+                        values[index] = entry.values();
+                    }
+                }
             }
         }
-        return null;
+        return values;
     }
 
     /** Returns the entries with a hash from {@code firstHash} to {@code lastHash}. */

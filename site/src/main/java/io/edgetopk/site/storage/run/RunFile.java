@@ -101,7 +101,7 @@ final class RunFile implements Closeable {
     }
 
     /** Returns the last block that starts at or before {@code hash}, or -1. */
-    private int findBlockIndex(int hash) {
+    int findBlockIndex(int hash) {
         int searchResult = Arrays.binarySearch(firstHashes, hash);
         return searchResult >= 0 ? searchResult : -searchResult - 2;
     }

@@ -148,13 +148,16 @@ public final class RunSet implements Closeable {
                 combiner);
     }
 
-    /** Combines the values of {@code key} in {@code oldestFirst}. Returns null if no run has it. */
-    public long @Nullable [] findValues(List<Run> oldestFirst, int hash, byte[] key) throws IOException {
-        long[] combined = null;
+    /** Combines the values of each key in {@code oldestFirst}. An element is null if no run has that key. */
+    public long[][] findValues(List<Run> oldestFirst, List<RunKey> keysByHash) throws IOException {
+        long[][] combined = new long[keysByHash.size()][];
         for (Run run : oldestFirst) {
-            long[] values = run.findValues(hash, key);
-            if (values != null) {
-                combined = combined == null ? values : combiner.apply(combined, values);
+            long[][] values = run.findValues(keysByHash);
+            for (int index = 0; index < values.length; index++) {
+                if (values[index] != null) {
+                    combined[index] =
+                            combined[index] == null ? values[index] : combiner.apply(combined[index], values[index]);
+                }
             }
         }
         return combined;

@@ -8,6 +8,7 @@ import io.edgetopk.site.storage.StoreFixture;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.run.ColumnSelector;
 import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.run.RunKey;
 import io.edgetopk.site.storage.run.RunWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -82,7 +83,8 @@ final class CountTableTest {
         Run run = Run.open(directory.getDisk(), "run", ColumnSelector.NONE);
         for (int id : ids) {
             byte[] key = keys.get(id).getBytes(UTF_8);
-            assertThat(run.findValues(hasher.computeHash(key), key)).containsExactly(id + 1);
+            assertThat(run.findValues(List.of(new RunKey(hasher.computeHash(key), key)))[0])
+                    .containsExactly(id + 1);
         }
     }
 
