@@ -201,11 +201,18 @@ final class CountReader {
         Stream<Key> candidates = Stream.empty(); // Lazy, because the keys can be long.
         for (TableCounts table : tables) {
             int[] ids = table.getSealedCounts().findLargest(tableThreshold, depth);
-            unseenBound += ids.length < depth
+            long tableBound = ids.length < depth
                     ? tableThreshold
                     : table.getSealedCounts().getCount(ids[depth - 1]);
+            unseenBound += tableBound;
             candidateCount += ids.length;
-            candidates = Stream.concat(candidates, Arrays.stream(ids).mapToObj(id -> getKey(table, id)));
+            // Beside cold counts, a tie at the table's bound is covered by unseenBound, and cannot be listed.
+            long maxCoveredCount = coldBound > 0 ? tableBound : 0;
+            candidates = Stream.concat(
+                    candidates,
+                    Arrays.stream(ids)
+                            .takeWhile(id -> table.getSealedCounts().getCount(id) > maxCoveredCount)
+                            .mapToObj(id -> getKey(table, id)));
         }
         boolean needsScan = scanTask != null || (unseenBound > query.threshold() && candidateCount < query.limit());
         return selectKeys(
