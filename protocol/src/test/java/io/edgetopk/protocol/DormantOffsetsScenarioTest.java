@@ -35,7 +35,7 @@ class DormantOffsetsScenarioTest {
         cluster.failOver();
         cluster.runFor(3000);
         assertCountsNewEvent(cluster);
-        Answer reachable = cluster.coordinator.getReachableAnswer().orElseThrow();
+        Answer reachable = cluster.getReachableAnswer();
         assertThat(reachable.status()).isEqualTo(Status.LIVE);
         assertThat(reachable.excludedSites()).containsExactly("s0");
     }
@@ -47,8 +47,7 @@ class DormantOffsetsScenarioTest {
         cluster.sent.clear();
         cluster.runFor(8000);
         assertCountsNewEvent(cluster);
-        assertThat(cluster.coordinator.getReachableAnswer().orElseThrow().blockedBy())
-                .containsExactly("s0");
+        assertThat(cluster.getReachableAnswer().blockedBy()).containsExactly("s0");
         assertThat(cluster.sent).allMatch(sent -> sent.byteCount() < 100);
     }
 

@@ -109,8 +109,7 @@ class NewContentScenarioTest {
         first.add("small", 1);
         cluster.runFor(10_000);
         assertThat(cluster.getAnswer().sites().get(0).watermark()).isEqualTo(first.getWatermark());
-        assertThat(cluster.coordinator.getReachableAnswer().orElseThrow().status())
-                .isEqualTo(Status.LIVE);
+        assertThat(cluster.getReachableAnswer().status()).isEqualTo(Status.LIVE);
         assertThat(cluster.sent).allMatch(sent -> sent.byteCount() < 100);
     }
 

@@ -166,7 +166,7 @@ class ProtocolScenarioTest {
         assertThat(answer.blockedReason()).isEqualTo(BlockedReason.UNREACHABLE_SITES);
         assertThat(answer.blockedBy()).containsExactly("s2");
         assertThat(getKeys(answer)).containsExactly("a", "b");
-        Answer reachable = cluster.coordinator.getReachableAnswer().orElseThrow();
+        Answer reachable = cluster.getReachableAnswer();
         assertThat(getKeys(reachable)).containsExactly("a", "new");
         assertThat(reachable.excludedSites()).containsExactly("s2");
 
@@ -353,8 +353,7 @@ class ProtocolScenarioTest {
         limited.sites.subList(0, 2).forEach(site -> addTiedKeys(site, 1000, 20));
         limited.sites.get(0).add("c", 1900);
         limited.runFor(10_000);
-        assertThat(limited.coordinator.getReachableAnswer().orElseThrow().blockedReason())
-                .isEqualTo(BlockedReason.STATE_LIMIT);
+        assertThat(limited.getReachableAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
         assertThat(limited.getAnswer().blockedReason()).isEqualTo(BlockedReason.UNREACHABLE_SITES);
 
         limited.connect(lost);

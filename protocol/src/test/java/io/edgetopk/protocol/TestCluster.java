@@ -99,6 +99,12 @@ final class TestCluster {
         return coordinator.getAnswer().orElseThrow();
     }
 
+    Answer getReachableAnswer() {
+        return Optional.ofNullable(coordinator.getRankings().get("default"))
+                .map(status -> status.reachableAnswer())
+                .orElseThrow();
+    }
+
     long getNowMs() {
         return nowMs;
     }

@@ -225,7 +225,7 @@ public record Certificate(
                 : Math.max(getPlannedBorder() / Estimator.LOCAL_GUARD_DIVISOR, getBorderNoise());
     }
 
-    /** Returns by how much chance moves a small count near the border. Guards and evictions leave that much room. */
+    /** Returns the random variation of a small count near the border. Guards and evictions have that margin. */
     public long getBorderNoise() {
         long border = getPlannedBorder();
         return formatVersion < 3 || border > Estimator.MAX_NOISY_BORDER

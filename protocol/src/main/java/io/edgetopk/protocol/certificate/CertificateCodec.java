@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 
 /**
  * The encoding of a whole certificate in its format version, for snapshots and digests. The caller stores that version,
@@ -86,21 +85,13 @@ public final class CertificateCodec {
     }
 
     /**
-     * Returns a checksum with which the two ends confirm that they have the same certificate. In version 2 it takes
-     * constant time, and differs between builds with different estimators.
+     * Returns a checksum with which the two ends of a link confirm that they have the same certificate, of version 2 or
+     * later. It differs between builds with different estimators.
      */
     public static int computeDigest(Certificate certificate) {
-        if (certificate.formatVersion() > 2) {
-            return (int) Estimator.extendDigest(mixDeltaBases(certificate), Estimator.FINGERPRINT);
-        } else if (certificate.formatVersion() > 1) {
-            return (int) Estimator.extendDigest(certificate.digest(), Version2Estimator.FINGERPRINT);
-        }
-        BitWriter writer = new BitWriter();
-        writeCertificate(
-                writer, certificate, key -> writer.writeBits(Integer.toUnsignedLong(key.hashCode()), Integer.SIZE));
-        CRC32C checksum = new CRC32C();
-        checksum.update(writer.toByteArray());
-        return (int) checksum.getValue();
+        return certificate.formatVersion() > 2
+                ? (int) Estimator.extendDigest(mixDeltaBases(certificate), Estimator.FINGERPRINT)
+                : (int) Estimator.extendDigest(certificate.digest(), Version2Estimator.FINGERPRINT);
     }
 
     /**

@@ -12,7 +12,7 @@ import java.util.List;
  *     restarts at {@code total} when it would exceed {@link #MAX_PROGRESS}, and otherwise it never falls.
  * @param total the sum of all counts. It falls when the start of the window moves.
  * @param weighted true if an event can have another weight than 1
- * @param stopped true if events are left out because {@code total} would exceed {@link #MAX_PROGRESS}: for good in a
+ * @param stopped true if events are left out because {@code total} would exceed {@link #MAX_PROGRESS}: permanently in a
  *     ranking over all time, and otherwise until they have left the window
  * @param windowStartMs {@link #NO_WINDOW} for a ranking over all time
  * @param windowEndMs later than the time of every counted event, and not before the start

@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class Estimator {
     /** The multiple of the deviation that each {@link SlackLevel} stands for. */
-    private static final double[] SLACK_MULTIPLES = {0, 2, 3, 4, 5, 6.5, 8, 11, 16, 22, 32, 45, 64, 128, 256};
+    static final double[] SLACK_MULTIPLES = {0, 2, 3, 4, 5, 6.5, 8, 11, 16, 22, 32, 45, 64, 128, 256};
 
     /** The guard of an unwatched key is the planned border divided by this. */
     static final int LOCAL_GUARD_DIVISOR = 8;
@@ -96,10 +96,6 @@ final class Estimator {
     static final long FINGERPRINT = computeFingerprint();
 
     private Estimator() {}
-
-    static double getSlackMultiple(int level) {
-        return SLACK_MULTIPLES[level];
-    }
 
     /**
      * Returns {@code entry} with a first anchor.

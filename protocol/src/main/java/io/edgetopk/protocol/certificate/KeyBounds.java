@@ -165,8 +165,7 @@ final class KeyBounds {
             }
             long margin = borderSum + getAdjustment(holders);
             for (DormantKey dormant : group) {
-                // The group is in order of the totals over all holders, which those over the counted ones cannot
-                // exceed.
+                // The group is sorted by the totals over all holders, which bound those over the counted ones.
                 if (!isAmongFirst(
                         highest, limit, createDormantBounds(dormant.key(), dormant.total(), margin), BY_UPPER_BOUND)) {
                     break;

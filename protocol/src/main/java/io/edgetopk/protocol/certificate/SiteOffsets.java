@@ -18,7 +18,7 @@ import java.util.function.ToLongFunction;
  * from the key's total. It is exact up to 2^24, and 0 for the keys that have been dropped to save memory.
  */
 final class SiteOffsets {
-    /** One trim drops this fraction of the keys, so that its sort is rare. It also spares that many of the newest. */
+    /** One trim drops this fraction of the keys, so that its sort is rare. It also exempts that many of the newest. */
     private static final int TRIM_DIVISOR = 8;
 
     /** The typical width of an offset. */

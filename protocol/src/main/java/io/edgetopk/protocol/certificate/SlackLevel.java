@@ -18,7 +18,7 @@ public final class SlackLevel {
     private SlackLevel() {}
 
     public static double getMultiple(int level) {
-        return Estimator.getSlackMultiple(level);
+        return Estimator.SLACK_MULTIPLES[level];
     }
 
     /** Returns the widest level of at most {@code multiple} deviations. */

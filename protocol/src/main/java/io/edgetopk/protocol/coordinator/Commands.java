@@ -50,7 +50,7 @@ public final class Commands {
         return CommandCodec.encode(new Command.Reset(siteId), FormatVersion.FIRST);
     }
 
-    /** Creates a ranking, or changes its {@code k} and {@code exactCounts}. The cluster must be at the definition's format version. */
+    /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace. The cluster must be at the definition's format version. */
     public static byte[] putRanking(String name, RankingDefinition definition) {
         return CommandCodec.encode(new Command.PutRanking(name, definition), definition.getMinFormatVersion());
     }

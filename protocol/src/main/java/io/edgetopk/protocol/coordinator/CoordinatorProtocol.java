@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * leads. It performs no I/O and is not thread-safe.
  *
  * <p>After each call the driver handles the output and arms a timer for {@link #getNextDeadlineMs()}. An answer is
- * current only after a {@link Commands#barrier()} that was submitted after the read arrived.
+ * current only after a {@link Commands#createBarrier()} that was submitted after the read arrived.
  */
 public final class CoordinatorProtocol implements LinkProtocol {
     /** What a site may send after its hello. */
@@ -76,7 +76,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     private ReplicatedState state = new ReplicatedState();
     private @Nullable Leader leader;
 
-    /** That of the last term in which this replica led. Its batch numbers continue if the same term is announced twice. */
+    /** That of the last term in which this replica led. Batch numbers continue from it, because a bulk frame names its session by one, without a term. */
     private @Nullable Batcher batcher;
 
     private @Nullable String lastCommandError;
@@ -236,10 +236,6 @@ public final class CoordinatorProtocol implements LinkProtocol {
     /** Returns the answer of the ranking {@code default}. */
     public Optional<Answer> getAnswer() {
         return findRanking(RankingDefinition.DEFAULT_NAME).map(ranking -> ranking.publication.getAnswer());
-    }
-
-    public Optional<Answer> getReachableAnswer() {
-        return findRanking(RankingDefinition.DEFAULT_NAME).map(ranking -> ranking.reachablePublication.getAnswer());
     }
 
     /**

@@ -88,7 +88,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     public void sendFrame(byte[] frame, Delivery delivery, int newLinkBytesPerSecond, long nowMs) {
         linkBytesPerSecond = newLinkBytesPerSecond;
         if (delivery == Delivery.BULK) {
-            // The session leaves room beside bulk frames, so they do not count against datagrams.
+            // The session reserves bandwidth beside bulk frames, so they do not count against datagrams.
             output.streamWrites()
                     .add(streamCodec.encode(
                             new Packet(Kind.BULK, frames.getReceivedCount(), frames.getSentCount(), frame)));

@@ -32,7 +32,7 @@ public final class SiteEnd extends LinkEnd {
         this.acceptsOffers = acceptsOffers;
     }
 
-    /** Returns true if either end has given up on the other. The driver then closes the link. */
+    /** Returns true if either end considers the link dead. The driver then closes the link. */
     public boolean hasTimedOut() {
         return hasTimedOut;
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the frames of one direction and one {@link Lane} are in order, so each of those four has its own table.
  */
 public final class KeyNames {
-    /** No frame is in flight for longer, because its session would time out. A table gains one window in this time. */
+    /** A table gains one window in this time. A frame that is decoded later can refer to a dropped key, which ends the session. */
     private static final long PERIOD_MS = 10_000;
 
     /** Longer keys are not remembered, which bounds a session's memory. */

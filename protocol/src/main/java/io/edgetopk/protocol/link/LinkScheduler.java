@@ -17,7 +17,7 @@ import java.util.function.ToIntFunction;
 /**
  * Divides one direction of a link among the rankings. A <i>part</i> is one ranking's report or plan. Small parts go at
  * once in the routine {@link Lane}. The others wait for the bulk lane, which sends one part at a time at the rate that is
- * left, by fair queueing. So a new or flooded ranking delays only itself.
+ * left, by fair queueing. So a ranking with many new keys delays only itself.
  *
  * <table>
  *   <caption>States of a ranking</caption>
@@ -28,7 +28,7 @@ import java.util.function.ToIntFunction;
  * </table>
  */
 public final class LinkScheduler<T> {
-    /** What one datagram has room for beside the headers. */
+    /** The payload of one datagram, without the headers. */
     public static final int MAX_FRAME_BYTES = 1100;
 
     /** The part of the link that frames may take. The rest is for packet headers. */

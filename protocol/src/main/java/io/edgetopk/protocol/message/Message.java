@@ -24,7 +24,7 @@ public sealed interface Message {
     record StreamId(long incarnationId, int number) {
         public static final StreamId NONE = new StreamId(0, 0);
 
-        /** In version 2, a stream with this number continues that of an earlier process, if the site still has it. */
+        /** From version 2 on, a stream with this number continues that of an earlier process, if the site still has it. */
         public static final int RESTORED_NUMBER = 1;
     }
 
@@ -59,7 +59,7 @@ public sealed interface Message {
     /**
      * Leader to site: opens a session.
      *
-     * @param sessionNumber increases within a term
+     * @param sessionNumber increases for as long as the replica runs
      * @param certifiedIncarnationId with {@code certifiedWatermark}, the history that the log must contain; or 0
      * @param versionEra for the site to save, and to repeat in its hellos
      * @param streams one for each entry of {@code catalog} that the labels of the hello select
@@ -139,7 +139,7 @@ public sealed interface Message {
      */
     record Bulk(long sessionNumber, long tickTimeMs, Message message) implements Message {}
 
-    /** Either end: the session's next {@link Bulk} has arrived. */
+    /** Either end: the ranking's oldest unacknowledged {@link Bulk} is decoded, so routine frames may follow it. */
     record BulkReceived(int rankingIndex) implements Message {}
 
     /**

@@ -121,8 +121,7 @@ public final class Planner {
                 .toList();
         Set<Key> exactKeys = findExactKeys(results, input.exactCounts());
         if (input.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
-            // Every unwatched count is exact already. Watching more would only take a lost site's capacity at its
-            // return.
+            // Every unwatched count is exact already. More watched keys would only fill a returning site's capacity.
             exactKeys.removeIf(key -> !targets.watchList().containsKey(key) && !isDormant(key, trends));
         }
 
@@ -199,8 +198,7 @@ public final class Planner {
             targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList(), targets.dormantRules());
         } else {
             targets = new Targets(limits, allocation.watchList(), findDormantRules(allocation.watchList(), trends));
-            // A list that reactivates dormant keys is one step of several, after each of which its keys become dormant
-            // again.
+            // A list that reactivates dormant keys is one of several steps, and its keys become dormant after it.
             watchListFull = allocation.truncated()
                     && allocation.watchList().keySet().stream().noneMatch(key -> isDormant(key, trends));
             reactivatedKeys.addAll(listReactivatedKeys(allocation, trends));
@@ -255,7 +253,7 @@ public final class Planner {
         return keys;
     }
 
-    /** A site can make its waiting keys dormant only if the watch list leaves it room to send them. */
+    /** A site can make its waiting keys dormant only if the watch list leaves it the capacity to send them. */
     private static int getWatchCapacity(Limits limits, int k) {
         int reservedUnits = Math.min(limits.dormancyThreshold() / 2, Math.max(0, limits.capacity() - 2 * k));
         return limits.capacity() - reservedUnits;

@@ -53,7 +53,7 @@ final class SlackAllocator {
      * A watch list with its expected cost.
      *
      * @param truncated true if more keys needed watching than the list may hold
-     * @param newKeysPerSite the keys that the plan names because a border bounds them. Lower borders spare no dormant key.
+     * @param newKeysPerSite the keys that the plan names because a border bounds them. Lower borders do not reduce the dormant keys to name.
      */
     record Allocation(
             Map<Key, Target> watchList,

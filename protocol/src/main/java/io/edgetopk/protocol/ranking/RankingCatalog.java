@@ -141,10 +141,6 @@ public record RankingCatalog(int version, List<Entry> allEntries, boolean builtI
         return allEntries.stream().anyMatch(entry -> entry.id() == id);
     }
 
-    public RankingCatalog withRanking(int newVersion, String name, RankingDefinition definition) {
-        return withRanking(newVersion, name, definition, UNKNOWN_TIME);
-    }
-
     /** Returns the catalog with a new ranking, or with new settings for the ranking that has this name. */
     public RankingCatalog withRanking(int newVersion, String name, RankingDefinition definition, long createdAtMs) {
         Optional<Entry> existing = findEntry(name);

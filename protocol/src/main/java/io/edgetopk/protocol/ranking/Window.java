@@ -35,11 +35,6 @@ public sealed interface Window {
     /** Returns the exclusive end of the pane that contains {@code timeMs}. */
     long getPaneEndMs(long timeMs);
 
-    /** Returns the first time after {@code nowMs} at which {@link #getStartMs} changes. */
-    default long getNextStepMs(long nowMs) {
-        return getPaneEndMs(nowMs);
-    }
-
     /** Returns whether counts that were made for this window serve {@code other} too. */
     default boolean countsSameEvents(Window other) {
         return equals(other);
@@ -114,11 +109,6 @@ public sealed interface Window {
         @Override
         public long getPaneEndMs(long timeMs) {
             return getPaneStartMs(timeMs) + stepMs;
-        }
-
-        @Override
-        public long getNextStepMs(long nowMs) {
-            return getPaneEndMs(nowMs - durationMs) + durationMs;
         }
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One ranking in one session: decides when it needs a certificate, and has the driver seal the cut and build it. One
  * certificate is in progress at a time. A tick or an urgent plan that arrives meanwhile is served by the next.
  *
- * <p>The next certificate starts only when the last is in a frame, and the bulk lane has room for it. So a ranking
+ * <p>The next certificate starts only when the last is in a frame, and its bulk channel is not full. So a ranking
  * that waits for the link or for the leader skips ticks.
  */
 final class RankingReporter {

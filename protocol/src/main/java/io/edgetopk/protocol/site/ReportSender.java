@@ -53,8 +53,7 @@ final class ReportSender {
         if (!parts.isEmpty()) {
             addGroups(parts, groups);
         }
-        // The loss of a tick's last large frame shows as a gap before an empty one, which is cheaper than a second
-        // copy.
+        // An empty frame reveals the loss of a tick's last large one, and costs less than a second copy.
         if (isTick && groups.size() != 1) {
             groups.add(new Group(List.of(), new Payload(new byte[0], List.of())));
         }
@@ -62,8 +61,7 @@ final class ReportSender {
             boolean announcesTick = isTick && index == 0;
             Report report = createReport(
                     groups.get(index), Lane.ROUTINE, tick, announcesTick, announcesTick ? status : null, nowMs);
-            // The leader detects the loss of a tick's first frame by its timeout, and that of any other but the last by
-            // the gap.
+            // A timeout reveals the loss of a tick's first frame, and a gap that of any other but the last.
             boolean isLossDetected = announcesTick || index < groups.size() - 1;
             scheduler.recordRoutineFrame(
                     link.sendMessage(report, isLossDetected ? Delivery.ROUTINE : Delivery.URGENT), nowMs);

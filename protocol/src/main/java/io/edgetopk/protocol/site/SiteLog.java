@@ -14,7 +14,7 @@ public interface SiteLog extends LogMetadata {
      * Seals a cut of one ranking, at the batch boundary that covers every acknowledged event and only saved ones. No
      * read of the ranking's previous cut is running.
      *
-     * @param windowStartMs earlier events expire for good. A start below the ranking's current one is ignored.
+     * @param windowStartMs earlier events expire permanently. A start below the ranking's current one is ignored.
      */
     Cut sealCut(int rankingId, long windowStartMs);
 

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,9 +71,22 @@ class GoldenCertificateTest {
         assertThat(rejectedCount).as("at least 8 check bits miss 1 in 256").isGreaterThan(196);
     }
 
+    /** Release 0.1 recorded a checksum of the whole encoding. */
+    private static int computeDigest(Certificate certificate) {
+        if (certificate.formatVersion() > 1) {
+            return CertificateCodec.computeDigest(certificate);
+        }
+        BitWriter writer = new BitWriter();
+        CertificateCodec.writeCertificate(
+                writer, certificate, key -> writer.writeBits(Integer.toUnsignedLong(key.hashCode()), Integer.SIZE));
+        CRC32C checksum = new CRC32C();
+        checksum.update(writer.toByteArray());
+        return (int) checksum.getValue();
+    }
+
     static String describeBounds(Certificate certificate) {
-        StringBuilder text = new StringBuilder(
-                "digest=" + CertificateCodec.computeDigest(certificate) + " border=" + certificate.getBorder());
+        StringBuilder text =
+                new StringBuilder("digest=" + computeDigest(certificate) + " border=" + certificate.getBorder());
         for (Entry entry : certificate.entries()) {
             text.append(" " + entry.handle() + "=" + certificate.getLowerBound(entry) + ".."
                     + certificate.getUpperBound(entry));

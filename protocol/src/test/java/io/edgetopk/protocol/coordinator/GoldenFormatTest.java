@@ -64,7 +64,8 @@ class GoldenFormatTest {
     private static final byte[] NO_NAMES = {};
     private static final RankingDefinition DEFINITION = RankingDefinition.fromFields(
             Map.of("key", List.of("host", "path"), "where", List.of("status>=500"), "weight", "bytes", "window", "5m"));
-    private static final RankingCatalog CATALOG = RankingCatalog.INITIAL.withRanking(1, "errors", DEFINITION);
+    private static final RankingCatalog CATALOG =
+            RankingCatalog.INITIAL.withRanking(1, "errors", DEFINITION, RankingCatalog.UNKNOWN_TIME);
     private static final SortedMap<String, String> LABELS = new TreeMap<>(Map.of("region", "eu"));
 
     @ParameterizedTest

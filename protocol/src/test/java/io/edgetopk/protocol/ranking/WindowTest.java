@@ -26,8 +26,8 @@ class WindowTest {
             long startMs = window.getStartMs(nowMs);
             assertThat(nowMs - startMs).isBetween(10_000L, 12_999L);
             assertThat(startMs % 3000).isZero();
-            assertThat(window.getStartMs(window.getNextStepMs(nowMs) - 1)).isEqualTo(startMs);
-            assertThat(window.getStartMs(window.getNextStepMs(nowMs))).isEqualTo(startMs + 3000);
+            assertThat(window.getStartMs(startMs + 12_999)).isEqualTo(startMs);
+            assertThat(window.getStartMs(startMs + 13_000)).isEqualTo(startMs + 3000);
         }
     }
 
@@ -45,7 +45,7 @@ class WindowTest {
         var window = new Window.Calendar(period, zone);
         long nowMs = now.toInstant().toEpochMilli();
         assertThat(Instant.ofEpochMilli(window.getStartMs(nowMs))).isEqualTo(start.toInstant());
-        assertThat(Instant.ofEpochMilli(window.getNextStepMs(nowMs))).isEqualTo(end.toInstant());
+        assertThat(Instant.ofEpochMilli(window.getPaneEndMs(nowMs))).isEqualTo(end.toInstant());
     }
 
     @Test

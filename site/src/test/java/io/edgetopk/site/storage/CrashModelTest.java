@@ -199,7 +199,7 @@ final class CrashModelTest {
             String name = List.of("default", "a", "b", "c", "d").get(random.nextInt(5));
             RankingCatalog catalog = getCatalog().withoutRanking(++catalogVersion, name);
             if (random.nextInt(4) > 0) {
-                catalog = catalog.withRanking(catalogVersion, name, createDefinition());
+                catalog = catalog.withRanking(catalogVersion, name, createDefinition(), RankingCatalog.UNKNOWN_TIME);
                 firstsById.put(catalog.findEntry(name).orElseThrow().id(), written.getWatermark() + 1);
             }
             candidateRegistration = Optional.of(

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns the leader's updates into batches, and proposes each when its most urgent update is due. One batch is in flight at a
  * time, which keeps them in order. A batch verifies only the rankings that are due, so one ranking's reports cause no
- * work in another. Bulk reports take the room that the others leave.
+ * work in another. Bulk reports take the capacity that the others leave.
  */
 public final class Batcher {
 

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * The bulk reports that wait for room in the replicated log. The ranking that has had the fewest bytes is served next, so
+ * The bulk reports that wait for a batch of the replicated log. The ranking that has had the fewest bytes is served next, so
  * one with many distinct keys does not delay those whose sites all send the same.
  */
 final class BulkQueue {
@@ -38,7 +38,7 @@ final class BulkQueue {
     /** By ranking id. None is empty. */
     private final Map<Integer, RankingQueue> queues = new LinkedHashMap<>();
 
-    /** What the queue that was served last had had before. A new queue starts there. */
+    /** The {@code servedBytes} of the queue that was served last, before its report. A new queue starts at this value. */
     private long virtualBytes;
 
     void addReport(Report report) {

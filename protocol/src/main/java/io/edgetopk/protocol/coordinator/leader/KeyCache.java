@@ -8,7 +8,7 @@ final class KeyCache {
     /** Several times the names that a session remembers. */
     private static final int SLOT_COUNT = 1 << 16;
 
-    /** Such a key is not worth the memory that it would hold here. */
+    /** Longer keys are not cached, which bounds the memory. */
     private static final int MAX_KEY_LENGTH = 256;
 
     private final @Nullable Key[] slots = new Key[SLOT_COUNT];

@@ -259,7 +259,7 @@ public final class Leader {
         }
         for (NextCertificate next : certificates) {
             if (session.hasRanking(next.rankingId())) {
-                boolean isReply = !session.hasUnansweredUrgentPlan(next.rankingId());
+                boolean isReply = !session.getPlanStream(next.rankingId()).hasUnansweredUrgentPlan();
                 proposeByMs = plans.getRanking(next.rankingId())
                         .handleReport(siteId, isReply, isCurrentTick, schedule, nowMs);
                 batcher.verifyBy(next.rankingId(), proposeByMs);

@@ -42,7 +42,9 @@ final class PlanDispatcher {
             decision = sharesMessage ? ranking.planner.refresh(decision) : decision;
             for (Session session : sessions) {
                 if (session.hasRanking(ranking.state.id)) {
-                    session.createPlan(ranking.state.id, decision).ifPresent(plan -> plans.put(session, plan));
+                    session.getPlanStream(ranking.state.id)
+                            .createPlan(decision)
+                            .ifPresent(plan -> plans.put(session, plan));
                 }
             }
         }
@@ -109,7 +111,7 @@ final class PlanDispatcher {
 
     void endSession(Session session) {
         sendingSessions.remove(session);
-        stopAwaiting(session.getSiteId());
+        rankings.values().forEach(ranking -> ranking.stopAwaiting(session.getSiteId()));
     }
 
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
@@ -147,9 +149,10 @@ final class PlanDispatcher {
             if (!session.hasRanking(rankingId)) {
                 continue;
             }
-            if (!ranking.planner.hasTargets() && session.hasInheritedRules(rankingId)) {
+            if (!ranking.planner.hasTargets()
+                    && session.getPlanStream(rankingId).hasInheritedRules()) {
                 WireAccounting.selectRanking(rankingId);
-                session.addReportRequest(rankingId);
+                session.addPlan(rankingId, session.getPlanStream(rankingId).createReportRequest());
             } else {
                 addFirstPlan(session, ranking, true, nowMs);
             }
@@ -161,10 +164,6 @@ final class PlanDispatcher {
     /** Makes every ranking wait for the site's report of a tick that began at {@code startMs}. */
     void awaitReports(Session session, long startMs) {
         rankings.values().forEach(ranking -> awaitReport(ranking, session, startMs));
-    }
-
-    private void stopAwaiting(String siteId) {
-        rankings.values().forEach(ranking -> ranking.stopAwaiting(siteId));
     }
 
     void retainAwaited(Predicate<String> isAwaited) {
@@ -207,7 +206,8 @@ final class PlanDispatcher {
                     .orElseThrow();
             ranking.planner.update(registry.getSettings(entry), Set.of(), schedule.getTickMs(), nowMs);
         }
-        session.addFirstPlan(ranking.state.id, ranking.planner.getFirstDecision(isUrgent));
+        PlanStream plans = session.getPlanStream(ranking.state.id);
+        session.addPlan(ranking.state.id, plans.createFirstPlan(ranking.planner.getFirstDecision(isUrgent)));
     }
 
     private void runDuePlanners(Collection<Session> sessions, long nowMs, Output output) {

@@ -34,7 +34,7 @@ final class RankingPlanner {
     private final Planner planner = new Planner();
     private PlanBuilder builder = new PlanBuilder(Targets.NONE);
 
-    /** True while the planner has given up the ranking over the reachable sites because of lost sites' offsets. */
+    /** True while the planner does not resolve the ranking over the reachable sites because of lost sites' offsets. */
     private boolean ignoresOffsets;
 
     private long provedAtMs = Long.MIN_VALUE;
@@ -96,8 +96,9 @@ final class RankingPlanner {
 
     /**
      * Where the coordinator has dropped the sites' single offsets, the totals of dormant keys include those of lost
-     * sites, and are too high over the reachable sites until the keys are reactivated. If that would take too many, the planner gets a result without them, so that it neither reactivates them
-     * all nor holds the cuts, which would stop the ranking over all sites too. That result is never published.
+     * sites, and are too high over the reachable sites until the keys are reactivated. If that would take
+     * too many, the planner gets a result without them, so that it neither reactivates them all
+     * nor holds the cuts, which would stop the ranking over all sites too. That result is never published.
      */
     private VerificationResult getReachableResult(CoordinatorSettings settings) {
         RankingScope scope = ranking.getReachableScope();

@@ -33,7 +33,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
@@ -169,10 +168,6 @@ final class Session {
         return matches;
     }
 
-    boolean hasUnansweredUrgentPlan(int rankingId) {
-        return getChannel(rankingId).plans.hasUnansweredUrgentPlan();
-    }
-
     /** Takes the header of a report, which the seal times of its rankings refer to. */
     void handleReport(Report report, long nowMs) {
         heardAtMs = nowMs;
@@ -226,7 +221,7 @@ final class Session {
 
     void handleCommitted(RankingState ranking) {
         if (hasRanking(ranking.id)) {
-            getChannel(ranking.id).plans.handleCommitted(ranking.getSite(getSiteId()));
+            getPlanStream(ranking.id).handleCommitted(ranking.getSite(getSiteId()));
         }
     }
 
@@ -246,25 +241,11 @@ final class Session {
         }
     }
 
-    /** Adds the plan that starts the ranking to the next frame. */
-    void addFirstPlan(int rankingId, RankingPlanner.Decision decision) {
-        addPlan(rankingId, getChannel(rankingId).plans.createFirstPlan(decision));
+    PlanStream getPlanStream(int rankingId) {
+        return getChannel(rankingId).plans;
     }
 
-    boolean hasInheritedRules(int rankingId) {
-        return getChannel(rankingId).plans.hasInheritedRules();
-    }
-
-    /** Adds a first plan that changes no rule to the next frame. */
-    void addReportRequest(int rankingId) {
-        addPlan(rankingId, getChannel(rankingId).plans.createReportRequest());
-    }
-
-    /** Returns what the site lacks of the decision's targets, for {@link #addPlan}. Changes only that ranking's stream. */
-    Optional<Payload> createPlan(int rankingId, RankingPlanner.Decision decision) {
-        return getChannel(rankingId).plans.createPlan(decision);
-    }
-
+    /** Adds a plan that the ranking's {@link PlanStream} has created to the next frame. */
     void addPlan(int rankingId, Payload plan) {
         planSender.addPlan(getChannel(rankingId).index, rankingId, plan);
     }

@@ -21,7 +21,7 @@ public sealed interface Command {
 
     record Reset(String siteId) implements Command {}
 
-    /** Creates a ranking, or changes its {@code k} and {@code exactCounts}. */
+    /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace. */
     record PutRanking(String name, RankingDefinition definition) implements Command {}
 
     record DeleteRanking(String name) implements Command {}

@@ -4,7 +4,7 @@ import io.edgetopk.protocol.certificate.Limits;
 import java.util.Arrays;
 
 /**
- * Divides the cluster's limit on entries among the rankings, by max-min fairness. A ranking keeps room to double, and
+ * Divides the cluster's limit on entries among the rankings, by max-min fairness. A ranking keeps the capacity to double, and
  * those that need more than is left get equal shares.
  */
 public final class EntryShares {
@@ -16,7 +16,7 @@ public final class EntryShares {
 
     private EntryShares() {}
 
-    /** Returns the entries that a ranking should have room for, if its largest certificate takes {@code maxSiteUnits}. */
+    /** Returns the capacity that a ranking should have, in entries, if its largest certificate takes {@code maxSiteUnits}. */
     static long computeDemand(int k, int siteCount, int maxSiteUnits) {
         return (long) siteCount * Math.max(MIN_UNITS_PER_RANK * k, 2 * (maxSiteUnits + Limits.MAX_KEY_UNITS));
     }

@@ -198,7 +198,7 @@ public final class Publication {
             return scope == null ? previous : null;
         }
         Blockage current = scope.explainBlockage(allSites);
-        // Keys that become dormant make room for a moment, which does not mean that the limit is gone.
+        // Keys that become dormant free capacity temporarily, which does not mean that the limit is gone.
         boolean staysAtLimit = previous != null
                 && previous.reason() == Answer.BlockedReason.STATE_LIMIT
                 && (current.reason() == Answer.BlockedReason.RESOLVING

@@ -80,11 +80,11 @@ public record RankingScope(
                             .filter(site -> site.certificate.coverage().stopped())
                             .toList()));
         }
-        List<RankedSite> flooded = sites.stream()
+        List<RankedSite> backlogged = sites.stream()
                 .filter(site -> site.isReachable() && site.certificate.backlog().growing())
                 .toList();
-        if (!flooded.isEmpty()) {
-            return new Blockage(BlockedReason.LINK_LIMIT, getIds(flooded));
+        if (!backlogged.isEmpty()) {
+            return new Blockage(BlockedReason.LINK_LIMIT, getIds(backlogged));
         }
         List<RankedSite> excludedHolders = allSites.stream()
                 .filter(site -> !site.isReachable()

@@ -133,7 +133,8 @@ final class ReportApplier {
     }
 
     /**
-     * The state ends a stream without telling the site: when the window of an unreachable site expires, when a merge ends its generation, or when a deleted ranking is forgotten. Returns true if that explains why {@code report} cannot be stored.
+     * The state ends a stream without telling the site: when the window of an unreachable site expires, when a merge
+     * ends its generation, or when a deleted ranking is forgotten. Returns true if that explains why {@code report} cannot be stored.
      */
     private boolean recordIfOutdated(PendingReport report) {
         boolean isOutdated = report.certify.generation() < report.site.generation;
