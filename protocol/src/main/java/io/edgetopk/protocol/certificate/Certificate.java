@@ -7,6 +7,8 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
 import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param entries in ascending order of handle
  * @param namedKeys in version 2, the last keys that plans have named, against which the next ones are compressed
  * @param digest a hash of every change of the stream; 0 in version 1
+ * @param unwatchedGuardWidth derived from the border, and stored because every pass over the entries needs it for each
  */
 public record Certificate(
         int formatVersion,
@@ -53,7 +56,8 @@ public record Certificate(
         int nextHandle,
         List<Entry> entries,
         List<Key> namedKeys,
-        long digest) {
+        long digest,
+        long unwatchedGuardWidth) {
     public static final int FORMAT_VERSION = FormatVersion.LATEST;
 
     /** The most records in a log. At 200,000 records/s this lasts 178 years. */
@@ -67,6 +71,34 @@ public record Certificate(
 
     public Certificate {
         entries = EntryList.copyOf(entries);
+    }
+
+    public Certificate(
+            int formatVersion,
+            Coverage coverage,
+            long progressPerTick,
+            long expiredShare,
+            long planEpoch,
+            Limits limits,
+            Backlog backlog,
+            int nextHandle,
+            List<Entry> entries,
+            List<Key> namedKeys,
+            long digest) {
+        this(
+                formatVersion,
+                coverage,
+                progressPerTick,
+                expiredShare,
+                planEpoch,
+                limits,
+                backlog,
+                nextHandle,
+                entries,
+                namedKeys,
+                digest,
+                computeUnwatchedGuardWidth(
+                        formatVersion, computeBorder(formatVersion, limits.borderShare(), coverage.total())));
     }
 
     /** Returns the start of a stream. */
@@ -116,12 +148,16 @@ public record Certificate(
         return getBorderFor(limits.borderShare());
     }
 
-    /** Rounding down would leave a border of 0, under which a site sends every key, for most of a sparse ranking's first minute. */
     public long getBorderFor(long borderShare) {
-        long border = FixedPointRatio.multiply(borderShare, coverage.total());
+        return computeBorder(formatVersion, borderShare, coverage.total());
+    }
+
+    /** Rounding down would leave a border of 0, under which a site sends every key, for most of a sparse ranking's first minute. */
+    private static long computeBorder(int formatVersion, long borderShare, long total) {
+        long border = FixedPointRatio.multiply(borderShare, total);
         return border == 0
                         && formatVersion > 2
-                        && FixedPointRatio.toDouble(borderShare) * coverage.total() >= Estimator.MIN_FIRST_BORDER
+                        && FixedPointRatio.toDouble(borderShare) * total >= Estimator.MIN_FIRST_BORDER
                 ? 1
                 : border;
     }
@@ -220,14 +256,19 @@ public record Certificate(
 
     /** Returns the guard that {@code entry} has, or would have, without a rule. */
     public long getUnwatchedGuardWidth(Entry entry) {
-        return entry.exactAllowance() > 0
-                ? 0
-                : Math.max(getPlannedBorder() / Estimator.LOCAL_GUARD_DIVISOR, getBorderNoise());
+        return entry.exactAllowance() > 0 ? 0 : unwatchedGuardWidth;
+    }
+
+    private static long computeUnwatchedGuardWidth(int formatVersion, long border) {
+        return Math.max(border / Estimator.LOCAL_GUARD_DIVISOR, computeBorderNoise(formatVersion, border));
     }
 
     /** Returns the random variation of a small count near the border. Guards and evictions have that margin. */
     public long getBorderNoise() {
-        long border = getPlannedBorder();
+        return computeBorderNoise(formatVersion, getPlannedBorder());
+    }
+
+    private static long computeBorderNoise(int formatVersion, long border) {
         return formatVersion < 3 || border > Estimator.MAX_NOISY_BORDER
                 ? 0
                 : Math.min(border / 2, (long) (Estimator.BORDER_NOISE_DEVIATIONS * Math.sqrt((double) border)));
@@ -286,6 +327,11 @@ public record Certificate(
     /** Returns the entries' keys, in their order. */
     public List<Key> getKeys() {
         return getEntryList().getKeys();
+    }
+
+    /** Returns the hash code of the key at {@code index}, without loading that key. */
+    public int getKeyHash(int index) {
+        return getEntryList().getKeyHash(index);
     }
 
     /** Returns the capacity that the entries take. */
@@ -521,9 +567,10 @@ public record Certificate(
         Map<Key, Integer> handles = new HashMap<>();
         if (!keys.isEmpty()) {
             Set<Key> keySet = new HashSet<>(keys);
+            IntSet hashes = IntOpenHashSet.toSet(keys.stream().mapToInt(Key::hashCode));
             EntryList list = getEntryList();
             for (int index = 0; index < list.size(); index++) {
-                if (keySet.contains(list.getKey(index))) {
+                if (hashes.contains(list.getKeyHash(index)) && keySet.contains(list.getKey(index))) {
                     handles.put(list.getKey(index), list.getHandle(index));
                 }
             }

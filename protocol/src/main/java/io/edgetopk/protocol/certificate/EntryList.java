@@ -24,10 +24,14 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
 
     private static final int ERROR_SHIFT = 8;
     private static final int SHARE_SHIFT = 14;
-    private static final EntryList EMPTY = new EntryList(new int[0], new Key[0], new int[0], new long[0], 0);
+    private static final EntryList EMPTY =
+            new EntryList(new int[0], new Key[0], new int[0], new int[0], new long[0], 0);
 
     private final int[] handles;
     private final Key[] keys;
+
+    /** A search by these does not load each key. */
+    private final int[] keyHashes;
 
     /** For each entry: predecessor, then guard and slack. */
     private final int[] rules;
@@ -40,9 +44,10 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     /** A new rule for the entry at {@code index}. */
     record RuleChange(int index, Rule rule) {}
 
-    private EntryList(int[] handles, Key[] keys, int[] rules, long[] anchors, int capacityUnits) {
+    private EntryList(int[] handles, Key[] keys, int[] keyHashes, int[] rules, long[] anchors, int capacityUnits) {
         this.handles = handles;
         this.keys = keys;
+        this.keyHashes = keyHashes;
         this.rules = rules;
         this.anchors = anchors;
         this.capacityUnits = capacityUnits;
@@ -104,6 +109,10 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return keys[index];
     }
 
+    int getKeyHash(int index) {
+        return keyHashes[index];
+    }
+
     int getHandle(int index) {
         return handles[index];
     }
@@ -127,7 +136,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         if (indexes.length == 0) {
             return this;
         }
-        EntryList copy = new EntryList(handles, keys, rules, anchors.clone(), capacityUnits);
+        EntryList copy = new EntryList(handles, keys, keyHashes, rules, anchors.clone(), capacityUnits);
         for (int position = 0; position < indexes.length; position++) {
             copy.setAnchor(indexes[position], update.apply(position));
         }
@@ -138,7 +147,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         if (changes.isEmpty()) {
             return this;
         }
-        EntryList copy = new EntryList(handles, keys, rules.clone(), anchors, capacityUnits);
+        EntryList copy = new EntryList(handles, keys, keyHashes, rules.clone(), anchors, capacityUnits);
         changes.forEach(change -> copy.setRule(change.index(), change.rule()));
         return copy;
     }
@@ -157,13 +166,19 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
                         .mapToInt(entry -> Limits.getCapacityUnits(entry.key()))
                         .sum();
         EntryList copy = new EntryList(
-                new int[size], new Key[size], new int[RULE_FIELDS * size], new long[ANCHOR_FIELDS * size], newUnits);
+                new int[size],
+                new Key[size],
+                new int[size],
+                new int[RULE_FIELDS * size],
+                new long[ANCHOR_FIELDS * size],
+                newUnits);
         int target = 0;
         for (int start = removedIndexes.nextClearBit(0); start < size(); ) {
             int nextRemoved = removedIndexes.nextSetBit(start);
             int length = (nextRemoved < 0 ? size() : nextRemoved) - start;
             System.arraycopy(handles, start, copy.handles, target, length);
             System.arraycopy(keys, start, copy.keys, target, length);
+            System.arraycopy(keyHashes, start, copy.keyHashes, target, length);
             System.arraycopy(rules, RULE_FIELDS * start, copy.rules, RULE_FIELDS * target, RULE_FIELDS * length);
             System.arraycopy(
                     anchors, ANCHOR_FIELDS * start, copy.anchors, ANCHOR_FIELDS * target, ANCHOR_FIELDS * length);
@@ -173,6 +188,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         for (Entry entry : appended) {
             copy.handles[target] = entry.handle();
             copy.keys[target] = entry.key();
+            copy.keyHashes[target] = entry.key().hashCode();
             copy.setRule(target, entry.getRule());
             copy.setAnchor(target++, entry);
         }

@@ -8,12 +8,15 @@ import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.Plan.Assignment;
 import io.edgetopk.protocol.certificate.Rule;
 import io.edgetopk.protocol.planner.Targets.Target;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Builds each site's plan from one set of targets, which it indexes once for all sites. Immutable. */
 public final class PlanBuilder {
@@ -26,6 +29,7 @@ public final class PlanBuilder {
     private final Key[] keys;
     private final Target[] keyTargets;
     private final Map<Key, Integer> indexes = new HashMap<>();
+    private final IntSet hashes = new IntOpenHashSet();
 
     /** The index of each key's predecessor, or -1. */
     private final int[] predecessorIndexes;
@@ -36,6 +40,7 @@ public final class PlanBuilder {
         keyTargets = targets.watchList().values().toArray(Target[]::new);
         for (Key key : keys) {
             indexes.put(key, indexes.size());
+            hashes.add(key.hashCode());
         }
         predecessorIndexes = targets.watchList().values().stream()
                 .mapToInt(target -> indexes.getOrDefault(target.predecessor(), -1))
@@ -68,13 +73,16 @@ public final class PlanBuilder {
         Limits limits = targets.limits().restrictTo(draft.formatVersion());
         List<Assignment> assignments = new ArrayList<>();
         int[] references = new int[keys.length];
-        Rule[] currentRules = new Rule[keys.length];
+        // Null for a key that needs its rule in any case.
+        @Nullable Rule[] currentRules = new Rule[keys.length];
+        int missingCount = keys.length;
         for (Entry entry : draft.entries()) {
-            Integer index = indexes.get(entry.key());
+            Integer index = entry.isWatched() ? indexes.get(entry.key()) : null;
             if (index != null) {
                 references[index] = entry.handle();
+                missingCount--;
                 boolean isTooCoarse = draft.getAnchorError(entry) > 0 && unprovedKeys.contains(entry.key());
-                currentRules[index] = isTooCoarse ? Rule.LOCAL : entry.getRule();
+                currentRules[index] = isTooCoarse ? null : entry.getRule();
             } else if (entry.isWatched()) {
                 Rule rule = limits.dormancyThreshold() > 0
                         ? targets.dormantRules().getOrDefault(entry.key(), Rule.LOCAL)
@@ -82,7 +90,18 @@ public final class PlanBuilder {
                 assignments.add(new Assignment(entry.handle(), rule.restrictTo(draft.formatVersion())));
             }
         }
-
+        // Most entries are unwatched, and most plans concern none of them.
+        for (int entryIndex = 0;
+                missingCount > 0 && entryIndex < draft.entries().size();
+                entryIndex++) {
+            Integer index = hashes.contains(draft.getKeyHash(entryIndex))
+                    ? indexes.get(draft.entries().get(entryIndex).key())
+                    : null;
+            if (index != null && references[index] == NO_REFERENCE) {
+                references[index] = draft.entries().get(entryIndex).handle();
+                missingCount--;
+            }
+        }
         List<Key> newKeys = new ArrayList<>();
         int remainingBytes = keyByteBudget;
         boolean complete = true;

@@ -314,7 +314,7 @@ public final class Leader {
             hasCommittedBatch = true;
             reachability.inherit(state.sites.getAll(), nowMs);
         }
-        plans.handleCommitted(batch.updates(), sessions.values(), batcher, nowMs);
+        plans.handleCommitted(batch.updates(), sessions, batcher, nowMs);
         for (Update update : batch.updates()) {
             if (update instanceof Open) {
                 admission.completeOpen(links, nowMs, output).ifPresent(link -> openSession(link, nowMs, output));

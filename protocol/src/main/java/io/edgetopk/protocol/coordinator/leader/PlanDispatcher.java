@@ -6,9 +6,11 @@ import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
+import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -115,13 +117,20 @@ final class PlanDispatcher {
     }
 
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
-    void handleCommitted(List<Update> updates, Collection<Session> sessions, Batcher batcher, long nowMs) {
+    void handleCommitted(List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs) {
         followCatalog();
         Set<Integer> certifiedIds = new HashSet<>();
         boolean changesAll = updates.isEmpty();
         for (Update update : updates) {
             if (update instanceof Certify certify) {
-                certify.certificates().forEach(next -> certifiedIds.add(next.rankingId()));
+                Session session = sessions.get(certify.siteId());
+                for (NextCertificate next : certify.certificates()) {
+                    certifiedIds.add(next.rankingId());
+                    RankingState ranking = registry.find(next.rankingId());
+                    if (session != null && ranking != null) {
+                        session.handleCommitted(ranking);
+                    }
+                }
             } else {
                 changesAll |= !(update instanceof SetStatus);
             }
@@ -129,7 +138,9 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             RankingLeader ranking = getRanking(entry.id());
             if (changesAll || certifiedIds.contains(entry.id())) {
-                sessions.forEach(session -> session.handleCommitted(ranking.state));
+                if (changesAll) {
+                    sessions.values().forEach(session -> session.handleCommitted(ranking.state));
+                }
                 ranking.markChanged();
             }
             boolean awaitsFirstSession = !ranking.planner.hasTargets() && sessions.isEmpty();
