@@ -4,6 +4,7 @@ import io.edgetopk.cli.load.ReportOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -21,6 +22,13 @@ final class CheckCommand implements Callable<Integer> {
 
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "The history files of all feeders and readers.")
     private List<Path> historyFiles;
+
+    @Option(
+            names = "--ranking",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Check only these rankings. Default: all.")
+    private List<String> rankingNames = new ArrayList<>();
 
     @Option(
             names = "--clock-skew",
@@ -43,7 +51,11 @@ final class CheckCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--threads=" + threadCount + " must be at least 1");
         }
         return report.printReport(
-                MergedHistory.analyzeFiles(historyFiles, report.createSettings(clockSkew), threadCount),
+                MergedHistory.analyzeFiles(
+                        historyFiles,
+                        name -> rankingNames.isEmpty() || rankingNames.contains(name),
+                        report.createSettings(clockSkew),
+                        threadCount),
                 spec.commandLine().getOut());
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The history files of all processes of one run, merged by time. */
@@ -43,8 +44,9 @@ public final class MergedHistory implements Closeable {
         }
     }
 
-    /** Replays the seeded streams against the history files of all processes of a run. */
-    public static LoadReport analyzeFiles(List<Path> files, AnalysisSettings settings, int threadCount)
+    /** Replays the seeded streams against the history files of all processes of a run, for the selected rankings. */
+    public static LoadReport analyzeFiles(
+            List<Path> files, Predicate<String> isRankingSelected, AnalysisSettings settings, int threadCount)
             throws IOException {
         try (MergedHistory history = new MergedHistory(files)) {
             HistoryAnalyzer analyzer = new HistoryAnalyzer(history.getRun(), settings, threadCount);
@@ -52,6 +54,10 @@ public final class MergedHistory implements Closeable {
             long nextCheckMs = Long.MIN_VALUE;
             HistoryEntry entry;
             while ((entry = history.readEntry()) != null) {
+                // The analyzer ignores the answers of a ranking that has no definition.
+                if (entry instanceof HistoryEntry.Definition definition && !isRankingSelected.test(definition.name())) {
+                    continue;
+                }
                 analyzer.accept(entry);
                 long timeMs = entry.timeMs();
                 if (timeMs >= nextCheckMs) {

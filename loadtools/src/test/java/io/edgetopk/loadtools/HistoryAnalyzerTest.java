@@ -95,6 +95,25 @@ class HistoryAnalyzerTest {
     }
 
     @Test
+    void checksOnlyTheSelectedRankings() throws IOException {
+        TopK wrong = createAnswer(5, 6L * BATCH_SIZE, createRun(2));
+        reader.add(new HistoryEntry.Definition(-1, "other", RankingModel.DEFAULT_SPEC));
+        reader.add(new HistoryEntry.Answer(5700, "other", "stream", 0, 5, wrong));
+        List<Path> files = writeFiles();
+
+        assertThat(MergedHistory.analyzeFiles(files, "default"::equals, AnalysisSettings.DEFAULT, 2)
+                        .isPassed())
+                .isTrue();
+        assertThat(MergedHistory.analyzeFiles(files, "other"::equals, AnalysisSettings.DEFAULT, 2)
+                        .violations())
+                .extracting(Violation::promise)
+                .contains(Promise.P2);
+        assertThat(MergedHistory.analyzeFiles(files, "unknown"::equals, AnalysisSettings.DEFAULT, 2)
+                        .isPassed())
+                .isFalse();
+    }
+
+    @Test
     void keepsChangedContentOfARepeatedVersion() throws IOException {
         reader.add(new HistoryEntry.Answer(
                 5950, "default", "poller", 5940, 5, createAnswer(5, 6L * BATCH_SIZE, createRun(2))));
@@ -191,11 +210,14 @@ class HistoryAnalyzerTest {
     }
 
     private LoadReport analyze(AnalysisSettings settings) throws IOException {
-        List<Path> files = List.of(
+        return MergedHistory.analyzeFiles(writeFiles(), name -> true, settings, 2);
+    }
+
+    private List<Path> writeFiles() throws IOException {
+        return List.of(
                 writeFile("reader", null, reader),
                 writeFile("s1", RUN, feeders.get(0)),
                 writeFile("s2", RUN, feeders.get(1)));
-        return MergedHistory.analyzeFiles(files, settings, 2);
     }
 
     private Path writeFile(String name, RunDescription run, List<HistoryEntry> entries) throws IOException {
