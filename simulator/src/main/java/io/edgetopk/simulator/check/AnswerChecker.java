@@ -75,6 +75,7 @@ public final class AnswerChecker {
     /** Starts again at index 0, after the loss of every coordinator disk. Versions must still increase. */
     public void handleLogErased() {
         rankingsByIndex.clear();
+        checkers.values().forEach(RankingInvariants::handleLogErased);
     }
 
     /** Returns the rankings of the last entry, by name. */

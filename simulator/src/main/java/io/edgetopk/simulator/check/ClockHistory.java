@@ -43,6 +43,9 @@ public final class ClockHistory {
         /** No earlier than the time of the last batch, if no leader had confirmed the clock that gave it. */
         long lastUnconfirmedMs = Long.MIN_VALUE;
 
+        /** The longest time that a site has taken to read the schedule that opens a session. */
+        long maxResumeDelayMs;
+
         /** No event with a wrong time has a later time, given or true. */
         long mistimedUntilMs = Long.MIN_VALUE;
     }
@@ -63,6 +66,10 @@ public final class ClockHistory {
         lastStepUs = scheduler.getNowUs();
     }
 
+    public void recordResumeDelay(String siteId, long delayMs) {
+        getClock(siteId).maxResumeDelayMs = Math.max(getClock(siteId).maxResumeDelayMs, delayMs);
+    }
+
     /** Returns whether the clocks of a site and of all coordinators have been right since {@code timeUs}. */
     public boolean areRightSince(String siteId, long timeUs) {
         return lastStepUs < timeUs
@@ -78,7 +85,7 @@ public final class ClockHistory {
     public void checkBatchTime(String siteId, long timeMs, boolean hasSession, boolean knowsTrueTime) {
         long errorMs = timeMs - getTrueEpochMs();
         long hiddenErrorMs = getMaxHiddenErrorMs(siteId);
-        if (knowsTrueTime && Math.abs(errorMs) > hiddenErrorMs) {
+        if (knowsTrueTime && Math.abs(errorMs) > hiddenErrorMs && !mayMatchLateSchedule(siteId, errorMs)) {
             throw new PromiseViolation("P2 time: site=" + siteId + " gives events a time that is wrong by " + errorMs
                     + " ms, from a clock that the leader's contradicts");
         }
@@ -131,8 +138,23 @@ public final class ClockHistory {
                     siteErrorMs - maxDifferenceMs, true, siteErrorMs + maxDifferenceMs, true)) {
                 maxErrorMs = Math.max(maxErrorMs, Math.max(Math.abs(siteErrorMs), Math.abs(otherMs)));
             }
+            // A late schedule makes a leader's clock that is further ahead seem to agree.
+            Long aheadMs = pastCoordinatorErrorsMs.higher(siteErrorMs + maxDifferenceMs);
+            if (aheadMs != null && aheadMs <= siteErrorMs + TOLERANCE_MS + getClock(siteId).maxResumeDelayMs) {
+                maxErrorMs = Math.max(maxErrorMs, siteErrorMs + TOLERANCE_MS);
+            }
         }
         return maxErrorMs + MAX_DRIFT_MS;
+    }
+
+    /**
+     * Returns how wrong an event's time may be without a flag. A process whose clock disagrees with the leader's takes the
+     * time from a schedule, so it lags by that schedule's delay, which it flags only beyond the tolerance.
+     */
+    long getMaxUnflaggedTimeErrorMs(String siteId) {
+        SiteClock clock = getClock(siteId);
+        boolean hasBeenWrong = clock.pastErrorsMs.size() > 1;
+        return Math.max(getMaxHiddenErrorMs(siteId), hasBeenWrong ? Math.min(clock.maxResumeDelayMs, TOLERANCE_MS) : 0);
     }
 
     /**
@@ -152,6 +174,19 @@ public final class ClockHistory {
     /** Like {@link #getMaxLeadMs}, for a site that is not stale. */
     long getMaxUnflaggedLeadMs(String siteId) {
         return Math.min(getMaxHiddenErrorMs(siteId) + TOLERANCE_MS, getMaxLeadMs());
+    }
+
+    /**
+     * A clock that has stepped back agrees with a schedule that is read as much too late. The site then takes the
+     * clock's time, so only the stale flag is required of it.
+     */
+    private boolean mayMatchLateSchedule(String siteId, long errorMs) {
+        SiteClock clock = getClock(siteId);
+        return errorMs < 0
+                && -errorMs <= clock.maxResumeDelayMs + TOLERANCE_MS
+                && !clock.pastErrorsMs
+                        .subSet(errorMs - MAX_DRIFT_MS, errorMs + MAX_DRIFT_MS)
+                        .isEmpty();
     }
 
     private boolean mayDisagree(String siteId) {

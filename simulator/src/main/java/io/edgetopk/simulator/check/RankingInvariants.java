@@ -33,13 +33,14 @@ public final class RankingInvariants {
     private final int id;
     private final RankingDefinition definition;
     private final WindowInvariants windowInvariants;
-    private final AnswerSeries mainSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
-    private final AnswerSeries reachableSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
-    private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
-    private final AnswerSeries currentSeries = new AnswerSeries(this::computeRanking, this::hasLackedLabels);
+    private final AnswerSeries mainSeries = new AnswerSeries(this::computeRanking, this::mayBeDropped);
+    private final AnswerSeries reachableSeries = new AnswerSeries(this::computeRanking, this::mayBeDropped);
+    private final AnswerSeries prefixSeries = new AnswerSeries(this::computeRanking, this::mayBeDropped);
+    private final AnswerSeries currentSeries = new AnswerSeries(this::computeRanking, this::mayBeDropped);
     private final Map<String, TrueCertificates> certificates = new LinkedHashMap<>();
     private Set<VerificationResult> checkedResults = Set.of();
     private boolean hasAnswer;
+    private boolean isRebuilt;
     private boolean hasHadDormantKeys;
 
     RankingInvariants(
@@ -100,6 +101,15 @@ public final class RankingInvariants {
 
     public boolean hasLackedLabels(String siteId) {
         return !getExpectedLog(siteId).labels.wasAlwaysSelected(definition);
+    }
+
+    void handleLogErased() {
+        isRebuilt = true;
+    }
+
+    /** Only a rebuilt cluster forgets a site, and only one that has returned without the labels. */
+    private boolean mayBeDropped(String siteId) {
+        return isRebuilt && hasLackedLabels(siteId);
     }
 
     /**
@@ -320,17 +330,15 @@ public final class RankingInvariants {
     /** Within a generation the covered positions only grow, on one branch of the expected log, and the window never goes back. */
     private void checkSameBranches(Answer older, Answer answer) {
         for (Answer.Site before : older.sites()) {
-            // A site that regains the labels counts from a later position.
-            if (hasLackedLabels(before.id())
-                    && findSite(answer, before.id())
-                            .filter(site -> site.first() == before.first())
-                            .isEmpty()) {
+            if (mayBeDropped(before.id()) && findSite(answer, before.id()).isEmpty()) {
                 continue;
             }
             Answer.Site after = findSite(answer, before.id())
                     .orElseThrow(() -> new PromiseViolation("P4: version=" + answer.version() + " excludes " + before));
             // A group that is being saved at the adoption moves the start of a range that is still empty.
             boolean isFirstChanged = before.watermark() >= before.first() && after.first() != before.first();
+            // A site that regains the labels counts from a position after those that it has reported.
+            isFirstChanged &= !(hasLackedLabels(before.id()) && after.first() > before.watermark());
             if (after.generation() == before.generation()
                     && (isFirstChanged || after.windowStartMs() < before.windowStartMs())) {
                 throw new PromiseViolation("P3: version=" + answer.version() + " has " + after

@@ -53,7 +53,10 @@ record WindowInvariants(Window window, Map<String, ExpectedLog> expectedLogs, Cl
     private void checkEventTimes(Answer answer, Answer.Site site) {
         Objects.requireNonNull(expectedLogs.get(site.id()))
                 .findMistimedEvent(
-                        site.first(), site.watermark(), site.windowStartMs(), clocks.getMaxHiddenErrorMs(site.id()))
+                        site.first(),
+                        site.watermark(),
+                        site.windowStartMs(),
+                        clocks.getMaxUnflaggedTimeErrorMs(site.id()))
                 .ifPresent(event -> {
                     throw new PromiseViolation(
                             "P4 time: version=" + answer.version() + " has no stale flag for " + event + " of " + site);

@@ -16,6 +16,8 @@ public interface ClusterObserver {
 
     default void handleFrameSent(Host sender, long linkId, byte[] frame) {}
 
+    default void handleFrameReceived(Host receiver, byte[] frame) {}
+
     /** Called when a protocol class asks for the closure of a link. */
     default void handleLinkClosed(Host host, long linkId, String reason) {}
 }

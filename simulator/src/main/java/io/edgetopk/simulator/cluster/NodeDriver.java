@@ -91,6 +91,7 @@ abstract class NodeDriver<P extends LinkProtocol> {
         var link = new SimulatedLink(socket, process, new SimulatedLink.Listener() {
             @Override
             public void handleFrame(byte[] frame) {
+                observer.handleFrameReceived(host, frame);
                 callProtocol(nowMs -> protocol.handleMessage(linkId, frame, nowMs));
             }
 

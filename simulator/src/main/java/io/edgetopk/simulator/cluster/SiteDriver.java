@@ -4,12 +4,14 @@ import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.StoreTask;
 import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.simulator.network.Network;
 import io.edgetopk.simulator.network.Route;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
@@ -17,14 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a site: it keeps a link to every replica, and one through a relay while the protocol needs that. */
 final class SiteDriver extends NodeDriver<SiteProtocol> {
-    private static final long MIN_RECONNECT_DELAY_US = 100 * MILLISECOND_US;
-    private static final long MAX_RECONNECT_DELAY_US = 500 * MILLISECOND_US;
     private static final long RELAY_CHECK_INTERVAL_US = 250 * MILLISECOND_US;
     private static final long RELAY_TIMEOUT_US = 3 * SECOND_US;
 
     private final Cluster cluster;
     private final SiteNode node;
     private final TaskRunner tasks;
+    private final List<ReconnectTimer> reconnectTimers = new ArrayList<>();
     private boolean relayInUse;
     private int nextRelayIndex;
 
@@ -36,7 +37,7 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
     }
 
     void start() {
-        cluster.getCoordinators().forEach(this::scheduleConnect);
+        cluster.getCoordinators().forEach(this::keepConnected);
         process.repeat(RELAY_CHECK_INTERVAL_US, this::checkRelay);
         callProtocol(protocol::handleTimer);
     }
@@ -58,10 +59,11 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
         return delayUs > 0;
     }
 
-    private void scheduleConnect(CoordinatorNode replica) {
-        process.schedule(
-                cluster.getRandom().nextLong(MIN_RECONNECT_DELAY_US, MAX_RECONNECT_DELAY_US),
-                () -> connect(replica, null, linkId -> {}, () -> scheduleConnect(replica)));
+    private void keepConnected(CoordinatorNode replica) {
+        reconnectTimers.add(new ReconnectTimer(
+                process,
+                cluster.getRandom(),
+                timer -> connect(replica, null, linkId -> timer.handleConnected(), timer::handleEnd)));
     }
 
     private void connect(
@@ -112,6 +114,13 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
     void handleOutput(Output output) {
         if (!output.proposals().isEmpty()) {
             throw new IllegalStateException("site=" + host.getName() + " made a proposal");
+        }
+        boolean hasProbe = output.sends().stream().anyMatch(send -> send.delivery() == Delivery.PROBE);
+        for (ReconnectTimer timer : reconnectTimers) {
+            timer.setStandby(protocol.getLeaderLinkId().isPresent());
+            if (hasProbe) {
+                timer.retryNow();
+            }
         }
     }
 }

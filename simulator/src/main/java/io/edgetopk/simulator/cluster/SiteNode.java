@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** A site machine, which runs the production {@link SiteProtocol} over any {@link SiteLog}. */
 public final class SiteNode extends Node {
     private final Cluster cluster;
-    private final int linkBytesPerSecond;
     private final JournalStore journalStore = new MemoryJournalStore();
     private @Nullable SiteDriver driver;
+    private int linkBytesPerSecond;
     private long maxReadDelayUs;
     private SortedMap<String, String> labels = new TreeMap<>();
 
@@ -36,6 +36,15 @@ public final class SiteNode extends Node {
         protocol.restoreCertificates(journalStore);
         driver = new SiteDriver(cluster, this, protocol, log);
         driver.start();
+    }
+
+    public int getLinkBytesPerSecond() {
+        return linkBytesPerSecond;
+    }
+
+    /** Sets the rate to which the processes that start from now on pace their link. */
+    public void setLinkBytesPerSecond(int linkBytesPerSecond) {
+        this.linkBytesPerSecond = linkBytesPerSecond;
     }
 
     /** Sets the labels of the processes that start from now on. */

@@ -6,6 +6,7 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
 import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
 import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.site.SiteSettings;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.core.SimulatedProcess;
@@ -124,6 +125,7 @@ final class FaultInjector {
                 enableUntilRepair(slow ->
                         site.getNode().setMaxReadDelayUs(slow ? drawLogUniform(random, 1, 5_000) * MILLISECOND_US : 0));
             case SITE_IDLE -> enableUntilRepair(idle -> site.setProducing(!idle));
+            case SITE_LOW_LINK_RATE -> runOnce(() -> lowerLinkRate(site));
             case PARTITION -> partitionHosts(siteHost, drawPeers(site, siteHost, server, replica), random);
             case CONNECTION_RESET -> runOnce(() -> breakConnections(siteHost, Socket::reset));
             case CONNECTION_BLACK_HOLE -> runOnce(() -> breakConnections(siteHost, Socket::dropSilently));
@@ -172,6 +174,19 @@ final class FaultInjector {
     private static Runnable crashServer(StorageServer server, boolean powerLoss) {
         server.crash(powerLoss);
         return server::start;
+    }
+
+    private void lowerLinkRate(SimulatedSite site) {
+        int bytesPerSecond = site.getNode().getLinkBytesPerSecond();
+        if (bytesPerSecond > SiteSettings.MIN_LINK_BYTES_PER_SECOND) {
+            restartWithLinkRate(site, SiteSettings.MIN_LINK_BYTES_PER_SECOND);
+            repairs.add(() -> restartWithLinkRate(site, bytesPerSecond));
+        }
+    }
+
+    private static void restartWithLinkRate(SimulatedSite site, int bytesPerSecond) {
+        site.getNode().setLinkBytesPerSecond(bytesPerSecond);
+        crashServer(site, /* powerLoss= */ false).run();
     }
 
     private static Runnable fillDisk(StorageServer server) {

@@ -15,6 +15,8 @@ enum FaultKind {
     /** The site returns with a copy of its disk from earlier in the run. */
     SITE_DISK_ROLLED_BACK,
     SITE_IDLE,
+    /** Until the faults end, the site has the lowest link rate, at which a report of a few new keys takes the bulk lane. */
+    SITE_LOW_LINK_RATE,
     /** One or both directions between a site and some replicas, or only the leader. */
     PARTITION,
     CONNECTION_RESET,

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Checks that take time: each runs the simulation until a condition holds, or while one must.
@@ -35,8 +36,7 @@ final class Liveness {
     /** TCP's timeout, and then a new session and its first tick. */
     private static final long LOST_BULK_FRAME_TIMEOUT_US = Socket.USER_TIMEOUT_US + 3 * SECOND_US;
 
-    private static final long RESOLUTION_TIMEOUT_US = 5 * SECOND_US;
-    private static final long OBSERVATION_US = 6 * SECOND_US;
+    static final long OBSERVATION_US = 6 * SECOND_US;
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
 
     private final SimulationContext context;
@@ -92,14 +92,18 @@ final class Liveness {
      * not all running sites, in each ranking over reachable sites. Either way they are in each current view.
      */
     void checkFreshness(List<SimulatedSite> sites) {
+        checkFreshness(sites, context.checker::getLiveRankings);
+    }
+
+    void checkFreshness(List<SimulatedSite> sites, Supplier<List<RankingInvariants>> rankings) {
         for (long elapsedUs = 0; elapsedUs < OBSERVATION_US && !hasLowLimit(); elapsedUs += POLL_INTERVAL_US) {
             context.scheduler.runFor(POLL_INTERVAL_US);
-            for (RankingInvariants ranking : context.checker.getLiveRankings()) {
+            for (RankingInvariants ranking : rankings.get()) {
                 Optional<Answer> answer = sites.equals(context.getRunningSites())
                         ? getProgressingAnswer(ranking)
                         : ranking.getLatestReachable();
                 long nowUs = context.scheduler.getNowUs();
-                long boundUs = Math.max(getFreshnessBoundUs(sites), getResolutionTimeoutUs(answer));
+                long boundUs = getFreshnessBoundUs(sites);
                 Optional<String> omission = findOmission(ranking, answer, sites, nowUs - boundUs)
                         .or(() -> findOmissionInCurrentView(ranking, sites));
                 if (omission.isPresent()) {
@@ -117,27 +121,14 @@ final class Liveness {
      */
     void checkSilence(long settlingUs) {
         long total;
-        boolean wasProved;
         Runnable check;
         do {
             total = sumWindowTotals();
             context.scheduler.runFor(settlingUs);
-            wasProved = areAllProved();
             check = IdleMessageCheck.observeSites(context);
         } while (context.features.contains(Feature.CLOCK_STEP) && sumWindowTotals() < total);
-        if (!hasLowLimit() || (wasProved && areAllProved())) {
-            context.features.add(Feature.SILENCE);
-            check.run();
-        }
-    }
-
-    /**
-     * The combined runs have no skew around rank k and little room for entries. For such traffic the guarantees allow an
-     * answer to be late while it says {@code resolving}, so these runs alone have a longer bound, in that state alone.
-     */
-    private long getResolutionTimeoutUs(Optional<Answer> answer) {
-        boolean isResolving = answer.map(Answer::blockedReason).equals(Optional.of(Answer.BlockedReason.RESOLVING));
-        return context.isCombined && isResolving ? RESOLUTION_TIMEOUT_US : 0;
+        context.features.add(Feature.SILENCE);
+        check.run();
     }
 
     /**
@@ -149,12 +140,6 @@ final class Liveness {
         boolean isRepairing =
                 sites.stream().anyMatch(site -> site.getNode().getHost().hasLostBulkFrameSince(lossTimeUs));
         return AnswerChecker.FRESHNESS_BOUND_US + (isRepairing ? LOST_BULK_FRAME_TIMEOUT_US : 0);
-    }
-
-    private boolean areAllProved() {
-        return context.checker.getRankings().values().stream()
-                .allMatch(
-                        ranking -> ranking.answer() != null && ranking.answer().status() != Answer.Status.BLOCKED);
     }
 
     private long sumWindowTotals() {

@@ -23,6 +23,8 @@ final class RankingCommands {
     /** The ranking with this name has only the sites with the labels {@link #REGION}. */
     private static final String REGIONAL_NAME = "r2";
 
+    private static final String TEMPORARY_NAME = "temporary";
+
     static final Map<String, String> REGION = Map.of("region", "asia");
 
     /** Short, so that they move many times in a run. */
@@ -43,18 +45,27 @@ final class RankingCommands {
     }
 
     static byte[] drawCreation(RandomGenerator random) {
-        return drawCreation(random, WINDOWS, drawLogUniform(random, 1, 50));
+        return drawCreation(random, drawName(random), WINDOWS, drawLogUniform(random, 1, 50));
+    }
+
+    /** Creates or deletes a ranking whose name no other command uses. */
+    static byte[] drawTemporaryChange(RandomGenerator random, boolean isCreation) {
+        return isCreation
+                ? drawCreation(random, TEMPORARY_NAME, WINDOWS, drawLogUniform(random, 1, 50))
+                : Commands.deleteRanking(TEMPORARY_NAME);
     }
 
     /** With this k the ranking claims its half of a low limit on entries, so that keys of the other become dormant. */
     static byte[] drawWindowCreation(RandomGenerator random) {
         return drawCreation(
-                random, WINDOWS.stream().filter(window -> !window.isAllTime()).toList(), 100);
+                random,
+                drawName(random),
+                WINDOWS.stream().filter(window -> !window.isAllTime()).toList(),
+                100);
     }
 
-    private static byte[] drawCreation(RandomGenerator random, List<Window> windows, int k) {
+    private static byte[] drawCreation(RandomGenerator random, String name, List<Window> windows, int k) {
         RecordProjection projection = random.nextBoolean() ? RecordProjection.KEY : Event.WEIGHTED;
-        String name = drawName(random);
         var labels = new TreeMap<>(name.equals(REGIONAL_NAME) ? REGION : Map.of());
         return Commands.putRanking(
                 name,

@@ -7,6 +7,8 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
 
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
@@ -18,6 +20,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +44,18 @@ public final class Simulation {
     /** The reconnection delays and handshakes of mirrors and coordinators, and then two ticks. */
     private static final long SITE_RETURN_TIMEOUT_US = 4_500 * MILLISECOND_US;
 
+    private static final long POWER_RETURN_TIMEOUT_US = 5 * SECOND_US;
+
+    /** The first report, a tick until the leader corrects the site's clock, and a tick until the next report. */
+    private static final long SLOW_START_TIMEOUT_US = 3_500 * MILLISECOND_US;
+
     /** The user timeout of the direct link, the wait before a relay is tried, and one attempt at each replica. */
     private static final long RELAY_TIMEOUT_US = 15 * SECOND_US;
 
     /** The barrier, the leader's request to a site, the site's probe and the reset in reply. */
     private static final long LINK_PROBE_TIMEOUT_US = 2 * SECOND_US;
 
+    private static final int CATALOG_CHANGE_COUNT = 3;
     private static final double SINGLE_FAULT_PROBABILITY = 0.2;
     private static final double COMBINED_REMOVAL_PROBABILITY = 0.7;
     private static final double KEEPALIVE_LOSS_PROBABILITY = 0.1;
@@ -108,6 +117,9 @@ public final class Simulation {
         double removalProbability = context.isCombined ? COMBINED_REMOVAL_PROBABILITY : SINGLE_FAULT_PROBABILITY;
         runWithProbability("merge", hasSeveralSites() ? removalProbability : 0, this::mergeSite);
         runWithProbability("reset of a lost site", hasSeveralSites() ? removalProbability : 0, this::resetLostSite);
+        runSometimes("changes of the catalog", findBrokenLinks().isEmpty(), this::changeCatalog);
+        runSometimes("power loss everywhere", true, this::restartAllNodes);
+        runSometimes("slow start of a site", true, this::restartSiteSlowly);
         runSometimes("loss of a site", hasSeveralSites(), this::loseSite);
         runSometimes("partition from the leader", replicated, this::partitionFromLeader);
         runSometimes("power loss of a follower", replicated, this::restartFollower);
@@ -119,7 +131,7 @@ public final class Simulation {
         context.trace(() -> "PHASE no more events");
         context.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();
-        runSometimes("silence", true, this::observeSilence);
+        runWithProbability("silence", liveness.hasLowLimit() ? 1 : SINGLE_FAULT_PROBABILITY, this::observeSilence);
         runWithProbability("loss of keepalives", KEEPALIVE_LOSS_PROBABILITY, this::loseKeepalives);
         return new Summary(
                 context.scheduler.getEventCount(),
@@ -282,6 +294,63 @@ public final class Simulation {
         liveness.waitUntilLive(cause, Liveness.RECOVERY_TIMEOUT_US);
         context.scheduler.runFor(SETTLING_US);
         liveness.checkFreshness(context.getRunningSites());
+    }
+
+    /** Creates and deletes a ranking in quick succession. No session restarts, and {@code default} loses no tick. */
+    private void changeCatalog() {
+        context.setFrameListener((sender, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.Resume) {
+                throw new PromiseViolation("P5: " + sender.getName() + " restarts a session for a catalog change");
+            }
+        });
+        long intervalUs = Liveness.OBSERVATION_US / (2 * CATALOG_CHANGE_COUNT);
+        for (int index = 0; index < 2 * CATALOG_CHANGE_COUNT; index++) {
+            byte[] command = RankingCommands.drawTemporaryChange(context.random, /* isCreation= */ index % 2 == 0);
+            context.scheduler.schedule(
+                    index * intervalUs + context.random.nextLong(intervalUs), () -> context.submitToLeader(command));
+        }
+        long endUs = context.scheduler.getNowUs() + Liveness.OBSERVATION_US + SECOND_US;
+        liveness.checkFreshness(context.getRunningSites(), () -> List.of(context.checker.getDefault()));
+        context.scheduler.runFor(endUs - context.scheduler.getNowUs());
+        context.setFrameListener((sender, frame) -> {});
+    }
+
+    /** The outage can outlast a window, so that the first sites to return expire the certificates of the others. */
+    private void restartAllNodes() {
+        context.cluster.getCoordinators().forEach(replica -> replica.kill(/* powerLoss= */ true));
+        context.getServers().forEach(server -> server.crash(/* powerLoss= */ true));
+        context.scheduler.runFor(context.random.nextLong(RankingCommands.MAX_WINDOW_US));
+        context.cluster.getCoordinators().forEach(context::startCoordinator);
+        context.getServers().forEach(StorageServer::start);
+        long term = context.cluster.getLog().getTerm();
+        long deadlineUs = context.scheduler.getNowUs() + POWER_RETURN_TIMEOUT_US;
+        liveness.waitUntil(
+                "an election",
+                FAILOVER_TIMEOUT_US,
+                () -> context.cluster.getLog().getTerm() > term);
+        liveness.waitUntilLive("after the return of power", deadlineUs - context.scheduler.getNowUs());
+        context.scheduler.runFor(SETTLING_US);
+    }
+
+    /** A starting process on a busy machine reads its first schedule late, so its copy of the leader's clock lags. */
+    private void restartSiteSlowly() {
+        SimulatedSite site = drawElement(context.random, context.getRunningSites());
+        site.crash(/* powerLoss= */ false);
+        context.scheduler.runFor(OPERATOR_INTERVAL_US);
+        site.start();
+        AtomicBoolean isResumeSent = new AtomicBoolean();
+        context.setFrameListener((sender, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.Resume) {
+                isResumeSent.set(true);
+            }
+        });
+        context.scheduler.runUntil(isResumeSent::get, SITE_RETURN_TIMEOUT_US);
+        context.setFrameListener((sender, frame) -> {});
+        site.getNode().getProcess().pause();
+        context.scheduler.runFor(context.random.nextLong(Socket.USER_TIMEOUT_US));
+        site.getNode().getProcess().resume();
+        liveness.waitUntilLive("after the slow start of a site", SLOW_START_TIMEOUT_US);
+        context.scheduler.runFor(SETTLING_US);
     }
 
     private void loseSite() {

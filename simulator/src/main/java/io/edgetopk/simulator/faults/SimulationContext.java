@@ -12,6 +12,7 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.check.AnswerChecker;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -61,12 +63,10 @@ final class SimulationContext implements ClusterObserver {
     private static final int MAX_STALLED_COMMIT_LATENCY_US = 4_000_000;
     private static final long BARRIER_RETRY_DELAY_US = 100 * MILLISECOND_US;
 
-    /**
-     * A new session repairs a disagreement of the two ends, so no answer would show it. A report can rightly be refused
-     * only after its predecessor was lost, its generation has ended, or its window has expired meanwhile.
-     */
-    private static final Pattern PROTOCOL_ERROR =
-            Pattern.compile("malformed frame|invalid report: (?!sequence=|generation=|windowStartMs=)");
+    /** A new session repairs a disagreement of the two ends, so no answer would show it. */
+    private static final Pattern PROTOCOL_ERROR = Pattern.compile("malformed frame|invalid report");
+
+    private record SessionId(long term, long number) {}
 
     final Scheduler scheduler = new Scheduler();
     final ClockHistory clocks = new ClockHistory(scheduler);
@@ -84,6 +84,7 @@ final class SimulationContext implements ClusterObserver {
     private final long maxEntryCount;
     private final @Nullable Consumer<String> traceWriter;
     private final Map<String, Answer> tracedAnswers = new HashMap<>();
+    private final Map<SessionId, Long> resumeTimesUs = new HashMap<>();
     private CoordinatorSettings settings;
     private int commitStallCount;
     private BiConsumer<Host, byte[]> frameListener = (sender, frame) -> {};
@@ -258,7 +259,22 @@ final class SimulationContext implements ClusterObserver {
     @Override
     public void handleFrameSent(Host sender, long linkId, byte[] frame) {
         frameListener.accept(sender, frame);
+        findResumedSession(frame).ifPresent(session -> resumeTimesUs.put(session, scheduler.getNowUs()));
         trace(() -> sender.getName() + " sends " + frame.length + " B on link " + linkId + ": " + describeFrame(frame));
+    }
+
+    @Override
+    public void handleFrameReceived(Host receiver, byte[] frame) {
+        findResumedSession(frame)
+                .map(resumeTimesUs::get)
+                .ifPresent(sentAtUs -> clocks.recordResumeDelay(
+                        receiver.getName(), (scheduler.getNowUs() - sentAtUs) / MILLISECOND_US));
+    }
+
+    private static Optional<SessionId> findResumedSession(byte[] frame) {
+        return MessageCodec.decode(frame) instanceof Message.Resume resume
+                ? Optional.of(new SessionId(resume.term(), resume.sessionNumber()))
+                : Optional.empty();
     }
 
     private static String describeFrame(byte[] frame) {

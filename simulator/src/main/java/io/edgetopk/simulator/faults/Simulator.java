@@ -5,8 +5,9 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -63,11 +64,16 @@ public final class Simulator implements Callable<Integer> {
                             + " must be at least 1, and --trace takes a single seed");
         }
         PrintWriter output = command.commandLine().getOut();
-        LongStream.range(0, seedCount).parallel().forEach(offset -> {
-            if (failureCount.get() < maxFailureCount) {
-                runSeed(firstSeed + offset, output);
-            }
-        });
+        AtomicLong nextSeed = new AtomicLong(firstSeed);
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .parallel()
+                .forEach(unused -> {
+                    for (long seed = nextSeed.getAndIncrement();
+                            seed - firstSeed < seedCount && failureCount.get() < maxFailureCount;
+                            seed = nextSeed.getAndIncrement()) {
+                        runSeed(seed, output);
+                    }
+                });
         output.println(passCount + " seeds passed (" + faultCount + " faults, " + answerCount + " answers checked, "
                 + simulatedSeconds + " simulated seconds), " + failureCount + " failed");
         output.println("passed seeds by feature: " + seedCountsByFeature);
