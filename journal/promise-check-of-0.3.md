@@ -32,7 +32,8 @@ took 1.89 s, stable rankings took at most 0.033% as many messages as events, and
 2. Once, on 2d92a74 at a load average of 110, a leader that was killed during a burst had not caught up 45 s after its restart. The
    other replicas kept answering. It did not recur, and the cause was not isolated.
 3. Once, after a kill of every node, answers stayed stale for the last 10 s of the run, although the sites had found the leader.
-   The leader had closed a link with "invalid report: sequence=74 does not follow sequence=0". The cause was not isolated.
+   The leader had closed a link with "invalid report: sequence=74 does not follow sequence=0". The simulator later reproduced both
+   symptoms ([two causes](simulating-combined-features.md#removing-the-exemptions)).
 4. After a kill of every node, the new leader refuses sites for about a second with "another process of site s1 is running", although
    none is. The sites refuse events for that time.
 

@@ -40,3 +40,28 @@ It also failed 2 of 3,000 seeds without a planted bug:
 
 One planted bug was missed in 500 seeds, and is not in the script: a leader that ages a bulk report from a later tick that has
 overtaken it. It should show only if a bulk frame is late by a whole tick while datagrams arrive, and that report completes a proof.
+
+## Removing the exemptions
+A review found checks weaker than those that they had replaced. Each exemption was removed, to see what it had hidden.
+
+| exemption | what failed without it | change |
+|---|---|---|
+| Any report could be refused for its `sequence` | 2 of 300 seeds: a window expired while its site was in a session but flagged unreachable | The leader starts a new session on the same link |
+| No phase delayed a site's first schedule | 10 of 300: the site stayed stale and unreachable for four ticks | A schedule follows the first report that is over 700 ms old |
+| Idle messages were not checked while a ranking was blocked | 1 of 1,600: two watch lists alternated, with a round every 90 ms and no events | The planner names no list twice for the same cuts |
+| 5 s for `resolving` in combined seeds | Nothing | Removed |
+| A site that had ever lacked labels could be dropped, or change its `first` | Nothing | Only a rebuilt cluster may drop it, and `first` may only pass its watermark |
+
+The first two together fit the promise check's 10 s of stale answers after a kill of every node: the closed link started the four ticks
+again. That run's logs were gone, so this is a reproduction of its symptoms, not a trace of it.
+
+The same runs found three more faults, in 6 seeds. One stalled commit lengthened the tick to 4 s after the stall. A report outlasted its
+deleted ranking in a stalled log. The planner gave up the ranking over reachable sites although the lost site's offsets were known.
+
+Four seeds failed because the clock checks assumed that a site reads the leader's clock at most 300 ms late. A first schedule that is
+seconds late can make two different clocks agree, and the site cannot know its delay. The checks now use the measured delay. Without a
+flag they allow it at most the 2 s by which clocks may differ.
+
+Only 14% of the seeds used the bulk lane. A fault that lowers a site's link rate to 1,000 B/s raised that to 19%. One planted bug was
+still missed in 500 seeds, and is in `sessions.pml` alone: a bulk queue that outlasts its session. It should show only if those reports
+enter a later batch than the next session's opening, which takes more than 512 kB of them.
