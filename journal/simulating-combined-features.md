@@ -52,6 +52,9 @@ A review found checks weaker than those that they had replaced. Each exemption w
 | 5 s for `resolving` in combined seeds | Nothing | Removed |
 | A site that had ever lacked labels could be dropped, or change its `first` | Nothing | Only a rebuilt cluster may drop it, and `first` may only pass its watermark |
 
+One seed sent 6 reports in 6 s while a site with room for one more key lowered its border by a key a tick, for 34 s. That ends in a proof,
+so the check waits until the borders have stopped falling. Its urgent plans only raised the planned border, and could be saved.
+
 The first two together fit the promise check's 10 s of stale answers after a kill of every node: the closed link started the four ticks
 again. That run's logs were gone, so this is a reproduction of its symptoms, not a trace of it.
 

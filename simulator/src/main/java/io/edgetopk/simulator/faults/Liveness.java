@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Checks that take time: each runs the simulation until a condition holds, or while one must.
@@ -118,15 +119,19 @@ final class Liveness {
     /**
      * P5: once no count has changed for {@code settlingUs}, each site sends little more than its keepalive. After a clock
      * step, events can leave a window later than they should. The observation is then repeated, until none does.
+     * The same applies while the borders still fall at a low limit, where a site has room for few new keys in a tick.
      */
     void checkSilence(long settlingUs) {
         long total;
+        long borderSum;
         Runnable check;
         do {
             total = sumWindowTotals();
             context.scheduler.runFor(settlingUs);
+            borderSum = sumRaisedBorders();
             check = IdleMessageCheck.observeSites(context);
-        } while (context.features.contains(Feature.CLOCK_STEP) && sumWindowTotals() < total);
+        } while ((context.features.contains(Feature.CLOCK_STEP) && sumWindowTotals() < total)
+                || (hasLowLimit() && sumRaisedBorders() < borderSum));
         context.features.add(Feature.SILENCE);
         check.run();
     }
@@ -143,14 +148,24 @@ final class Liveness {
     }
 
     private long sumWindowTotals() {
-        CoordinatorProtocol protocol = context.getLeader().getProtocol();
-        return protocol.getRankings().keySet().stream()
-                .flatMap(name ->
-                        context.sites.stream().flatMap(site -> protocol.getCertificate(name, site.getId()).stream()))
+        return streamCertificates()
                 .map(Certificate::coverage)
                 .filter(Coverage::hasWindow)
                 .mapToLong(Coverage::total)
                 .sum();
+    }
+
+    private long sumRaisedBorders() {
+        return streamCertificates()
+                .mapToLong(certificate -> certificate.backlog().raisedBorder())
+                .sum();
+    }
+
+    private Stream<Certificate> streamCertificates() {
+        CoordinatorProtocol protocol = context.getLeader().getProtocol();
+        return protocol.getRankings().keySet().stream()
+                .flatMap(name ->
+                        context.sites.stream().flatMap(site -> protocol.getCertificate(name, site.getId()).stream()));
     }
 
     /** No site keeps a relay, which costs a follower's work and a hop, while all its direct links are intact. */
