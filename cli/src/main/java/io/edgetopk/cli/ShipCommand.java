@@ -152,7 +152,9 @@ final class ShipCommand implements Callable<Integer> {
 
     private ShipStatistics.Snapshot parseFiles(ShipSettings settings, PrintWriter out) throws IOException {
         var recordCount = new AtomicLong();
+        var keylessCount = new AtomicLong();
         var run = new DryRun(settings, (name, lineNumber, record) -> {
+            keylessCount.addAndGet(record.has(ParsedRecord.KEY_INDEX) ? 0 : 1);
             if (recordCount.getAndIncrement() < DRY_RUN_KEY_COUNT) {
                 String key =
                         record.has(ParsedRecord.KEY_INDEX) ? "key " + record.getText(ParsedRecord.KEY_INDEX) : "no key";
@@ -172,6 +174,10 @@ final class ShipCommand implements Callable<Integer> {
         }
         out.print("Dry run, nothing was sent. ");
         reporter.printSummary(out, run.getStatistics());
+        if (keylessCount.get() > 0) {
+            out.println("  " + TerminalText.formatCount(keylessCount.get())
+                    + " without a key: only a ranking by other fields counts them (check --format and --key-field)");
+        }
         return run.getStatistics();
     }
 

@@ -217,6 +217,15 @@ class ShipSamplesIT {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void countsLinesWithoutAKeyInADryRun() throws IOException {
+        assertThat(runShip("csv-header", "--format csv --dry-run")).isZero();
+        assertThat(output.toString()).containsPattern("(\\d+) counted, 0 rejected\\s+\\1 without a key: .*--key-field");
+        assertThat(runShip("csv-header", "--format csv --key-field url --dry-run"))
+                .isZero();
+        assertThat(output.toString()).doesNotContain("without a key");
+    }
+
     private int runShip(String name, String options) throws IOException {
         var arguments = new ArrayList<>(List.of("ship"));
         if (!options.contains("--state-dir")) {
