@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.Set;
@@ -144,7 +143,7 @@ final class CountCommand implements Callable<Integer> {
                                 site.total(),
                                 formatShare(site.countMin(), site.total()),
                                 site.stale(),
-                                formatLabels(site.labels())));
+                                TerminalText.formatLabels(site.labels())));
                 output.println();
                 table.printTo(output);
             }
@@ -159,10 +158,5 @@ final class CountCommand implements Callable<Integer> {
         return total == null || total == 0
                 ? null
                 : RankingText.formatShare(OptionalDouble.of((double) countMin / total));
-    }
-
-    static String formatLabels(Map<String, String> labels) {
-        return TerminalText.escape(
-                labels.entrySet().stream().map(Object::toString).collect(Collectors.joining(",")));
     }
 }

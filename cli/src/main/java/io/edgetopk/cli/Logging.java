@@ -11,7 +11,7 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends the log to stderr. Logback finds this class as a service, which spares each process the start-up time of an
+ * Sends the log to stderr. Logback finds this class as a service, which saves each process the start-up time of an
  * XML parser. Libraries log warnings and errors only, unless the threshold is {@code DEBUG}.
  */
 public final class Logging extends ContextAwareBase implements Configurator {

@@ -1,5 +1,6 @@
 package io.edgetopk.cli;
 
+import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.RankingSpec;
@@ -138,7 +139,7 @@ final class RankingsCommand {
                     ranking.skipped(),
                     ranking.tooOld(),
                     ranking.scope(),
-                    definition.sites() == null ? null : CountCommand.formatLabels(definition.sites()));
+                    definition.sites() == null ? null : TerminalText.formatLabels(definition.sites()));
         }
         listing.printListing(list, table::printTo);
     }

@@ -1,6 +1,7 @@
 package io.edgetopk.cli;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.api.RankingList;
@@ -52,7 +53,7 @@ final class SitesCommand {
                     site.stale(),
                     lagMs,
                     site.laggingSenders(),
-                    labelled.labels().isEmpty() ? null : CountCommand.formatLabels(labelled.labels()));
+                    labelled.labels().isEmpty() ? null : TerminalText.formatLabels(labelled.labels()));
         }
         listing.printListing(Map.of("sites", sites), table::printTo);
     }
@@ -67,7 +68,7 @@ final class SitesCommand {
 
     @Command(
             name = "reset",
-            description = "Give up the events of a site whose log is gone for good, and let it start a new log.")
+            description = "Discard the events of a site whose log is permanently lost, and let it start a new log.")
     void resetSite(
             @Mixin CoordinatorOptions coordinators,
             @Mixin Confirmation confirmation,

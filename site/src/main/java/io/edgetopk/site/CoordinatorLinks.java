@@ -29,7 +29,7 @@ final class CoordinatorLinks {
         return new SiteProtocolDriver(protocol, log, new CutReaders(log, wakeup), inbox, relay, directLinks);
     }
 
-    /** Ends all links for good. Writer thread only. */
+    /** Ends all links permanently. Writer thread only. */
     void close() {
         directLinks.forEach(PersistentLink::close);
         relay.close();

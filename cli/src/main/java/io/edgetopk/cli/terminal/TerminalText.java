@@ -1,8 +1,10 @@
 package io.edgetopk.cli.terminal;
 
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Formats values for a terminal. */
 public final class TerminalText {
@@ -20,6 +22,11 @@ public final class TerminalText {
             String format = codePoint < 0x80 ? "\\x%02X" : "\\u{%X}";
             return Matcher.quoteReplacement(String.format(Locale.ROOT, format, codePoint));
         });
+    }
+
+    /** Returns, for example, {@code region=asia,tier=edge}. */
+    public static String formatLabels(Map<String, String> labels) {
+        return escape(labels.entrySet().stream().map(Object::toString).collect(Collectors.joining(",")));
     }
 
     /** Returns, for example, {@code 1,234,567}. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Projections with the same key fields share one column, so a key is copied here, and looked up by the store, once.
  */
 final class RecordProjector {
-    /** The value of a column for one record: a slice or a weight, with room for the growth of its array. */
+    /** The value of a column for one record: a slice or a weight, with a margin for the growth of its array. */
     static final int BYTES_PER_VALUE = 16;
 
     private final ParsedRecord record;

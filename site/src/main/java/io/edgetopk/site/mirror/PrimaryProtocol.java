@@ -137,7 +137,7 @@ public final class PrimaryProtocol implements Closeable {
         return replication == null ? Optional.of(recovery.describeProgress()) : replication.getRefusal();
     }
 
-    /** Returns true, for good, once a mirror follows a later process of this site. */
+    /** Returns true, permanently, once a mirror follows a later process of this site. */
     public boolean isSuperseded() {
         return isSuperseded;
     }

@@ -64,7 +64,7 @@ final class BatchEncoder {
     }
 
     /**
-     * The first event that is saved after its period's grace closes that period for good, so that the period has exactly
+     * The first event that is saved after its period's grace closes that period permanently, so that the period has exactly
      * its events up to one watermark, even if the clock goes back.
      */
     private void closeLatePanes(EventBatch batch, int[] records, RankingCounts ranking, Window.Closing closing) {

@@ -175,7 +175,7 @@ final class MergeEncoder {
                 .filter(ranking -> ranking.isClosing() || ranking.getWindowStartMs() >= startMs);
     }
 
-    /** Returns nothing if the ranking is deleted, has stopped for good, or has one of the step's logs already. */
+    /** Returns nothing if the ranking is deleted, has stopped permanently, or has one of the step's logs already. */
     private Optional<RankingCounts> findUnmerged(MergeStep step, int rankingId) {
         return state.getCounts()
                 .findById(rankingId)

@@ -77,7 +77,7 @@ final class RequestBody {
         return budget;
     }
 
-    /** Replaces a compressed body with its content. Returns false if it gives up after {@code maxBytes}. */
+    /** Replaces a compressed body with its content. Returns false if it stops after {@code maxBytes}. */
     private boolean decodeUpTo(int maxBytes) {
         if (encoding == ContentEncoding.IDENTITY || !bytes.isReadable()) {
             return true;

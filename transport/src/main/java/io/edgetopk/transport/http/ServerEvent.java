@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class ServerEvent {
     private static final byte[] TERMINATOR = {'\n', '\n'};
 
-    /** A comment line, so that either end can tell a quiet stream from a dead peer. */
+    /** A comment line, so that either end can tell an idle stream from a dead peer. */
     static final ServerEvent HEARTBEAT = new ServerEvent(new byte[] {':'}, new byte[0]);
 
     private static final int DEFLATER_BUFFER_BYTES = 8192;

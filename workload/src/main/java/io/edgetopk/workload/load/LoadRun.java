@@ -26,7 +26,7 @@ public final class LoadRun implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LoadRun.class);
     private static final long POLL_INTERVAL_MS = 100;
 
-    /** A third of what one thread replays, which leaves time for peaks and for a busy machine. */
+    /** A third of what one thread replays, which leaves time for peaks and for a loaded machine. */
     private static final long EVENTS_PER_SECOND_PER_ORACLE_THREAD = 10_000_000;
 
     private final LoadSettings settings;

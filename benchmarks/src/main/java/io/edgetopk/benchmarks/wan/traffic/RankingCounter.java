@@ -20,7 +20,6 @@ public final class RankingCounter {
 
     private final Window window;
     private final long first;
-    private final long createdAtEpochMs;
 
     /** All earlier events are one pane, because they expire before the first cut. */
     private final long firstPaneEndMs;
@@ -32,18 +31,13 @@ public final class RankingCounter {
     private long searchCount;
     private long truncatedSearchCount;
 
-    RankingCounter(Traffic traffic, ProjectionCounter counter, Window window, long watermark, long nowEpochMs) {
+    RankingCounter(Traffic traffic, ProjectionCounter counter, Window window, long watermark) {
         this.traffic = traffic;
         this.counter = counter;
         this.window = window;
         origin = counter.takeSnapshot();
         first = watermark + 1;
-        createdAtEpochMs = nowEpochMs;
         firstPaneEndMs = window.getStartMs(traffic.getStartEpochMs() - Traffic.MAX_INTERVAL_MS);
-    }
-
-    public long getCreatedAtEpochMs() {
-        return createdAtEpochMs;
     }
 
     /** Returns the latest retained cut with {@code watermark} whose window starts no later than {@code startMs}. */

@@ -34,7 +34,7 @@ public final class SiteTraffic {
         advanceTo(nowEpochMs);
         ProjectionCounter counter =
                 counters.computeIfAbsent(Projection.of(definition.projection()), traffic::createCounter);
-        rankings.put(name, new RankingCounter(traffic, counter, definition.window(), watermark, sampledUntilEpochMs));
+        rankings.put(name, new RankingCounter(traffic, counter, definition.window(), watermark));
     }
 
     public void removeRanking(String name) {

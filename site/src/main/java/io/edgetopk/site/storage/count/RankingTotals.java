@@ -188,7 +188,7 @@ public final class RankingTotals {
     void addDamage(WindowDamage added) {
         damage = damage.add(added, firstPane);
         if (added.overflowEndMs() > 0) {
-            stoppedWatermark = OptionalLong.empty(); // Format version 2 stopped a window for good.
+            stoppedWatermark = OptionalLong.empty(); // Format version 2 stopped a window permanently.
         }
     }
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * zstd in Java compresses six times slower, and still reads every file. Thread-safe.
  */
 public final class Sections {
-    /** A shorter section would gain less than the few microseconds of a call are worth. */
+    /** Compressing a shorter section saves too few bytes for the microseconds that a call takes. */
     private static final int MIN_COMPRESSED_BYTES = 256;
 
     private static final int LEVEL = 1;

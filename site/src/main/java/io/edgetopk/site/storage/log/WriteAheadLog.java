@@ -33,7 +33,7 @@ public final class WriteAheadLog implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final int SCAN_BYTES = 64 << 10;
     private static final int PREALLOCATED_BYTES = 256 << 10;
-    /** Larger frames are not worth writing twice. */
+    /** Writing a larger frame twice costs more than it saves. */
     private static final int MAX_PREALLOCATED_FRAME_BYTES = 16 << 10;
     /** Larger writes would create large page-cache folios, all of which each later frame marks as dirty. */
     private static final byte[] ZERO_PAGE = new byte[4096];

@@ -9,7 +9,7 @@ import java.util.Arrays;
 /**
  * Append-only key records, in the order of their ids: {@code int32 id | int16 length | bytes}, aligned to 4 bytes.
  *
- * <p>A record does not cross a page. A length of 0, or no room for a header, ends a page. A position is a
+ * <p>A record does not cross a page. A length of 0, or too few bytes for a header, ends a page. A position is a
  * byte offset in the sequence of the arena's pages.
  */
 public final class KeyArena {

@@ -23,7 +23,7 @@ public final class PageMemory {
     private static final int FIRST_SLAB_SHIFT = 18;
 
     /**
-     * Room for malloc's header. Without it a slab's mapping is no multiple of the huge page size, and Linux does not
+     * The size reserved for malloc's header. Without it a slab's mapping is no multiple of the huge page size, and Linux does not
      * align it.
      */
     private static final int MALLOC_HEADER_BYTES = 64;
@@ -101,21 +101,8 @@ public final class PageMemory {
         prefetchSum = sum;
     }
 
-    /** Returns a view of {@code length} bytes within one page. */
-    ByteBuffer slice(long address, int length) {
-        return getSlab(address).slice(getOffset(address), length).order(ByteOrder.LITTLE_ENDIAN);
-    }
-
     int getInt(long address) {
         return getSlab(address).getInt(getOffset(address));
-    }
-
-    char getChar(long address) {
-        return getSlab(address).getChar(getOffset(address));
-    }
-
-    void putChar(long address, char value) {
-        getSlab(address).putChar(getOffset(address), value);
     }
 
     long getLong(long address) {
