@@ -32,7 +32,7 @@ the digest of version 1, and 20 elsewhere.
 | What | Why |
 |---|---|
 | A bulk report that waits over 10 s can refer to a name that another table has dropped | It ends the session, and gives no wrong count. It also needs over 2,048 new names in that table. Not reproduced |
-| `protocol` has 19,400 lines, against a target of 13,600 | Little of it is dead. By package: `certificate` 3,700, `site` 3,100, `state` 2,700, `leader` 2,500, `planner` 1,600. Only dropping a feature, such as datagrams (1,000), or the upgrade from 0.2 would remove thousands |
+| `protocol` has 19,500 lines, against a target of 13,600 | Little of it is dead. By package: `certificate` 3,700, `site` 3,100, `state` 2,700, `leader` 2,500, `planner` 1,600. Only dropping a feature, such as datagrams (1,000), or the upgrade from 0.2 would remove thousands |
 | The branches for format versions 1 and 2 | Stored logs need them. A new cluster starts at feature level 1, so even the snapshot writer of version 1 is reachable |
 | `WireAccounting` is static state in production classes, for one benchmark | It attributes bytes to causes, which only the encoders can do |
 | `Certificate` (540 lines) has the statements, the transitions and the branches of three formats | A split changes code whose every rounding is part of the wire format |
