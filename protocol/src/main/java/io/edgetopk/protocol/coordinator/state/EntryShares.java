@@ -21,7 +21,7 @@ public final class EntryShares {
         return (long) siteCount * Math.max(MIN_UNITS_PER_RANK * k, 2 * (maxSiteUnits + Limits.MAX_KEY_UNITS));
     }
 
-    /** Returns a share for each demand. They sum to at most {@code limit}. */
+    /** Returns a share for each demand. They sum to at most {@code limit}, and none is rounded below an equal part of it. */
     static int[] divideLimit(int limit, long[] demands) {
         if (demands.length == 1) {
             return new int[] {limit};
@@ -35,7 +35,8 @@ public final class EntryShares {
         boolean areAllMet = metCount == sorted.length;
         long equalPart = remaining / Math.max(1, areAllMet ? sorted.length : sorted.length - metCount);
         return Arrays.stream(demands)
-                .mapToInt(demand -> roundDown((int) (areAllMet ? demand + equalPart : Math.min(demand, equalPart))))
+                .mapToInt(demand -> (int) (areAllMet ? demand + equalPart : Math.min(demand, equalPart)))
+                .map(share -> Math.max(roundDown(share), Math.min(share, limit / demands.length)))
                 .toArray();
     }
 

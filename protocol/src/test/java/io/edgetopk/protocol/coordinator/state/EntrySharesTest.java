@@ -37,4 +37,10 @@ class EntrySharesTest {
             }
         }
     }
+
+    @Test
+    void equalSharesAreNotRounded() {
+        assertThat(EntryShares.divideLimit(111, new long[] {500, 500, 500, 500}))
+                .containsOnly(27);
+    }
 }
