@@ -22,6 +22,11 @@ public final class BitReader {
         if (width > getRemainingBits()) {
             throw new MalformedDataException("data of " + buffer.length + " bytes is truncated");
         }
+        if (width > 0 && width <= BitWriter.MAX_WORD_WIDTH && hasWord()) {
+            long bits = peekWord() >>> (Long.SIZE - width);
+            position += width;
+            return bits;
+        }
         long value = 0;
         for (int remaining = width; remaining > 0; ) {
             int available = Byte.SIZE - (int) (position & 7);
@@ -47,7 +52,9 @@ public final class BitReader {
     }
 
     public long readUnsigned(int order) {
-        int width = order;
+        int zeroCount = hasWord() ? Math.min(Long.numberOfLeadingZeros(peekWord()), BitWriter.MAX_WORD_WIDTH) : 0;
+        position += zeroCount;
+        int width = (int) checkRange("integer width", order + zeroCount, 0, 62);
         while (!readBoolean()) {
             checkRange("integer width", ++width, 0, 62);
         }
@@ -140,6 +147,15 @@ public final class BitReader {
 
     static long fromZigzag(long zigzag) {
         return (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+
+    private boolean hasWord() {
+        return getRemainingBits() >= Long.SIZE;
+    }
+
+    /** Returns the next bits, of which at least {@link BitWriter#MAX_WORD_WIDTH} are valid. */
+    private long peekWord() {
+        return (long) BitWriter.WORDS.get(buffer, (int) (position >>> 3)) << (position & 7);
     }
 
     private long getRemainingBits() {

@@ -1,5 +1,8 @@
 package io.edgetopk.protocol.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import io.edgetopk.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -10,20 +13,26 @@ import java.util.function.Consumer;
 public final class BitWriter {
     static final int MAX_UNARY_QUOTIENT = 6;
 
+    static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    /** This many bits fit in one word from any position in its first byte. */
+    static final int MAX_WORD_WIDTH = Long.SIZE - Byte.SIZE + 1;
+
     private byte[] buffer = new byte[32];
     private long bitCount;
     private long accountedBitCount;
 
     /** Writes the low {@code width} bits of {@code value}. */
     public void writeBits(long value, int width) {
-        reserve(Long.BYTES + 1);
-        for (int remaining = width; remaining > 0; ) {
-            int free = Byte.SIZE - (int) (bitCount & 7);
-            int length = Math.min(free, remaining);
-            remaining -= length;
-            int bits = (int) (value >>> remaining) & ((1 << length) - 1);
-            buffer[(int) (bitCount >>> 3)] |= (byte) (bits << (free - length));
-            bitCount += length;
+        if (width > MAX_WORD_WIDTH) {
+            writeBits(value >>> Integer.SIZE, width - Integer.SIZE);
+            writeBits(value, Integer.SIZE);
+        } else if (width > 0) {
+            reserve(Long.BYTES);
+            int offset = (int) (bitCount >>> 3);
+            long bits = value << (Long.SIZE - width) >>> (bitCount & 7);
+            WORDS.set(buffer, offset, (long) buffer[offset] << (Long.SIZE - Byte.SIZE) | bits);
+            bitCount += width;
         }
     }
 
@@ -46,7 +55,7 @@ public final class BitWriter {
         }
         long shifted = value + (1L << order);
         int width = Long.SIZE - Long.numberOfLeadingZeros(shifted);
-        writeBits(0, width - order - 1);
+        bitCount += width - order - 1; // The unwritten part of the buffer is zero.
         writeBits(shifted, width);
     }
 

@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
@@ -99,7 +101,7 @@ final class RankingSnapshotCodec {
     }
 
     private static void writeCertificates(ChunkWriter chunks, List<Certificate> certificates, int formatVersion) {
-        Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
+        Object2IntMap<Key> keyIndexes = new Object2IntLinkedOpenHashMap<>();
         for (Certificate certificate : certificates) {
             certificate.getKeys().forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size()));
         }
@@ -111,7 +113,7 @@ final class RankingSnapshotCodec {
                 writer.writeUnsigned(certificate.formatVersion());
             }
             CertificateCodec.writeCertificate(
-                    writer, certificate, key -> writer.writeUnsigned(Objects.requireNonNull(keyIndexes.get(key))));
+                    writer, certificate, key -> writer.writeUnsigned(keyIndexes.getInt(key)));
         }
     }
 
