@@ -34,6 +34,23 @@ class FailoverTest {
         }
     }
 
+    /** The late site reports after the others have been committed. */
+    @Test
+    void newLeaderPlansOnlyAfterTheFirstReports() {
+        var cluster = new TestCluster(3, new CoordinatorSettings(5, false, 100_000));
+        addEvents(cluster, 0);
+        cluster.runFor(8000);
+        cluster.extraDelayMs = (site, message) -> site == cluster.sites.get(0) ? 700 : 0;
+
+        cluster.failOver();
+        cluster.sent.clear();
+        cluster.runFor(650);
+
+        assertThat(cluster.sent)
+                .filteredOn(sent -> sent.site() == cluster.sites.get(1) && sent.message() instanceof PlanUpdate)
+                .hasSize(1);
+    }
+
     private static void addEvents(TestCluster cluster, int tick) {
         for (TestSite site : cluster.sites) {
             for (int rank = 1; rank <= 20; rank++) {

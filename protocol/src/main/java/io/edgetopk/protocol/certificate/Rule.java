@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The constraints on one entry.
  *
@@ -23,6 +25,20 @@ public record Rule(int guard, int predecessor, int slack) {
     public static Rule createDormant(double maxHeadroomRatio) {
         int level = SlackLevel.MAX + Math.min(0, Math.getExponent(maxHeadroomRatio) + MIN_HEADROOM_SHIFT);
         return new Rule(SlackLevel.LOCAL, NO_PREDECESSOR, Math.max(DORMANT.slack, level));
+    }
+
+    /** A record's own method runs on method handles, which are slow until compiled, as they are in a new leader. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Rule rule
+                && guard == rule.guard
+                && predecessor == rule.predecessor
+                && slack == rule.slack;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * guard + predecessor) + slack;
     }
 
     public boolean isDormant() {

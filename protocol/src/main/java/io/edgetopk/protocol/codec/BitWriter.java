@@ -1,9 +1,9 @@
 package io.edgetopk.protocol.codec;
 
+import io.edgetopk.protocol.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import io.edgetopk.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;

@@ -156,16 +156,8 @@ final class PlanDispatcher {
      */
     void startSession(Session session, long nowMs, Output output) {
         for (RankingLeader ranking : rankings.values()) {
-            int rankingId = ranking.state.id;
-            if (!session.hasRanking(rankingId)) {
-                continue;
-            }
-            if (!ranking.planner.hasTargets()
-                    && session.getPlanStream(rankingId).hasInheritedRules()) {
-                WireAccounting.selectRanking(rankingId);
-                session.addPlan(rankingId, session.getPlanStream(rankingId).createReportRequest());
-            } else {
-                addFirstPlan(session, ranking, true, nowMs);
+            if (session.hasRanking(ranking.state.id)) {
+                requestFirstReport(session, ranking, nowMs);
             }
         }
         sendDuePlans(session, nowMs, output);
@@ -205,6 +197,19 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             rankings.computeIfAbsent(
                     entry.id(), id -> new RankingLeader(registry.get(id), new RankingPlanner(registry, id)));
+        }
+    }
+
+    private void requestFirstReport(Session session, RankingLeader ranking, long nowMs) {
+        PlanStream plans = session.getPlanStream(ranking.state.id);
+        if (ranking.planner.hasTargets() || !plans.hasInheritedRules()) {
+            addFirstPlan(session, ranking, true, nowMs);
+            return;
+        }
+        WireAccounting.selectRanking(ranking.state.id);
+        session.addPlan(ranking.state.id, plans.createReportRequest());
+        if (canReport(ranking, session)) {
+            ranking.extendRound(List.of(session.getSiteId()), nowMs + ReachabilityMonitor.TIMEOUT_MS);
         }
     }
 

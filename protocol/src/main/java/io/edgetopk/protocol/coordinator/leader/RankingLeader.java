@@ -55,8 +55,12 @@ final class RankingLeader {
 
     void startRound(List<String> siteIds, long deadlineMs) {
         roundSites.clear();
+        extendRound(siteIds, deadlineMs);
+    }
+
+    void extendRound(List<String> siteIds, long deadlineMs) {
         roundSites.addAll(siteIds);
-        maxMissingReplies = siteIds.size() / MISSING_REPLY_DIVISOR;
+        maxMissingReplies = roundSites.size() / MISSING_REPLY_DIVISOR;
         roundDeadlineMs = deadlineMs;
     }
 

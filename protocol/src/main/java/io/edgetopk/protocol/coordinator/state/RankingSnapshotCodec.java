@@ -1,7 +1,5 @@
 package io.edgetopk.protocol.coordinator.state;
 
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
@@ -15,11 +13,11 @@ import io.edgetopk.protocol.coordinator.Answer.RankedKey;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.state.Publication.Position;
 import io.edgetopk.protocol.coordinator.state.Publication.Proof;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -112,8 +110,7 @@ final class RankingSnapshotCodec {
             if (formatVersion > 1) {
                 writer.writeUnsigned(certificate.formatVersion());
             }
-            CertificateCodec.writeCertificate(
-                    writer, certificate, key -> writer.writeUnsigned(keyIndexes.getInt(key)));
+            CertificateCodec.writeCertificate(writer, certificate, key -> writer.writeUnsigned(keyIndexes.getInt(key)));
         }
     }
 
