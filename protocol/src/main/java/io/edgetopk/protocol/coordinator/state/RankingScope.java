@@ -4,11 +4,14 @@ import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.IndexedCertificate;
+import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 
@@ -16,16 +19,18 @@ import java.util.List;
  * A set of sites, all or only the reachable ones, with what their certificates prove.
  *
  * @param sites has no site that is merged into another
+ * @param impreciseSites those whose certificates leave open a count that the proof needs
  * @param limitReached true if the totals are too large to prove anything
  */
 public record RankingScope(
         List<RankedSite> sites,
         MergedSites mergedSites,
         VerificationResult result,
+        List<RankedSite> impreciseSites,
         boolean limitReached,
         int siteCapacity) {
-    static final RankingScope EMPTY =
-            new RankingScope(List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), false, 1);
+    static final RankingScope EMPTY = new RankingScope(
+            List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), List.of(), false, 1);
 
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
@@ -37,10 +42,12 @@ public record RankingScope(
             Verifier verifier,
             CoordinatorSettings settings,
             int registeredCount) {
+        VerificationResult result = verifier.verify(settings.k(), settings.exactCounts());
         return new RankingScope(
                 sites,
                 mergedSites,
-                verifier.verify(settings.k(), settings.exactCounts()),
+                result,
+                findImpreciseSites(sites, verifier, result),
                 verifier.isLimitReached(),
                 Limits.divideCapacity(settings.maxTrackedEntries(), registeredCount));
     }
@@ -95,18 +102,16 @@ public record RankingScope(
         if (!excludedHolders.isEmpty() && result.hasUnprovedDormantKey()) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(excludedHolders));
         }
-        List<RankedSite> imprecise =
-                sites.stream().filter(site -> isImprecise(site.certificate)).toList();
         List<RankedSite> unreachable =
-                imprecise.stream().filter(site -> !site.isReachable()).toList();
-        List<RankedSite> full = imprecise.stream()
+                impreciseSites.stream().filter(site -> !site.isReachable()).toList();
+        List<RankedSite> full = impreciseSites.stream()
                 .filter(site -> site.certificate.isAtCapacity(siteCapacity))
                 .toList();
         if (!unreachable.isEmpty() && !isBlockedByBordersOf(full)) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
         }
         return full.isEmpty()
-                ? new Blockage(BlockedReason.RESOLVING, getIds(imprecise))
+                ? new Blockage(BlockedReason.RESOLVING, getIds(impreciseSites))
                 : new Blockage(BlockedReason.STATE_LIMIT, getIds(full));
     }
 
@@ -126,23 +131,44 @@ public record RankingScope(
         return borderSum > 0 && borderSum >= result.getKthEstimate() - nextEstimate;
     }
 
-    /** Returns true if the certificate leaves open a count that the proof needs. */
-    private boolean isImprecise(Certificate certificate) {
-        if (!result.borderProved()) {
-            return certificate.getBorder() > 0;
+    private static List<RankedSite> findImpreciseSites(
+            List<RankedSite> sites, Verifier verifier, VerificationResult result) {
+        if (result.isProved()) {
+            return List.of();
+        } else if (!result.borderProved()) {
+            return sites.stream()
+                    .filter(site -> site.certificate.getBorder() > 0)
+                    .toList();
         }
+        KeyTable keys = verifier.getKeyTable();
+        BitSet unprovedIds = new BitSet();
+        result.unprovedKeys().stream()
+                .mapToInt(keys::findId)
+                .filter(id -> id != KeyTable.NO_ID)
+                .forEach(unprovedIds::set);
+        return sites.stream()
+                .filter(site -> isImprecise(
+                        verifier.getCertificate(site.getId()),
+                        unprovedIds,
+                        result.unprovedKeys().size()))
+                .toList();
+    }
+
+    /** {@code unprovedCount} includes the keys that no site tracks, which have no id. */
+    private static boolean isImprecise(IndexedCertificate indexed, BitSet unprovedIds, int unprovedCount) {
+        Certificate certificate = indexed.certificate();
         int trackedCount = 0;
-        for (Entry entry : certificate.entries()) {
-            if (result.unprovedKeys().contains(entry.key())) {
+        for (int index = 0; index < indexed.keyIds().length; index++) {
+            if (unprovedIds.get(indexed.keyIds()[index])) {
                 trackedCount++;
+                Entry entry = certificate.entries().get(index);
                 if (certificate.getLowerBound(entry) < certificate.getUpperBound(entry)) {
                     return true;
                 }
             }
         }
         boolean mayHaveOffsets = certificate.limits().dormancyThreshold() > 0;
-        return (certificate.getBorder() > 0 || mayHaveOffsets)
-                && trackedCount < result.unprovedKeys().size();
+        return (certificate.getBorder() > 0 || mayHaveOffsets) && trackedCount < unprovedCount;
     }
 
     private static List<String> getIds(List<RankedSite> sites) {
