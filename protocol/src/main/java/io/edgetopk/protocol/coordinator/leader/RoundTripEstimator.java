@@ -20,6 +20,9 @@ final class RoundTripEstimator {
     /** A longer round trip is more likely a schedule that was delayed, so it is measured again from time to time. */
     private static final long MAX_PLAUSIBLE_MS = 700;
 
+    /** A site whose reports look this old is stale for part of every tick, so it is measured again without a backoff. */
+    private static final long MAX_FRESH_MS = 1000;
+
     private static final int IMPLAUSIBLE_RETRY_SAMPLES = 16;
     private static final int MAX_RETRY_SAMPLES = 1000;
 
@@ -63,6 +66,7 @@ final class RoundTripEstimator {
                 && ((baselineMs > TickSchedule.MAX_TICK_ROUND_TRIP_MS && sampleCount >= retrySampleCount)
                         || baselineMs - estimateMs.orElse(baselineMs) > MAX_DRIFT_MS / 2
                         || Math.abs(getWindowMinimum() - baselineMs) > MAX_DRIFT_MS
+                        || baselineMs > MAX_FRESH_MS
                         || getWindowMinimum() < -MAX_DRIFT_MS
                         || (baselineMs > MAX_PLAUSIBLE_MS && sampleCount >= IMPLAUSIBLE_RETRY_SAMPLES));
     }

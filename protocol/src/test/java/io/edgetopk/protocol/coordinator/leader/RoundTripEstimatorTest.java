@@ -24,6 +24,17 @@ final class RoundTripEstimatorTest {
         assertThat(measureAfterSchedule(60)).isEqualTo(60);
     }
 
+    @Test
+    void asksForAnotherScheduleAfterEachWindowThatMakesTheSiteStale() {
+        for (int attempt = 0; attempt < 6; attempt++) {
+            estimator.handleScheduleSent();
+            for (int count = 0; count < 4; count++) {
+                estimator.addSample(1500);
+            }
+            assertThat(estimator.needsSchedule()).isTrue();
+        }
+    }
+
     private long measureAfterSchedule(long reportAgeMs) {
         estimator.handleScheduleSent();
         for (int count = 0; count < 4; count++) {
