@@ -128,6 +128,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <forkCount>${cluster.fork.count}</forkCount>
+          <!-- The longest classes, WindowIT and the upgrades, then start early. -->
+          <runOrder>reversealphabetical</runOrder>
           <environmentVariables>
             <EDGETOPK_JAVA_OPTS>${test.jvm.options}</EDGETOPK_JAVA_OPTS>
           </environmentVariables>

@@ -1,0 +1,49 @@
+# Review of the tests that changed after 0.2.0
+
+A reviewer that wrote none of the code or tests read the diff of every existing test since 15f7ca6, and asked whether each is as strict as before.
+
+| Test | Verdict |
+|---|---|
+| `RollingUpgradeIT` | **Weaker, restored.** The shipper's site was idle in every mixed state, and a refusal's 409 was not checked. The windows now have their own class. Stored answers are compared with their sites |
+| Promise rule `resend` (abbe821) | **Weaker, narrowed.** It ignored `untimed` at all sites of one scenario. The field may now only be absent, and only at a site whose labels changed |
+| `PlantedBugTest.wrongCountIsCaught` | **Dead, repaired.** Sites had moved to `getCounts`, so the planted bug never ran, and the test failed |
+| `several-rankings.txt` | **Weaker, accepted.** A new ranking has 1.5 s to be live, not 0.5 s. Its first report now waits for a tick, because no session restarts |
+| `CrashModelTest` | Same checks. Only a third of its seeds now draws from all three projections; the others share more files |
+| `OverloadTest` | As strict. It asserts the measured rate in place of the announced limit |
+| `checkOffsetSums`, `TrueCertificates` | New or stricter. Offsets may have an eighth of headroom, as designed; every bound is still compared with the true count |
+| `leader-rate`, `PartitionIT`, the simulator's dropped link, `AppendGuardTest` | Restored: a constant 8 MB/s, dead TCP with and without a new UDP address, and a test of RATIS-2902 |
+| `checks/model`, the other promise rules, `LinkTest` (c680638) | As strict or stricter |
+| `RankingViewTest`, `DashboardViewIT`, `ShipAndTopIT`, `TopCommandIT` | As strict for the changed output. The cases that left `DashboardViewIT` and `RankingTrendTest` are in other classes |
+| `ProtocolScenarioTest` | Lost one assertion with the feature that it tested, the separate batches of large rankings |
+
+## A test for each fault of 0.2.0
+
+"Reverted" means that the test failed when the fix's essential line was undone, and "0.2.0" that it failed against that release's jar or file.
+The other rows were only read.
+
+| Fault | Test | Failure seen |
+|---|---|---|
+| Site clocks | `EventClockTest`, `WindowTest.windowIsMistimed…`, scenario `clocks` | |
+| Leader clocks | `TrustedClockTest`, `HistorySamplerTest`, `PeriodCloserTest` | Reverted: 11 cases |
+| `merge` drops a ranking or a window | `MergeTest` | |
+| An hour's last answer; `COUNTED` falls | `ClosedPeriodIT`, `CatalogScenarioTest` | |
+| Silent misreads | `SampleFilesTest`, `ShipSamplesIT`, `SplitLineTest`, `ProjectionTest` | |
+| OTLP and Vector | `IngestEncodingTest`, `ProjectionTest.unknownOutcome…`, `ShipperExamplesTest` | |
+| Dormant keys of a merged or reset site | `NewContentScenarioTest.mergedSite…`, `DormantOffsetsScenarioTest` | |
+| Weights | `WindowTest.windowRecovers…`, `ProjectionTest.weightIsAny…` | |
+| Stalled readers | `StalledReadersIT` | 0.2.0: OutOfMemoryError |
+| Unknown time zone | `CalendarCodecTest` | Reverted |
+| Full site disk; no total of entries | `DiskFailureTest.deletionOrExpiry…`; `NewContentScenarioTest.limitOnEntries…`. `pauseMs` no longer exists | Both reverted |
+| Deleted keys on disk | `DeletedRankingTest` | Reverted |
+| Longest key; impossible condition; admin token | `StalledReadersIT`; `CoordinatorServerTest`; `ReleaseArchiveIT` | 0.2.0; reverted; 0.2.0: 401 |
+
+## The changelog's upgrade statements, on real processes
+
+| Statement | Result |
+|---|---|
+| Totals need upgraded sites | **Wrong.** Answers have `total` at once; only `count` lacks it. The text is corrected |
+| Closed periods need upgraded sites | True. A period that was open during the sites' upgrade never became final, which the text now says |
+| No way back | True. One replica of three could go back. Once all were upgraded, a replica and a site of 0.2.0 each exited and named the format version. Both served again with the new jar, and had lost no event |
+| `--exact-counts` keeps the counts | True, and now part of `RankingsUpgradeIT` |
+
+A replica of 0.2.0 lost 16 elections in a row to an upgraded one, which starts its own sooner. The test now upgrades a follower, and so needs no luck.
