@@ -9,8 +9,10 @@ A reviewer that wrote none of the code or tests read the diff of every existing 
 | `PlantedBugTest.wrongCountIsCaught` | **Dead, repaired.** Sites had moved to `getCounts`, so the planted bug never ran, and the test failed |
 | `several-rankings.txt` | **Weaker, accepted.** A new ranking has 1.5 s to be live, not 0.5 s. Its first report now waits for a tick, because no session restarts |
 | `CrashModelTest` | Same checks. Only a third of its seeds now draws from all three projections; the others share more files |
-| `OverloadTest` | As strict. It asserts the measured rate in place of the announced limit |
+| `OverloadTest`, `BulkQueueTest` | As strict. The first asserts the measured rate in place of the announced limit |
 | `checkOffsetSums`, `TrueCertificates` | New or stricter. Offsets may have an eighth of headroom, as designed; every bound is still compared with the true count |
+| The simulator's `Liveness`, `AnswerChecker` and `SimulationContext` | **Weaker, restored** ([how](simulating-combined-features.md#removing-the-exemptions)). No refused report, low limit or `resolving` answer is exempt now. The clock checks' allowances are bounded by each site's measured delay |
+| The simulator's 2 s after a silently dropped connection | **Weaker, accepted.** The main answer has 9 s once a bulk frame is lost there, which is a documented limit. Stale flags and the current view keep their 2 s |
 | `leader-rate`, `PartitionIT`, the simulator's dropped link, `AppendGuardTest` | Restored: a constant 8 MB/s, dead TCP with and without a new UDP address, and a test of RATIS-2902 |
 | `checks/model`, the other promise rules, `LinkTest` (c680638) | As strict or stricter |
 | `RankingViewTest`, `DashboardViewIT`, `ShipAndTopIT`, `TopCommandIT` | As strict for the changed output. The cases that left `DashboardViewIT` and `RankingTrendTest` are in other classes |

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,6 +75,7 @@ class ShipAndTopIT {
     }
 
     @Test
+    @Tag("system")
     void followsAJsonLogAndPrintsHostileKeysAsText() throws Exception {
         Files.writeString(directory.resolve("log"), """
                 {"host": "=cmd", "uri": "/é,\\"\\u001b[2J\\u200b"}
@@ -117,6 +119,7 @@ class ShipAndTopIT {
     }
 
     @Test
+    @Tag("system")
     void watchesAcrossARestartOfTheCoordinator() throws Exception {
         try (ProgramRun top = ProgramRun.startEdgetopk(directory, "top", "--watch", "--url", cluster.getUrl("c1"))) {
             top.waitForStdout("No events yet.");

@@ -28,6 +28,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -152,6 +153,7 @@ class ShipSamplesIT {
     }
 
     @Test
+    @Tag("system")
     void givesEachSamplesOwnRankingOrARefusalThatCountsNothing() throws Exception {
         try (var cluster = new TestCluster(directory, 1, 1, 0)) {
             var admin = new AdminClient(List.of(cluster.getUrl("c1")), ClientOptions.createDefault());

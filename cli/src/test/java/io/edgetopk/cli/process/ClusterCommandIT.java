@@ -81,6 +81,7 @@ class ClusterCommandIT {
     }
 
     @Test
+    @Tag("system")
     void killedNodeStaysDownUntilItsCommandIsRun() throws Exception {
         try (ProgramRun cluster = startCluster("--sites", 1, "--coordinators", 1, "--base-port", 0)) {
             ClusterManifest manifest = waitForManifest(cluster);
@@ -100,6 +101,7 @@ class ClusterCommandIT {
     }
 
     @Test
+    @Tag("system")
     void refusesLockedDirectoriesAndUsedPortsWithoutHarmingTheRunningCluster() throws Exception {
         try (ProgramRun cluster = startCluster("--sites", 1, "--coordinators", 1, "--base-port", 0)) {
             ClusterManifest manifest = waitForManifest(cluster);

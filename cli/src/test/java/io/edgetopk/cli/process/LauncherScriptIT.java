@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +54,7 @@ class LauncherScriptIT {
     }
 
     @Test
+    @Tag("system")
     void rebuildsAfterASourceIsEditedOrDeleted() throws Exception {
         runScript();
         Files.setLastModifiedTime(source, FileTime.from(Instant.now()));
@@ -65,6 +67,7 @@ class LauncherScriptIT {
     }
 
     @Test
+    @Tag("system")
     void concurrentStartsShareOneBuild() throws Exception {
         var runs = new ArrayList<ProgramRun>();
         try {

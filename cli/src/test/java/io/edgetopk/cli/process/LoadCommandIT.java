@@ -22,6 +22,7 @@ class LoadCommandIT {
     private Path directory;
 
     @Test
+    @Tag("system")
     void checksEveryAnswerContinuesItsOwnStreamsAndRefusesOtherEvents() throws Exception {
         try (LocalCluster cluster = startCluster()) {
             JsonNode report = Json.MAPPER.readTree(runEdgetopk(

@@ -17,15 +17,15 @@ import picocli.CommandLine;
 final class SimulationTest {
     @Test
     void everyPromiseHoldsForTheFirstSeeds() {
-        checkSeeds(1, 20);
+        checkSeeds(1, 10);
     }
 
     /** With the first seeds, these have over 1,000 runs besides the combined ones. */
     @Test
     @Tag("system")
     void everyPromiseHoldsInManySeedsThatCombineTheFeatures() {
-        int seedCount = 1580;
-        String output = checkSeeds(21, seedCount);
+        int seedCount = 1590;
+        String output = checkSeeds(11, seedCount);
         for (Feature feature : Feature.values()) {
             Matcher count = Pattern.compile("\\b" + feature + "=(\\d+)").matcher(output);
             assertThat(count.find()).as(output).isTrue();
@@ -47,13 +47,13 @@ final class SimulationTest {
 
     @ParameterizedTest
     @Tag("system")
-    @ValueSource(longs = {1, 2, 5, 6, 7, 8, 309_488})
+    @ValueSource(longs = {1, 2, 4, 5, 6, 7, 8, 309_488})
     void moreSeedsDetermineTheirRuns(long seed) {
         seedDeterminesTheRunAndTracingDoesNotChangeIt(seed);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {3, 4})
+    @ValueSource(longs = 3)
     void seedDeterminesTheRunAndTracingDoesNotChangeIt(long seed) {
         List<String> first = new ArrayList<>();
         List<String> second = new ArrayList<>();

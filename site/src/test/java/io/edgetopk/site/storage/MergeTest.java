@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class MergeTest {
@@ -31,6 +32,7 @@ final class MergeTest {
     private static final String PADDING = "/".repeat(4000);
 
     @Test
+    @Tag("system")
     void countsOnceThroughCrashesRetriesSpillsAndIngest() throws IOException {
         for (int seed = 0; seed < 25; seed++) {
             var random = new SplittableRandom(seed);
