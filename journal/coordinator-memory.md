@@ -65,3 +65,21 @@ and nothing shrinks it after a burst.
 *Wrong guess:* that `InitiatingHeapOccupancyPercent=70` with `MinHeapFreeRatio=20` and `MaxHeapFreeRatio=30` would remove that half. In one run
 at 400 real sites, a follower with them peaked at 2,526 MB and fell to about 2,150, and the other stayed at 2,420 to 2,444. Its longest pause was
 95 ms against 49, though it also led at the end. The options are unchanged.
+
+## Certificates that die young
+
+*Wrong guess:* that the live heap was 0.75 GB. A full collection of a replayed leader with 900,000 entries leaves 85 MB, so most of what a mixed
+collection leaves is probably garbage too. Each tick copies the anchors, 29 MB, and they live for a second. `-Xmn128m` leaves a survivor space of 16 MB, so they were
+promoted, and each marking cycle grew the heap. One replay each of 52 s in real time, without Raft and links:
+
+| Options | Peak RSS, MB | Heap, MB | Pauses | Their sum, s |
+|---|---|---|---|---|
+| `-Xmn128m` | 1,167 | 1,260 | 140 | 2.5 |
+| and free ratios of 15 and 45 | 1,023 | 1,240 | 139 | 2.5 |
+| **A young generation of 128 to 384 MB, `SurvivorRatio=2`, `TargetSurvivorRatio=90`** | 703 | 560 | 69 | 1.9 |
+| The same up to 320 MB, with free ratios of 15 and 60 | 649 | 564 | 68 | 1.8 |
+
+`-Xms192m` and `MaxTenuringThreshold=6` were added without a run of their own. In `benchmarks/coordinator --cdn`, three runs alternately, the leader's
+peak fell from 1,259, 1,266 and 1,533 MB to 1,034, 1,172 and 1,194. Its CPU was 0.75 to 1.00 core before, and 0.71 to 0.90 after. In another run the heap
+was 0.6 to 0.7 GB, and the JVM had 0.3 GB beside it, of which 0.1 were network buffers. That leader's samples were 36% protocol, 19% JIT
+compiler, 15% Raft, 11% links, 8% GC, 3% HTTP and 2% snapshots, so nothing outside the protocol is worth much more than a tenth of a core.

@@ -79,6 +79,28 @@ With and without these changes, by the [same method](power-loss.md#results) as f
 A follower that is down costs a site 2.6 IP bytes/s, against 84.3 in release 0.2 (`benchmarks/failover --sites 6 replica-down`, one
 run each). All sites were linked again within 0.1 s of its first read.
 
-**Not solved:** a firewall drops only TCP, and the leader fails before the next idle probe. That took 7.4 s after a kill and 10.9 s
-after a pause (one run each, on a busy machine). No replica can reach the site, so it would have to miss an acknowledgement of each
-report. That was not built: it would cost about 30 bytes/s and double the messages, and the new handshake would still pass 2 s.
+## A firewall that drops only TCP
+
+If the leader then failed before the next idle probe, no replica could reach the site: 7.4 s after a kill and 10.9 s after a pause.
+
+| Option | IP bytes/s | Verdict |
+|---|---|---|
+| Acknowledge each report | About 30, calculated | Doubles the messages |
+| Keep datagram keys and a heartbeat on both follower links, so that a session can resume without TCP | 3.6, calculated | Changes the link's state machine, and large plans still need TCP. Not built |
+| **Announce the site's UDP port to one follower every 25 s; it sends one byte at a change of leader** | 1.3, calculated | Chosen. The existing connection test does the rest |
+
+A link that the test closes now reconnects at once, not after 100 to 500 ms. A large frame that TCP has timed out on twice causes the
+same test, from either end. One timeout was not enough: at 1% loss it would close a working link about once in 2,500 such frames (calculated).
+
+`benchmarks/failover --sites 4 --settle 18`, on an idle VM. The first column is one run on a busy one.
+
+| Seconds | Before | After, six runs |
+|---|---|---|
+| Kill: between fresh answers | 12.7 | 1.34, 1.51, 2.47, 2.48, 2.61, 5.45 |
+| Kill: from the fault | 11.7 | 0.98 to 1.25 |
+| Pause: between fresh answers | 12.2 | 1.33, 1.33, 1.46, 1.60, 1.61, 1.71 |
+| Pause: from the fault | 11.1 | 0.74 to 1.19 |
+
+Without a firewall a kill took 0.50 to 0.82 s from the fault, and the difference is TCP's first retransmission and a handshake. The gap of
+5.45 s began 4.4 s before the kill, and its cause was not isolated. A small frame that takes TLS alone because the link is busy was not monitored then. It
+is now, but the benchmark was not repeated.

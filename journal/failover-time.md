@@ -99,3 +99,54 @@ A replica's first term is the slow one: in one trace it loaded about 580 classes
 after its election. `edgetopk cds` now trains on three replicas, so that its archive also has those of elections and peer calls.
 
 With 400 real sites (aa749a3) the election took 0.43 s, the new leader another 1.15 s until its first answer, and the gap was 2.6 to 2.85 s.
+
+## Planning after the first reports
+
+The calls to the successor in `benchmarks/wan leader-killed` (400 sites, six rankings, 900,000 entries) were recorded, and replayed in a new JVM.
+The step that commits the sessions' openings took 440 to 610 ms of CPU before any site was asked to report: 30% in the six planners, 44% in
+the 2,400 first plans, and 10% in the sessions. A follower has never run that code.
+
+| Change | Effect |
+|---|---|
+| The first plans are empty, so the sites report under the old leader's rules | That step takes 84 ms |
+| The first reports are a round, which the planner waits for | Without it, the planner ran after the first partial batch, and a profile shows the other reports waiting 0.7 s for it |
+| `Rule.equals` is written out | The record's own method was half of the cold `computeDelta`. Not timed alone |
+
+*Wrong guess:* that building the sessions was the cost. Warming the planner on the followers was not tried.
+
+`benchmarks/coordinator --cdn`, alternately on an idle VM, before and after these, the two changes below and the
+[young generation](coordinator-memory.md#certificates-that-die-young). The first run before ended at its time limit, without a pause.
+
+| Seconds | Before | After |
+|---|---|---|
+| Between fresh answers after a kill | 2.16, 2.20, 2.75 | 1.87, 1.98, 1.99 |
+| The same after a pause | 2.74, 3.03 | 1.65, 1.99, 2.43 |
+| Until the killed replica is ready again | 7.6, 8.5, 8.8 | 5.6, 6.0, 6.7 |
+| Of that, the replay of its log | 2.6, 3.0, 3.3 | 1.2, 1.3, 1.9 |
+
+The new leader still takes 0.8 to 2.0 s from its election to a live answer, against 0.42 s in one failover to a replica that had led before.
+One process models all sites under one lock, so part of that is the benchmark's.
+
+- **Bit streams use whole words.** A snapshot of 18 MB takes 112 to 160 ms instead of 197 to 243, with the same bytes. Snapshots get a
+  fixed share of the time, so they are now more frequent, and a restart replays less.
+- **The sites that block a proof are found once, by key id.** Hashing each entry's key at every refresh was 17 to 22% of an overloaded replica's
+  samples. Not timed alone.
+
+On a busy machine one failover overloaded the modelled sites, and the answer was not live for 40 s. In the last 12 s only a few sites were
+stale. By the code, a delayed schedule sets a site's clock back, and the next correction waited for up to 16 ticks. It now waits for 4 while the
+site looks stale. That has a unit test, and the overload was not repeated.
+
+The benchmark had run out of memory because a site's first search has threshold 0, after which the model gave every event of the tail a key.
+
+## Restarts
+
+A replica counted as recovered only if it applied a barrier within the read timeout of 1 s. One that lagged by more submitted barriers for
+ever, which a test reproduces. Whether that was the replica of the [promise check](promise-check-of-0.3.md#findings) is not known.
+
+A start loads 8,200 classes, and its profile has no other hot spot. Seconds with four sites, three runs each:
+
+| | Without class archives | With them, and the changes above |
+|---|---|---|
+| A replica's start to its first read | 2.4 to 5.4 | 1.7 to 3.6 |
+| All coordinators' start to live | 5.7 to 6.0 | 3.9 to 4.9 |
+| All sites' start to live | 5.1 to 6.1 | 4.8 to 5.3 |

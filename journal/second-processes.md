@@ -27,3 +27,8 @@ reaches the leader. It now names the incarnation that saved the last event.
 The flag is a field beside the site's state, not a new state, because released clients fail on an unknown state.
 
 Each scenario in `protocol/src/test/resources/scenarios` for these cases fails when its check is taken out.
+
+## After a restart of every node
+
+A new leader knows only the process that reported last, and told each restarted site for a second that another was running. It still waits
+that second, but sends no refusal until the inherited process has connected. Admitting at once was rejected: a copy could then win the race.
