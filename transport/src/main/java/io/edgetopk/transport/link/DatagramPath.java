@@ -2,7 +2,6 @@ package io.edgetopk.transport.link;
 
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.CoordinatorEnd;
-import io.edgetopk.protocol.datagram.DatagramCodec;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.datagram.LinkEnd;
 import io.edgetopk.protocol.datagram.SiteEnd;
@@ -98,11 +97,12 @@ final class DatagramPath {
 
     /** Thread-safe. */
     void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond) {
-        boolean needsStream = delivery == Delivery.BULK
-                || frame.length > DatagramCodec.MAX_DATAGRAM_BYTES - DatagramCodec.OVERHEAD_BYTES;
         execute(nowMs -> {
             end.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
-            if (needsStream && usesDatagrams && streamMonitor != null) {
+            LinkEnd.Output output = end.takeOutput();
+            performOutput(output);
+            // A frame that is on the stream alone would otherwise wait for TCP's user timeout.
+            if (output.datagrams().isEmpty() && usesDatagrams && streamMonitor != null) {
                 streamMonitor.startPolling();
             }
         });
@@ -193,10 +193,7 @@ final class DatagramPath {
         } catch (MalformedDataException e) {
             link.close("malformed packet: " + e.getMessage());
         }
-        LinkEnd.Output output = end.takeOutput();
-        output.datagrams().forEach(this::sendDatagram);
-        output.streamWrites().forEach(link::writeFrame);
-        output.receivedFrames().forEach(frameHandler);
+        performOutput(end.takeOutput());
         if (end instanceof SiteEnd site && site.hasTimedOut()) {
             link.handleTimeout();
         } else if (end instanceof SiteEnd site && site.isPeerSilent()) {
@@ -204,6 +201,12 @@ final class DatagramPath {
         }
         updateStatus();
         armTimer(end.getNextDeadlineMs());
+    }
+
+    private void performOutput(LinkEnd.Output output) {
+        output.datagrams().forEach(this::sendDatagram);
+        output.streamWrites().forEach(link::writeFrame);
+        output.receivedFrames().forEach(frameHandler);
     }
 
     private void sendDatagram(byte[] datagram, @Nullable InetSocketAddress destination) {

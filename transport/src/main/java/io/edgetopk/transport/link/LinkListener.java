@@ -11,7 +11,7 @@ public interface LinkListener {
 
     /**
      * Reports a sign that this link, and others of the site, may be dead: the site's datagrams come from a new address,
-     * or get no response; a large frame is not acknowledged; or a coordinator requests a test.
+     * or get no response; a frame on TLS is not acknowledged; or a coordinator requests a test.
      */
     default void handleSuspected(Link link) {}
 

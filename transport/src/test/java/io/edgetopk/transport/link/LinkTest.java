@@ -400,6 +400,22 @@ class LinkTest {
                 .isSameAs(link);
     }
 
+    /** The link has no capacity for the later frames, so they take TLS alone. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void siteSuspectsABusyLinkWhoseSmallFramesAreNotAcknowledged() throws Exception {
+        Link accepted = connectWithDatagrams(createSiteClient());
+        Link link = clientEvents.links.take();
+        SilentDrop.setDropping(accepted.getChannel(), true);
+
+        for (int count = 0; count < 30; count++) {
+            link.send(createFrame(1000), Delivery.ROUTINE, 32_000);
+        }
+
+        assertThat(clientEvents.suspectedLinks.poll(3500, TimeUnit.MILLISECONDS))
+                .isSameAs(link);
+    }
+
     @Test
     void standbyLinkRetriesRarelyUntilItIsNeeded() throws Exception {
         EventLoop loop = loops.getNextLoop();
