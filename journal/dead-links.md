@@ -103,4 +103,4 @@ same test, from either end. One timeout was not enough: at 1% loss it would clos
 
 Without a firewall a kill took 0.50 to 0.82 s from the fault, and the difference is TCP's first retransmission and a handshake. The gap of
 5.45 s began 4.4 s before the kill, and its cause was not isolated. A small frame that takes TLS alone because the link is busy was not monitored then. It
-is now, but the benchmark was not repeated.
+is now. Three more faults on a busy machine then had gaps of 1.52, 2.40 and 2.57 s, and two after a NAT's restart 1.57 and 2.29 s.
