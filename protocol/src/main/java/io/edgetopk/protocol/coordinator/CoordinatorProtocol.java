@@ -16,7 +16,6 @@ import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SnapshotCodec;
-import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -26,6 +25,7 @@ import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
+import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.ByteArrayOutputStream;
@@ -66,7 +66,6 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     private final CoordinatorSettings settings;
     private final ParallelRunner runner;
-    private final Fragments fragments = new Fragments();
 
     /** The authenticated site of each open link. */
     private final Map<Long, String> siteIds = new HashMap<>();
@@ -110,10 +109,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             String siteId = siteIds.get(linkId);
             try {
                 if (siteId != null) {
-                    SiteLink link = links.get(linkId);
-                    fragments
-                            .decodeFrame(linkId, frame, link == null ? FormatVersion.LATEST : link.getWireVersion())
-                            .ifPresent(message -> dispatch(linkId, siteId, message, nowMs, output));
+                    dispatch(linkId, siteId, frame, nowMs, output);
                 }
             } catch (MalformedDataException exception) {
                 String reason = "site " + siteId + ": malformed frame: " + exception.getMessage();
@@ -363,8 +359,9 @@ public final class CoordinatorProtocol implements LinkProtocol {
         }
     }
 
-    private void dispatch(long linkId, String siteId, Message message, long nowMs, Output output) {
+    private void dispatch(long linkId, String siteId, byte[] frame, long nowMs, Output output) {
         SiteLink link = links.get(linkId);
+        Message message = MessageCodec.decode(frame, link == null ? FormatVersion.LATEST : link.getWireVersion());
         if (message instanceof Hello hello) {
             handleHello(new SiteLink(linkId, siteId, hello), nowMs, output);
         } else if (link == null || !SESSION_MESSAGES.contains(message.getClass())) {
@@ -386,7 +383,6 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     private void removeLink(long linkId) {
-        fragments.removeLink(linkId);
         siteIds.remove(linkId);
         SiteLink link = links.remove(linkId);
         if (link != null && leader != null) {

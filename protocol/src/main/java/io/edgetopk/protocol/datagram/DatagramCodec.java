@@ -32,7 +32,7 @@ public final class DatagramCodec {
     /** The UDP payload that QUIC assumes of every path: IPv6's minimum MTU, less headers and room for a tunnel. */
     public static final int MAX_DATAGRAM_BYTES = 1200;
 
-    public static final int MAX_FRAME_BYTES = MAX_DATAGRAM_BYTES - OVERHEAD_BYTES;
+    static final int MAX_FRAME_BYTES = MAX_DATAGRAM_BYTES - OVERHEAD_BYTES;
 
     /** Half of what the sequence bits can express: the others are for frames that were already received. */
     static final int MAX_FRAMES_AHEAD = 64;

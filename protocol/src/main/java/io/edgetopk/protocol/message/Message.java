@@ -238,8 +238,4 @@ public sealed interface Message {
      * all links while it cannot report, when one ends, and when a replica sends it this message.
      */
     record Probe() implements Message {}
-
-    /** Either end, from version 3 on: the next bytes of a frame. One without bytes ends the frame. */
-    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
-    record Fragment(byte[] bytes) implements Message {}
 }

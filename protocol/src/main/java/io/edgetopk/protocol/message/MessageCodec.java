@@ -16,7 +16,6 @@ import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
-import io.edgetopk.protocol.message.Message.Fragment;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
@@ -60,8 +59,7 @@ public final class MessageCodec {
         COUNT_REPLY,
         CATALOG_UPDATE,
         BULK,
-        BULK_RECEIVED,
-        FRAGMENT
+        BULK_RECEIVED
     }
 
     private MessageCodec() {}
@@ -77,9 +75,6 @@ public final class MessageCodec {
             writer.writeUnsigned(bulk.sessionNumber());
             writer.writeLong(bulk.tickTimeMs());
             writer.writeTrailingBytes(encode(bulk.message(), version));
-        } else if (message instanceof Fragment fragment) {
-            writer.writeEnum(Type.FRAGMENT);
-            writer.writeTrailingBytes(fragment.bytes());
         } else if (message instanceof BulkReceived received) {
             writer.writeEnum(Type.BULK_RECEIVED);
             writer.writeUnsigned(received.rankingIndex());
@@ -175,7 +170,6 @@ public final class MessageCodec {
                         version > 2
                                 ? checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS)
                                 : Coverage.UNKNOWN_TOTAL);
-            case FRAGMENT -> new Fragment(reader.readTrailingBytes());
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
                 new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));

@@ -7,7 +7,6 @@ import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.Delivery;
-import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.link.MessageSender;
 import io.edgetopk.protocol.message.Message;
@@ -56,7 +55,6 @@ public final class SiteProtocol implements LinkProtocol {
 
     private final LeaderLocator locator;
     private final IngestGate gate;
-    private final Fragments fragments = new Fragments();
 
     /** By ranking id. */
     private final SortedMap<Integer, RankingStream> streams = new TreeMap<>();
@@ -100,12 +98,12 @@ public final class SiteProtocol implements LinkProtocol {
 
     @Override
     public Output handleDisconnected(long linkId, long nowMs) {
-        return runStep(nowMs, output -> removeLink(linkId, false, nowMs));
+        return runStep(nowMs, output -> locator.removeLink(linkId, false, nowMs));
     }
 
     @Override
     public Output handleTimedOut(long linkId, long nowMs) {
-        return runStep(nowMs, output -> removeLink(linkId, true, nowMs));
+        return runStep(nowMs, output -> locator.removeLink(linkId, true, nowMs));
     }
 
     @Override
@@ -113,9 +111,7 @@ public final class SiteProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             try {
                 if (locator.hasLink(linkId)) {
-                    fragments
-                            .decodeFrame(linkId, frame, FormatVersion.LATEST)
-                            .ifPresent(message -> dispatch(linkId, message, nowMs, output));
+                    dispatch(linkId, MessageCodec.decode(frame), nowMs, output);
                 }
             } catch (MalformedDataException exception) {
                 closeLink(linkId, exception, nowMs, output);
@@ -398,12 +394,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void closeLink(long linkId, String reason, long nowMs, Output output) {
         output.closes().add(new Output.Close(linkId, reason));
-        removeLink(linkId, false, nowMs);
-    }
-
-    private void removeLink(long linkId, boolean hasTimedOut, long nowMs) {
-        locator.removeLink(linkId, hasTimedOut, nowMs);
-        fragments.removeLink(linkId);
+        locator.removeLink(linkId, false, nowMs);
     }
 
     private void closeReporter() {
@@ -448,10 +439,7 @@ public final class SiteProtocol implements LinkProtocol {
     /** Returns the length of the frame. */
     private int send(long linkId, Message message, Delivery delivery, Output output) {
         byte[] frame = MessageCodec.encode(message);
-        // Once the leader has a first fragment, no timeout reveals the loss of the last.
-        output.sends()
-                .addAll(Fragments.splitFrame(
-                        new Output.Send(linkId, frame, settings.linkBytesPerSecond(), delivery), Delivery.URGENT));
+        output.sends().add(new Output.Send(linkId, frame, settings.linkBytesPerSecond(), delivery));
         return frame.length;
     }
 }

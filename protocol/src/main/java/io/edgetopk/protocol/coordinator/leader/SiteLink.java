@@ -3,11 +3,9 @@ package io.edgetopk.protocol.coordinator.leader;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.datagram.Delivery;
-import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.MessageCodec;
-import java.util.List;
 
 /** A link on which an authenticated site has sent {@code hello}. */
 public record SiteLink(long id, String siteId, Hello hello) {
@@ -23,8 +21,7 @@ public record SiteLink(long id, String siteId, Hello hello) {
     /** Returns the length of the frame. */
     public int send(Message message, Delivery delivery, Output output) {
         byte[] frame = MessageCodec.encode(message, getWireVersion());
-        Output.Send send = new Output.Send(id, frame, hello.linkBytesPerSecond(), delivery);
-        output.sends().addAll(getWireVersion() > 2 ? Fragments.splitFrame(send, delivery) : List.of(send));
+        output.sends().add(new Output.Send(id, frame, hello.linkBytesPerSecond(), delivery));
         return frame.length;
     }
 
