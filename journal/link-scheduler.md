@@ -90,6 +90,21 @@ rankings that share increments. `rankings-32`, 40 sites, seed 1:
 | Before | 2,343 | 900 | 3,548 |
 | Split between projections (the payload); an empty last frame (the rest) | 2,083 | 209 | 2,606 |
 
+## Sites that a round skips
+A round skips the sites that are exact for its keys. They were meant to get the round's other targets with the next plan, but none followed while
+the targets stayed the same. A young `errors` then had a round in nearly every tick, each for the sites that the last had skipped. They now get
+them when the round ends. `six-from-empty --only default,errors`, 100 sites at 180 and 300 ms, seconds 45 to 120, four seeds:
+
+| | Rounds/s | Messages/s | Longest delay |
+|---|---|---|---|
+| Before | 0.29 to 0.41 | 1.59 to 1.70 | 1.69 to 2.61 s |
+| Fragments (below) | 0.07 to 0.37 | 1.55 to 1.66 | 1.69 to 2.69 s |
+| **A plan after the round** | 0.05 to 0.11 | 1.48 to 1.53 | 1.70 to 1.87 s |
+
+*Wrong guess:* that late rounds came from frames above 1,183 bytes, which use TLS, where a lost last segment costs a timeout. The commit "Send a routine
+frame that exceeds a datagram in fragments" sent them as datagrams, and the next one removed that. With `old-segments` on 18 sites and two seeds, the
+longest delay was 3.64 and 2.82 s against 1.83 and 2.59, at 2.0 messages/s against 1.2. The trace of that experiment showed the real cause.
+
 ## Still open
 - A new ranking's first cut can hold 5 ms of events, and its keys are then sent for nothing. Skipping that tick would make a small cluster's first
   answer later than 2 s.

@@ -104,7 +104,8 @@ final class PlanStream {
                 && plans.isEmpty()
                 && !decision.unprovedKeys().isEmpty()
                 && decision.builder().isExactFor(committed, decision.unprovedKeys())) {
-            return Optional.empty(); // The site gets these targets with the next plan.
+            planIncomplete = true; // The site gets the other targets once the round has ended.
+            return Optional.empty();
         }
         Comparison comparison = new Comparison(
                 decision.builder(), committed.planEpoch() + plans.size(), committed.digest(), decision.isUrgent());
