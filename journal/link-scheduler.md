@@ -103,7 +103,8 @@ them when the round ends. `six-from-empty --only default,errors`, 100 sites at 1
 
 *Wrong guess:* that late rounds came from frames above 1,183 bytes, which use TLS, where a lost last segment costs a timeout. The commit "Send a routine
 frame that exceeds a datagram in fragments" sent them as datagrams, and the next one removed that. With `old-segments` on 18 sites and two seeds, the
-longest delay was 3.64 and 2.82 s against 1.83 and 2.59, at 2.0 messages/s against 1.2. The trace of that experiment showed the real cause.
+longest delay was 3.64 and 2.82 s against 1.83 and 2.59, at 2.0 messages/s against 1.2. On 100 sites, three seeds of 300 s had 12 late seconds
+against 6. Why they did worse was not isolated. The trace of that experiment showed the real cause.
 
 ## Still open
 - A new ranking's first cut can hold 5 ms of events, and its keys are then sent for nothing. Skipping that tick would make a small cluster's first
