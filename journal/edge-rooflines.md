@@ -22,7 +22,7 @@ Every ranking was exact.
 | Site, batches of 10 on one connection | 0.049, 0.054, 0.047 | 0.038, 0.045, 0.039 | |
 
 So the edge's cost fell by 14%, not by half. The targets came from a slower machine, on which d948698 took 0.47 core. The saturated site
-is no faster than d948698 but for NDJSON, and small requests cost a quarter to a third more. The 0.91 core of six rankings in
+is no faster than d948698 but for NDJSON, and small requests cost 26 to 40% more. The 0.91 core of six rankings in
 [the previous table](shipper-cost.md#all-of-03) had half the warm-up, so 0.68 is not all a gain.
 
 On a busy machine, `benchmarks/ingest --single-use 10 --warmup 1 --seconds 60 keys:4000:8` alternated the same versions. The bytes written
@@ -96,7 +96,7 @@ the protocol, which should not make ties at the border dormant. It was not built
 
 | Attempt | Result |
 |---|---|
-| Varints without branches on their length | I blamed mispredictions for the time of a cut's first query, but it was cache misses: 300,000 events took 22 to 33 ms against 15 to 18. Dense merges were half as slow again |
+| Varints without branches on their length | I blamed mispredictions for the time of a cut's first query, but it was cache misses: 300,000 events took 22 to 33 ms against 15 to 18. Dense merges without weights took 1.7 to 2.4 times as long. On top of 79b148f it saved a third, but only with weights |
 | G1 with a pause goal of 15 ms | The flood's p99.9 was 36 and 40 ms, which meets the target, but the site took 2.2 and 3.6 GB. G1 grew the heap in all three configurations. A fixed `-Xmx` was not tried, because the heap that a site needs depends on its rankings |
 | Copying a producer's recent batches as an array, and one pattern for all binary signatures | They were a third of a small request's allocation, and gained nothing: 159 to 182 thousand events a CPU-second against 153 to 171 |
 | `ship` without tiered compilation | 5.4 and 5.7 CPU-seconds for a file, against 5.0 and 6.2 |
