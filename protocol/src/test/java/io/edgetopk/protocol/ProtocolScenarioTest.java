@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -294,6 +295,7 @@ class ProtocolScenarioTest {
     }
 
     @Test
+    @Tag("system")
     void siteStaysReachableWhileItChecksALargeCertificate() {
         TestCluster limited = new TestCluster(2, new CoordinatorSettings(2, false, 300_000));
         limited.checksRestoredReplica = false;
@@ -363,6 +365,7 @@ class ProtocolScenarioTest {
 
     /** A site has room for its own 9,000 keys, but not for those of the others too. */
     @Test
+    @Tag("system")
     void siteThatIsLostWhileItSendsTiedKeysKeepsItsCapacity() {
         TestCluster tested = new TestCluster(3, new CoordinatorSettings(2, false, 3 * 13_000));
         tested.checksRestoredReplica = false;
@@ -391,6 +394,7 @@ class ProtocolScenarioTest {
     }
 
     @Test
+    @Tag("system")
     void abandonsFlatCutOnceLaterCutIsProvable() {
         for (int index = 0; index < 120_000; index++) {
             cluster.sites.get(index % 3).add(new UUID(index, new Random(index).nextLong()).toString(), 1);

@@ -58,6 +58,7 @@ final class WanBenchmarkTest {
     }
 
     @Test
+    @Tag("system")
     void modelledComputationIsRepeatableAndDelaysAnswers() {
         Scenario scenario = createScenario("regional-young");
         RunResult first = run(scenario);

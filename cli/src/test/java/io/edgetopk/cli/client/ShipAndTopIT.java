@@ -132,6 +132,7 @@ class ShipAndTopIT {
     }
 
     @Test
+    @Tag("system")
     void needsTheCaAndTheTokenOfASecuredSite() throws Exception {
         Path tokenFile = Files.writeString(directory.resolve("token"), "ingest-token-of-the-test\r\n");
         Files.writeString(directory.resolve("keys"), "/a\n");

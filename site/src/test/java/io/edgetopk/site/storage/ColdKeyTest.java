@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class ColdKeyTest {
@@ -80,6 +81,7 @@ final class ColdKeyTest {
     }
 
     @Test
+    @Tag("system")
     void flatCountsAtAHeldCutNeedFewScans() throws IOException {
         var fixture = new StoreFixture(SMALL_TABLE);
         addSingleUseKeys(fixture, 30);

@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Cuts are read on other threads while the writer commits and spills, and scans run in the background. */
@@ -28,6 +29,7 @@ final class ConcurrentReadTest {
     private static final Window WINDOW = new Window.Sliding(20_000, 1000);
 
     @Test
+    @Tag("system")
     void cutsStayExactWhileTheWriterSpills() throws Exception {
         ExecutorService threads = Executors.newCachedThreadPool();
         var random = new SplittableRandom(1);

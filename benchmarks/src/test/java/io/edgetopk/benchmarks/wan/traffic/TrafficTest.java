@@ -15,6 +15,7 @@ import io.edgetopk.workload.stream.WorkloadKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,6 +42,7 @@ final class TrafficTest {
 
     @ParameterizedTest
     @EnumSource(names = {"CDN", "CHANNELS", "REPLAY", "MIXED"})
+    @Tag("system")
     void sampledCountsAgreeWithTheEventsOfLoad(WorkloadKind kind) {
         spec.kind = kind;
         spec.singleUseShare = kind == WorkloadKind.MIXED ? 0 : 0.1;
