@@ -13,12 +13,17 @@ from ranking_faults import RankingFaults
 from rankings import DEFINITIONS
 
 STEP_SECONDS = 5.0
+CLOCK_COMPARISON_SECONDS = 7.0  # A ranking that is created this long after an election has its first answer stored at once.
 
 
 def create_faketime_prefix(*variables: str) -> list[str]:
     """Returns the start of a command whose wall clock `variables` set. Its monotonic clock stays right."""
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     return ["env", f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", *variables]
+
+
+def create_history_path() -> str:
+    return datetime.fromtimestamp(time.time() - 5, timezone.utc).strftime("/v1/rankings/recent/history?at=%Y-%m-%dT%H:%M:%SZ")
 
 
 class ClockFaults(RankingFaults):
@@ -32,7 +37,10 @@ class ClockFaults(RankingFaults):
             node.command = create_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={path}", "FAKETIME_CACHE_DURATION=1") + node.command
         self.cluster.start_nodes(nodes)
         self.cluster.wait_until_ready()
+        time.sleep(CLOCK_COMPARISON_SECONDS)
         super().prepare_cluster()
+        # Only the answers of whole minutes are promised.
+        wait_until(lambda: get_json(self.cluster.find_leader().url, create_history_path()), "a stored answer", 75.0)
 
     def create_faults(self) -> FaultTable:
         faults: FaultTable = {}
@@ -48,7 +56,7 @@ class ClockFaults(RankingFaults):
         return new_path.rename(self.cluster.directory / f"{node.id}.faketime")
 
     def step_clock(self, target: str, offset: str, kills_leader: bool) -> None:
-        path = datetime.fromtimestamp(time.time() - 5, timezone.utc).strftime("/v1/rankings/recent/history?at=%Y-%m-%dT%H:%M:%SZ")
+        path = create_history_path()
         stored_answer = self.wait_for_answer(self.cluster.find_leader(), path)
         [node] = self.select_nodes(target)
         self.set_clock_offset(node, offset)

@@ -28,6 +28,8 @@ def check_view_delays(history: History, logs: Logs) -> Findings:
                     if site
                     else float("inf")
                 )
+                for lifetime in find_lifetimes(history, read) if site else []:  # It omits no event from before its creation.
+                    age = min(age, read.start_time - lifetime.creation.start_time)
                 if age > FRESHNESS_SECONDS:
                     evidence = f"{read.reader}: scope {read.answer['scope']}, {site_id} {age:.2f} s"
                     yield Finding("timing", "view-freshness", f"{evidence} {describe_time(history, read.start_time)}")
