@@ -47,6 +47,9 @@ final class TestSite implements SiteLog, JournalStore {
     /** The ranking whose reads take {@code readDelayMs}, or null for all. */
     String slowRanking;
 
+    /** It takes effect at the next start. */
+    int linkBytesPerSecond = 32_000;
+
     Registration registration;
     SiteProtocol protocol;
     final Map<Integer, List<byte[]>> journal = new HashMap<>();
@@ -88,7 +91,8 @@ final class TestSite implements SiteLog, JournalStore {
     void start(long newIncarnationId, long nowMs) {
         endedIncarnations.put(incarnationId, getWatermark());
         incarnationId = newIncarnationId;
-        protocol = new SiteProtocol(new SiteSettings(id, 32_000, labels), this, this::readEpochMs, readClockMs(nowMs));
+        protocol = new SiteProtocol(
+                new SiteSettings(id, linkBytesPerSecond, labels), this, this::readEpochMs, readClockMs(nowMs));
         protocol.restoreCertificates(this);
         protocol.setLaggingSenderSource(() -> laggingSenderCount);
     }

@@ -54,6 +54,10 @@ public final class Verifier {
         }
     }
 
+    public boolean hasDormantKeys() {
+        return dormantKeys.getKeyCount() > 0;
+    }
+
     public KeyTable getKeyTable() {
         return sums.keys;
     }

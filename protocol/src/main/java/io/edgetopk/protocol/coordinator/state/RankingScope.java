@@ -28,9 +28,10 @@ public record RankingScope(
         VerificationResult result,
         List<RankedSite> impreciseSites,
         boolean limitReached,
+        boolean hasDormantKeys,
         int siteCapacity) {
     static final RankingScope EMPTY = new RankingScope(
-            List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), List.of(), false, 1);
+            List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), List.of(), false, false, 1);
 
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
@@ -49,6 +50,7 @@ public record RankingScope(
                 result,
                 findImpreciseSites(sites, verifier, result),
                 verifier.isLimitReached(),
+                verifier.hasDormantKeys(),
                 Limits.divideCapacity(settings.maxTrackedEntries(), registeredCount));
     }
 
@@ -69,11 +71,12 @@ public record RankingScope(
                         .sum();
     }
 
-    /** Returns true if a version 2 site has half of its capacity, or has been allowed to make keys dormant. */
+    /** Returns true if a site has half of its capacity, or may have less only because keys have become dormant. */
     boolean isNearStateLimit() {
         return sites.stream()
                 .map(site -> site.certificate)
                 .anyMatch(certificate -> certificate.limits().dormancyThreshold() > 0
+                        || (certificate.formatVersion() > 2 && hasDormantKeys)
                         || (certificate.formatVersion() > 1 && certificate.getCapacityUnits() > siteCapacity / 2));
     }
 
