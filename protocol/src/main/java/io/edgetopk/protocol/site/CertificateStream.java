@@ -71,9 +71,13 @@ final class CertificateStream {
                 && CertificateCodec.computeDigest(getLatest().certificate()) == baseDigest) {
             return true;
         }
+        startNewStream();
+        return false;
+    }
+
+    void startNewStream() {
         id = new StreamId(id.incarnationId(), Math.max(id.number(), StreamId.RESTORED_NUMBER) + 1);
         history.clear();
         sequence = 0;
-        return false;
     }
 }

@@ -2,6 +2,7 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.link.LinkScheduler;
@@ -168,13 +169,30 @@ final class RankingReporter {
         }
     }
 
-    void handleSealed(CertificateRequest request, Cut sealed, Output output) {
+    /**
+     * Returns false if the stream cannot continue, and needs a new session. That happens when the log was restored from
+     * before a merge, which moves no watermark, and the journal was not.
+     */
+    boolean handleSealed(CertificateRequest request, Cut sealed, Output output) {
+        Coverage coverage = sealed.getCoverage();
+        if (!coverage.hasWindow()
+                && coverage.progress()
+                        < stream.certificates
+                                .getLatest()
+                                .certificate()
+                                .coverage()
+                                .progress()) {
+            stream.isBusy = false;
+            stream.certificates.startNewStream();
+            return false;
+        }
         CutKind kind = cut == null ? CutKind.FIRST : CutKind.NEW;
         double elapsedTicks = (double) (startedAtMs - sealedAtMs)
                 / Objects.requireNonNull(request.sealTick()).lengthMs();
         cut = sealed;
         sealedAtMs = startedAtMs;
         startBuild(kind, elapsedTicks, request, output);
+        return true;
     }
 
     private void startBuild(CutKind kind, double elapsedTicks, CertificateRequest request, Output output) {

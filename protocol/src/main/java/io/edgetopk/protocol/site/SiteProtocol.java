@@ -193,7 +193,11 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void dispatchResult(TaskResult result, long nowMs, Output output) {
         if (result instanceof TaskResult.CutSealed sealed) {
-            sealed.task().request().reporter().handleSealed(sealed.task().request(), sealed.cut(), output);
+            StoreTask.CertificateRequest request = sealed.task().request();
+            if (!request.reporter().handleSealed(request, sealed.cut(), output)) {
+                closeReporter();
+                sendHellos(locator.getLinkIds(), output);
+            }
         } else if (result instanceof TaskResult.CertificateBuilt built) {
             built.task().request().reporter().handleBuilt(built.task().request(), built.result(), nowMs);
         } else if (result instanceof TaskResult.CountRead read) {

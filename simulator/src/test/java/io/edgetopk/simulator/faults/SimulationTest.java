@@ -20,6 +20,11 @@ final class SimulationTest {
         checkSeeds(1, 10);
     }
 
+    @Test
+    void siteWhoseLogIsRestoredFromBeforeAMergeStartsANewStream() {
+        checkSeeds(2843, 1);
+    }
+
     /** With the first seeds, these have over 1,000 runs besides the combined ones. */
     @Test
     @Tag("system")
