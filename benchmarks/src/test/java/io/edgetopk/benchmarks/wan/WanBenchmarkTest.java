@@ -88,6 +88,16 @@ final class WanBenchmarkTest {
         assertThat(attributedRate).isBetween(0.8 * payloadRate, 1.02 * payloadRate);
     }
 
+    @Tag("system")
+    @Test
+    void rankingByBytesThatALostSiteBlocksHasNoRoundInEachTick() {
+        Scenario scenario = createScenario("six-lost-1");
+        scenario.rankings.removeIf(ranking -> !ranking.name().equals("heavy"));
+        RunResult result = run(scenario);
+        assertThat(result.rankings().get(0).blockedShare()).isGreaterThan(0.2);
+        assertThat(result.getSiteRate(Totals.MESSAGES)).isLessThan(1.5);
+    }
+
     @Test
     void unknownScenarioIsNamed() {
         assertThat(execute("regoinal")).isEqualTo(CommandLine.ExitCode.USAGE);

@@ -125,6 +125,8 @@ public final class Planner {
             exactKeys.removeIf(key -> !targets.watchList().containsKey(key) && !isDormant(key, trends));
         }
 
+        // What a lost site leaves open stays open, so asking for its unrounded sums would be a round in every tick.
+        Set<Key> roundKeys = resolving || limits.precisionBits() == 0 ? exactKeys : Set.of();
         boolean roundNeeded = !input.isProved() && !exactKeys.stream().allMatch(this::isExact);
         if (resolving && !wasMonitoring) {
             limits = limits.withPrecision(0); // A tie would be within the rounding of every later cut too.
@@ -134,7 +136,7 @@ public final class Planner {
         boolean planNeeded = !limits.equals(targets.limits())
                 || (!watchListFull && (roundNeeded || forecasts.stream().anyMatch(this::isSlackRunningOut)));
         if (!planNeeded && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
-            return new Decision(targets, !input.isProved(), exactKeys);
+            return new Decision(targets, !input.isProved(), roundKeys);
         }
         reviewedAtMs = input.nowMs();
         Limits nextLimits = resolving ? limits : limits.withPrecision(choosePrecisionBits(input));
@@ -144,10 +146,10 @@ public final class Planner {
                         * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
         if ((!planNeeded && !roundNeeded && savedBytes < allocation.planBytes())
                 || repeatsReactivation(outlook, nextLimits, allocation)) {
-            return new Decision(targets, !input.isProved(), exactKeys);
+            return new Decision(targets, !input.isProved(), roundKeys);
         }
         adoptAllocation(outlook, nextLimits, allocation);
-        return new Decision(targets, roundNeeded || resolving, exactKeys);
+        return new Decision(targets, roundNeeded || resolving, roundKeys);
     }
 
     /**
