@@ -18,3 +18,8 @@ go through the arithmetic code and the estimator in every tick.
 
 15 ns would need one pass over mutable columns that decodes and updates both kinds of sums. Certificates are immutable and shared with
 snapshots and sessions, so that is a redesign. It was not tried.
+
+## Smaller savings
+A profile of the real leader showed three more costs: the unwatched guard, computed for each entry; the search for a report's new keys, which loaded
+every key; and a visit of every session after each commit. dfb7437 removes them. On 60 simulated sites, timed alternately three times each, the
+leader took 33 to 35 millicores against 33 to 60, which is no measurable gain. The whole run, with its sites, took 5% less CPU. It was not timed alone at 400 sites.

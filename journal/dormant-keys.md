@@ -49,7 +49,10 @@ The coordinator uses offsets only as upper bounds, so they can have headroom. Ea
 | A falling border share is corrected sooner as the counts age (2 sites) | Ends bursts that grew with the age, to 150 kB at 6,300 s. Plain video at 40 sites costs 8% more |
 
 A fixed headroom of an eighth of the border was rejected without a run: with equal audiences it lifts every segment over rank k.
-Delays of 2.1 to 3.6 s remain, in some 20-minute intervals; their cause was not traced. The longest completed run was 2 hours. A day has 2.6
+Delays of 2.1 to 3.4 s remain. Of twelve in three seeds on 18 sites, two came with a burst of 40 to 60 kB a site, and most others with reports of
+more than one datagram, which use TLS. An hour on 18 real sites (f9a8aa9, seed 9403) stayed near 70,000 entries, where 237dd68 had reached a
+million. It was within 2 s for 35 minutes, and up to 2.25 s after that, while other work raised the load average to between 50 and 190. The longest
+simulated run was 6 hours. A day has 2.6
 million segments, which is above the default limit of 2 million dormant keys.
 
 ## Restart

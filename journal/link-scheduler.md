@@ -106,6 +106,11 @@ frame that exceeds a datagram in fragments" sent them as datagrams, and the next
 longest delay was 3.64 and 2.82 s against 1.83 and 2.59, at 2.0 messages/s against 1.2. On 100 sites, three seeds of 300 s had 12 late seconds
 against 6. Why they did worse was not isolated. The trace of that experiment showed the real cause.
 
+## A ranking by bytes that a lost site blocks
+With 40 of 400 real sites cut off, there were two rounds a second. The keys that the lost sites leave open had rounded sums, and each tick asked for
+the exact ones. They are now asked for only when the ranking over the reachable sites is unproved. `six-lost-1 --workload cdn-crowd`, 60 sites: 0.68
+rounds/s and 2.15 messages/s fell to 0.09 and 1.53. The complete answers were blocked about as long as before.
+
 ## Still open
 - A new ranking's first cut can hold 5 ms of events, and its keys are then sent for nothing. Skipping that tick would make a small cluster's first
   answer later than 2 s.
