@@ -39,3 +39,18 @@ Ratis never writes again after a failed write, so all replicas exited when their
 the process would go through a close path with a known deadlock (RATIS-2719). Instead a replica checks the free space every 10 ms.
 Below 64 MiB it steps down, refuses Raft requests and reads, and waits for 128 MiB. A limit that the free space does not show, such
 as a user's quota, still ends in an exit.
+
+## Torn writes
+
+The promise check's power loss left the leader's last write with its first sector unwritten and the next two written. Ratis refused the
+log on every start: "Read extra bytes after the terminator". A power loss of all replicas could have done that to a majority. Earlier runs
+missed it, because the kill must fall between a write and its sync; a load average of 120 lengthened that interval.
+
+| Option | Outcome |
+|---|---|
+| The operator empties the directory | Needs a person after a power loss, and a majority of intact logs |
+| Ratis's `corruption.policy=WARN_AND_RETURN` | One line. From the source, it truncates at any damage, in closed segments too, so one changed byte would drop a single replica's committed commands |
+| **Truncate the open segment if its first invalid entry has a sector of zeros** | Chosen. Ratis preallocates zeros, so that is what an unwritten sector holds |
+
+A synced sector that a disk later returns as zeros looks the same, as does a damaged length that reaches into the preallocated zeros. The
+replica then has an old disk, which the restart gate covers unless it is the only replica.

@@ -33,6 +33,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerRpcWithProxy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -81,11 +82,13 @@ final class RaftNode implements Closeable {
         // The interceptor that is added first runs last.
         GrpcServices.Customizer guardedCustomizer =
                 (builder, types) -> customizer.customize(builder.intercept(appendGuard), types);
+        var properties = RatisConfiguration.createProperties(settings, raftDirectory);
+        TornLogTail.truncateOpenSegments(raftDirectory, RaftServerConfigKeys.Log.Appender.bufferByteLimit(properties));
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(settings.id()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(settings.peers())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisConfiguration.createProperties(settings, raftDirectory))
+                .setProperties(properties)
                 .setParameters(RatisConfiguration.createParameters(settings, guardedCustomizer))
                 .setStateMachine(stateMachine)
                 .build();

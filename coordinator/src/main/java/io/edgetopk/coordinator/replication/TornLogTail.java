@@ -1,0 +1,93 @@
+package io.edgetopk.coordinator.replication;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes the write that a power loss interrupted from the Raft log, which Ratis would refuse to open.
+ *
+ * <p>Ratis fills a segment with zeros before it appends, so a sector that did not reach the disk reads as zeros. An invalid
+ * entry without such a sector was damaged after its sync, and still fails the start.
+ */
+final class TornLogTail {
+    /** The smallest unit that a disk writes atomically. */
+    private static final int SECTOR_BYTES = 512;
+
+    private static final Logger LOG = LoggerFactory.getLogger(TornLogTail.class);
+
+    private TornLogTail() {}
+
+    static void truncateOpenSegments(Path raftDirectory, SizeInBytes maxEntrySize) throws IOException {
+        if (!Files.exists(raftDirectory)) {
+            return;
+        }
+        try (var files = Files.walk(raftDirectory)) {
+            for (Path segment : files.filter(TornLogTail::isOpenSegment).toList()) {
+                truncateSegment(segment, maxEntrySize);
+            }
+        }
+    }
+
+    private static boolean isOpenSegment(Path file) {
+        return file.toFile().getName().startsWith("log_inprogress_") && LogSegmentPath.matchLogSegment(file) != null;
+    }
+
+    private static void truncateSegment(Path segment, SizeInBytes maxEntrySize) throws IOException {
+        var validBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
+        try {
+            LogSegment.readSegmentFile(
+                    segment.toFile(),
+                    LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                    maxEntrySize,
+                    CorruptionPolicy.EXCEPTION,
+                    /* raftLogMetrics= */ null,
+                    entry -> validBytes.addAndGet(computeStoredBytes(entry.getSerializedSize())));
+        } catch (IOException e) {
+            if (!hasUnwrittenSector(Files.readAllBytes(segment), validBytes.get())) {
+                throw new IOException("the Raft log " + segment + " is damaged at position=" + validBytes, e);
+            }
+            LOG.warn("Cutting off an interrupted write at position={} of {}", validBytes, segment);
+            try (var channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                channel.truncate(validBytes.get()).force(true);
+            }
+        }
+    }
+
+    /** An entry is stored as its length, its content and a checksum. */
+    private static int computeStoredBytes(int contentBytes) {
+        return CodedOutputStream.computeUInt32SizeNoTag(contentBytes) + contentBytes + Integer.BYTES;
+    }
+
+    /** Of the entry's first sector, only the bytes from {@code entryStart} on count: the others can be of an earlier write. */
+    private static boolean hasUnwrittenSector(byte[] segment, int entryStart) throws IOException {
+        if (entryStart >= segment.length) {
+            return false;
+        }
+        int contentBytes = CodedInputStream.newInstance(segment, entryStart, segment.length - entryStart)
+                .readRawVarint32();
+        int entryEnd = Math.min(segment.length, entryStart + computeStoredBytes(contentBytes));
+        int start = entryStart;
+        while (start < entryEnd) {
+            int end = Math.min(segment.length, (start / SECTOR_BYTES + 1) * SECTOR_BYTES);
+            if (IntStream.range(start, end).allMatch(position -> segment[position] == 0)) {
+                return true;
+            }
+            start = end;
+        }
+        return false;
+    }
+}
