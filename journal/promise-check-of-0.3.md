@@ -1,6 +1,6 @@
 # The promise check of release 0.3
 
-The black-box check gained seven scenarios, and now has 21, with 62 rules. [Its README](../checks/promises/README.md) maps the promises
+The black-box check gained eight scenarios, and now has 22, with 63 rules. [Its README](../checks/promises/README.md) maps the promises
 to the rules, and lists what is not covered. Its author wrote no product code, but read parts of it to find causes.
 
 ## How to model a power loss
@@ -13,6 +13,10 @@ to the rules, and lists what is not covered. Its author wrote no product code, b
 
 It assumes ordered directory operations and an honest disk, and tests neither the kernel nor the hardware.
 
+At first it only delayed each sync by up to 20 ms, so a kill rarely found an unsynced Raft entry. It now blocks the syncs before the kill.
+On 64d0bfa, that reproduced finding 5 at the second torn power loss. Two guesses were wrong: creating a ranking caused no snapshot at a
+site, only deleting one did; and an only mirror with an empty disk waits for the operator, as documented, so that fault was removed.
+
 ## Runs
 
 The machine has 32 cores and was shared, so delays are upper bounds. Answers are responses, of which many repeat a version.
@@ -20,22 +24,30 @@ The delay is that of `default`, from 3 s after every node was ready.
 
 | Code | Seed | Scenarios | Faults | Events | Answers | Load average | Largest delay |
 |---|---|---|---|---|---|---|---|
-| f27d037 | 2027 | All 21, with `--duration 180`, which left out 101 faults | 137 | 20.9 million | 668,801 | 35-129 | 2.50 s in `links`, otherwise 1.80 s |
+| f27d037 | 2027 | All 21 of that time, with `--duration 180`, which left out 101 faults | 137 | 20.9 million | 668,801 | 35-129 | 2.50 s in `links`, otherwise 1.80 s |
 | An earlier form of 9f26dd6 | 2028 | `rankings`, `merge`, `flood`, `fast-links` | 17 | 2.9 million | 114,621 | 86-129 | 16.6 s (finding 3), otherwise 1.95 s |
+| 64d0bfa, in CI | 1 | All 22, with `--duration 120`, which left out 128 faults | 115 | 17.9 million | 513,933 | 17-126 | 1.79 s |
 
 No ranking, count or total was wrong, no acknowledged event was lost, and no version went back. In the first run, the longest failover
 took 1.89 s, stable rankings took at most 0.033% as many messages as events, and power losses dropped writes from 70 files.
+The CI run failed in `power` (finding 5). Its longest failover took 0.82 s, and in `partitions` four healthy reads got 503 at a load average of 120.
 
 ## Findings
 
 1. For 10 s after a site's restart, live answers had `lagging_senders` 0 although its shipper had stopped. Fixed in f27d037.
 2. Once, on 2d92a74 at a load average of 110, a leader that was killed during a burst had not caught up 45 s after its restart. The
-   other replicas kept answering. It did not recur, and the cause was not isolated.
+   other replicas kept answering. It did not recur. 11e92ca fixed [a cause of that symptom](failover-time.md#restarts), but whether it
+   was this run's is not known.
 3. Once, after a kill of every node, answers stayed stale for the last 10 s of the run, although the sites had found the leader.
    The leader had closed a link with "invalid report: sequence=74 does not follow sequence=0". The simulator later reproduced both
    symptoms ([two causes](simulating-combined-features.md#removing-the-exemptions)).
-4. After a kill of every node, the new leader refuses sites for about a second with "another process of site s1 is running", although
-   none is. The sites refuse events for that time.
+4. After a kill of every node, the new leader refused sites for about a second with "another process of site s1 is running", although
+   none was. The sites refused events for that time. Fixed in 9980ca6.
+5. A replica did not start after [a torn write of its log](ratis-guards.md#torn-writes). Fixed in 471ede2.
+6. On 471ede2, all replicas were killed between a log write and its sync, recovered, and then lost power. None started again: "Found a gap
+   between logs". Ratis had read the entry from the page cache, and closed its segment without a sync, so all three lost a committed entry.
+7. On 471ede2, a follower lost power while it installed the leader's snapshot, and did not start again: "did not match stored MD5 checksum".
+   Ratis renames the snapshot's directory before the product syncs the file.
 
 Three rules were wrong. `resend` required a duplicate's reply to repeat `rankings`, and `untimed` after the site had lost its windows;
 only the positions and the time are promised. The latter failed twice in the first run above, whose record passes the corrected rule.

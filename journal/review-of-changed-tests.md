@@ -18,6 +18,18 @@ A reviewer that wrote none of the code or tests read the diff of every existing 
 | `RankingViewTest`, `DashboardViewIT`, `ShipAndTopIT`, `TopCommandIT` | As strict for the changed output. The cases that left `DashboardViewIT` and `RankingTrendTest` are in other classes |
 | `ProtocolScenarioTest` | Lost one assertion with the feature that it tested, the separate batches of large rankings |
 
+These later changes were read in the same way. The CI run of 64d0bfa caught 53 of 53 planted bugs.
+
+| Change | Verdict |
+|---|---|
+| The simulator's checks (403df29) | Stricter, except for clocks: **weaker, accepted.** Three allowances for a late schedule are new, and the guarantees now state the limits. Each needs a clock that has been wrong, but uses the site's longest delay of the run, not the session's |
+| Idle messages at the entry limit (c92680b) | **Weaker than 403df29, accepted.** An observation is repeated only while the raised borders fall, and the last one is always checked. Nothing limits the messages or the time until then |
+| `first_seed` in `plant-bugs` (b0a77aa) | As strict: a seed must still fail with the bug and pass without it. But one bug is caught in seed 4,727, so this does not show that CI's 1,600 seeds would catch it |
+| `view-freshness` (a0f5b9c) | As strict for what is promised. The age is capped at the time since the PUT began, and a missing site still fails |
+| The scenario `clocks` (a0f5b9c) | As strict for what is promised. Only the setup waits, and a stored answer is still required and compared |
+| `FileDiskTest` (e01a373) | The same exact counts. **Weaker in time, accepted:** 120 s replace the library's default of 10 s, which was no promise. A hang still fails |
+| `WanBenchmarkTest` (7828bd6) | New, and replaces nothing. It requires that the ranking was blocked, so it cannot pass without the case. It was not run without the fix |
+
 ## A test for each fault of 0.2.0
 
 "Reverted" means that the test failed when the fix's essential line was undone, and "0.2.0" that it failed against that release's jar or file.
