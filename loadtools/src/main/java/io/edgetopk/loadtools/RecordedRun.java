@@ -49,7 +49,8 @@ public final class RecordedRun {
         InterfaceCounters counters = feed.interfaceName() == null
                 ? null
                 : new InterfaceCounters(INTERFACES_DIRECTORY.resolve(feed.interfaceName()));
-        InitialClusterState initialState = InitialClusterState.fetch(settings, feed.siteCount());
+        InitialClusterState initialState =
+                InitialClusterState.fetch(settings, feed.siteCount(), /* requiresAllEvents= */ false);
         checkInitialState(initialState, feed);
         try (HistoryWriter history = new HistoryWriter(feed.historyFile(), initialState.run())) {
             Workers workers = new Workers(history);

@@ -22,7 +22,7 @@ import java.util.Optional;
  * The state of a cluster before a run.
  *
  * @param ranking the name of {@code default}, or of another ranking if that was deleted
- * @param answer is of that ranking, and covers all events that {@code sites} hold
+ * @param answer is of that ranking
  * @param sites the sites to feed
  */
 public record InitialClusterState(RunDescription run, String ranking, RankingSpec spec, TopK answer, List<Site> sites) {
@@ -38,8 +38,12 @@ public record InitialClusterState(RunDescription run, String ranking, RankingSpe
     /** A site to feed. {@code index} selects its stream, and is its rank among all registered sites, by ID */
     public record Site(URI url, int index, SiteStatus status) {}
 
-    /** Waits until an answer lists at least {@code minSiteCount} sites, and counts the events of the sites to feed. */
-    public static InitialClusterState fetch(LoadSettings settings, int minSiteCount)
+    /**
+     * Waits until an answer lists at least {@code minSiteCount} sites.
+     *
+     * @param requiresAllEvents whether it must also count all events of the sites to feed, which a blocked ranking does not
+     */
+    public static InitialClusterState fetch(LoadSettings settings, int minSiteCount, boolean requiresAllEvents)
             throws IOException, InterruptedException {
         ClientOptions siteOptions = settings.siteClients()
                 .createBuilder()
@@ -64,7 +68,7 @@ public record InitialClusterState(RunDescription run, String ranking, RankingSpe
                 .min(Comparator.comparing(entry -> !entry.getKey().equals(RankingModel.DEFAULT_NAME)))
                 .orElseThrow(() -> new IOException("the cluster has no ranking over all sites"));
         var reader = new TopKReader(settings.coordinatorUrls(), options, ranking.getKey());
-        TopK answer = waitForAnswer(reader, settings, statuses, minSiteCount);
+        TopK answer = waitForAnswer(reader, settings, requiresAllEvents ? statuses : List.of(), minSiteCount);
         List<LogId> logs = answer.sites().stream()
                 .map(LogId::of)
                 .sorted(Comparator.comparing(LogId::siteId, SITE_ORDER))

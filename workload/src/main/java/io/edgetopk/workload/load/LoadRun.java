@@ -56,7 +56,7 @@ public final class LoadRun implements AutoCloseable {
      */
     public static LoadRun start(LoadSettings settings, AnalysisSettings analysis)
             throws IOException, InterruptedException {
-        InitialClusterState initialState = InitialClusterState.fetch(settings, 1);
+        InitialClusterState initialState = InitialClusterState.fetch(settings, 1, /* requiresAllEvents= */ true);
         long eventsPerSecond = (long) settings.workload().eventsPerSecond()
                 * initialState.sites().size();
         int threadCount = (int) Math.min(
