@@ -5,6 +5,7 @@
 On `15f7ca6`, six rankings on 400 real sites passed 2 s in 7 of 10 half-minutes, at 750 to 930 IP bytes/s a site. Creating five of
 them delayed `default` by 4.8 s and a new one by 13.9 s. These runs measure the link scheduler and the shared coding on the same set-up.
 Each case ran once, on VMs whose speed varies up to twofold, and `15f7ca6` was not run again beside them.
+[Later runs](upgrade-and-faults-at-scale.md) measured the fixes that these led to.
 
 ## Set-up
 
@@ -36,8 +37,20 @@ All 17,081 versions matched the recount.
 
 ## Run 2: `f27d037`, seed 7306
 
-[Performance](../docs/performance.md#full-scale) has its table. The protocol module is that of run 1. The five were created at 182 s, without a flight
+The protocol module is that of run 1. The five were created at 182 s, without a flight
 recording, and again took 14 to 38 s, so the recording was not the cause. All 15,941 versions matched the recount.
+
+| Seconds | Rankings | Longest delay (2 s) | IP bytes a site | Messages/s (1.15) | Leader: cores (0.25), GB (1) |
+|---|---|---|---|---|---|
+| 0 to 30 | One, from empty | **4.1 s** (2.5) | **37 kB** (15) | 2.4 | 1.6, 0.7 |
+| 30 to 120 | One | 1.84 s | 205 to 300 a second | 1.2 to 1.4 | 0.6, 0.7 |
+| 120 to 180 | One | 1.75 s | **134 to 143** a second (100) | 1.07 | 0.4, 0.7 |
+| 180 to 300 | Five more are created at once | `default` **9.9 s**; the new ones **14 to 38 s** (5) | **301 kB** (150) | 1.7 to 7.3 | 1.5 to 3.2, 2.8 |
+| 300 to 480 | Six | **5.3 s** | 530 to 880 a second | 1.5 to 1.9 | **1.3, 3.2** |
+| 480 to 600 | Six, with full 5-minute windows | **2.5 s** | **605 to 753** a second (400) | **1.55 to 1.8** | **1.25, 3.2** |
+| 600 to 630 | The leader is killed | 4.1 s; 1.84 s between fresh answers (2) | 856 a second | 2.05 | 2.0, 2.2 |
+
+From 300 to 600 s every half-minute had late events, 2 to 274 in a million.
 
 - With full windows there were 0.04 rounds a second, and 1.04 to 1.11 million entries.
 - `errors` passed 2 s in 9 of the 10 half-minutes from 300 s on, `heavy` in 4, and `default` in 1.
