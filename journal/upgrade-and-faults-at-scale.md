@@ -27,8 +27,8 @@ about exactness. These figures had been noted by then:
 - 10,000 reads/s had a p99 of 35 ms, beside 1,000 streams with 297 ms.
 - With 40 sites cut off, the current view was 2.5 to 3.1 s late, and 38.8 s around a retirement and merge. There were 2 rounds a second.
 
-The last item led to `fd1453d`, which sends a round's targets to the sites that it has skipped, and `7828bd6`, which starts no round that
-only a lost site could complete.
+The last item led to `fd1453d`, which sends a round's targets to the sites that it has skipped, and `7828bd6`, which asks for no unrounded
+sums while only a lost site blocks a ranking.
 
 ## 4,000 sites, two rankings
 
