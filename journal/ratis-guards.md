@@ -54,3 +54,11 @@ missed it, because the kill must fall between a write and its sync; a load avera
 
 A synced sector that a disk later returns as zeros looks the same, as does a damaged length that reaches into the preallocated zeros. The
 replica then has an old disk, which the restart gate covers unless it is the only replica.
+
+The check then blocked the syncs before each power loss, and found two more faults within minutes. Both failed every later start.
+
+| Fault | Guard |
+|---|---|
+| A replica is killed between a write and its sync. After its restart Ratis reads the entry from the page cache, and closes the segment unsynced. A power loss then leaves a gap in the log; all three replicas lost a committed entry | Every file of Ratis is synced at the start |
+| Ratis replaces the snapshot directory before anything syncs the leader's snapshot | It is synced in `pause`, which Ratis calls just before |
+| From the source: between that replacement's two renames there is no snapshot directory | The start moves the old one back |

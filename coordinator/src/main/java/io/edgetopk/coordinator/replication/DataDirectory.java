@@ -29,6 +29,8 @@ final class DataDirectory implements Closeable {
         try {
             directory.acquireLock();
             directory.checkOrWriteFormat("edgetopk coordinator, format " + FORMAT_VERSION + ", id " + replicaId);
+            // A killed process can leave writes in the page cache alone, and Ratis takes all that it reads as synced.
+            FileSync.syncTree(directory.getRaftDirectory());
             return directory;
         } catch (IOException e) {
             directory.close();

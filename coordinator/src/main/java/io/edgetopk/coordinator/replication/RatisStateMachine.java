@@ -2,6 +2,7 @@ package io.edgetopk.coordinator.replication;
 
 import io.edgetopk.coordinator.replication.SnapshotStore.Snapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
@@ -108,8 +109,14 @@ final class RatisStateMachine extends BaseStateMachine {
         storage.readLatest().ifPresent(this::restoreSnapshot);
     }
 
+    /** Ratis calls this when it has received a whole snapshot, before it replaces the current one. */
     @Override
     public void pause() {
+        try {
+            storage.syncReceived();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot sync the leader's snapshot", e);
+        }
         isPaused = true;
     }
 

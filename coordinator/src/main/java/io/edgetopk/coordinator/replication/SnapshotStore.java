@@ -5,11 +5,9 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.List;
@@ -20,6 +18,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
@@ -53,10 +52,26 @@ final class SnapshotStore extends SimpleStateMachineStorage {
 
     @Override
     public void init(RaftStorage storage) throws IOException {
+        restoreReplacedDirectory(storage.getStorageDir());
         super.init(storage);
         stagingFile = storage.getStorageDir().getRoot().toPath().resolve("snapshot.staged");
         installationDirectory = storage.getStorageDir().getTmpDir();
         FileUtils.deleteFully(installationDirectory);
+    }
+
+    /** An installation renames the snapshot directory, renames the new one into place, and deletes the old. It can stop after each. */
+    private static void restoreReplacedDirectory(RaftStorageDirectory storage) throws IOException {
+        File directory = storage.getStateMachineDir();
+        try (var replacedDirectories =
+                Files.newDirectoryStream(storage.getRoot().toPath(), directory.getName() + ".tmp*")) {
+            for (Path replaced : replacedDirectories) {
+                if (directory.exists()) {
+                    FileUtils.deleteFully(replaced);
+                } else {
+                    Files.move(replaced, directory.toPath());
+                }
+            }
+        }
     }
 
     /** Reads the latest snapshot, and throws if its checksum is wrong. */
@@ -79,17 +94,16 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         }
     }
 
-    /** Makes a snapshot durable that Ratis has received from the leader: Ratis only renames its directory into place. */
+    /** Syncs the leader's snapshot before Ratis renames it into place. Ratis does not sync it. */
+    void syncReceived() throws IOException {
+        FileSync.syncTree(Objects.requireNonNull(installationDirectory).toPath());
+    }
+
+    /** Syncs that rename. */
     void syncInstalled() throws IOException {
-        SingleFileSnapshotInfo info = loadLatestSnapshot();
-        if (info != null) {
-            Path file = info.getFile().getPath();
-            Path directory = Objects.requireNonNull(file.getParent());
-            syncPath(file);
-            syncPath(directory);
-            syncPath(Objects.requireNonNull(directory.getParent()));
-        }
-        FileUtils.deleteFully(Objects.requireNonNull(installationDirectory));
+        FileSync.syncPath(
+                Objects.requireNonNull(installationDirectory).getParentFile().toPath());
+        FileUtils.deleteFully(installationDirectory);
     }
 
     synchronized void stageAndSync(TermIndex lastEntry, long originEpochMs, List<byte[]> stateChunks)
@@ -110,7 +124,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
             Files.deleteIfExists(file); // It may have filled the disk.
             throw e;
         }
-        syncPath(file);
+        FileSync.syncPath(file);
         staged = new Staged(lastEntry, MD5Hash.newInstance(digest.digest()));
     }
 
@@ -128,14 +142,8 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         // The checksum comes first, so that a crash leaves no snapshot without one.
         MD5FileUtil.saveMD5File(file, candidate.digest());
         Files.move(Objects.requireNonNull(stagingFile), file.toPath(), StandardCopyOption.ATOMIC_MOVE);
-        syncPath(file.getParentFile().toPath());
+        FileSync.syncPath(file.getParentFile().toPath());
         updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), candidate.digest()), lastEntry));
         return lastEntry.getIndex();
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
     }
 }

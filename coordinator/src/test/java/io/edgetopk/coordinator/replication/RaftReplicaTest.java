@@ -56,6 +56,27 @@ class RaftReplicaTest {
     }
 
     @Test
+    void replicaRestartsFromItsSnapshotAfterAnInterruptedInstallation() throws Exception {
+        group.setSnapshotThresholdBytes(1);
+        group.startGroup("a");
+        group.writeValue("a", "first");
+        Path directory = TestGroup.retryUntilSuccess(
+                        () -> group.findSnapshots("a").get(0))
+                .getParent();
+        group.stopReplica("a");
+        Path replacedDirectory = Files.move(directory, Path.of(directory + ".tmp20270109"));
+
+        group.startReplica("a");
+        assertThat(group.readValues("a")).containsExactly("first");
+        assertThat(group.getStateMachine("a").isRestored).isTrue();
+
+        group.stopReplica("a");
+        Files.createDirectory(replacedDirectory);
+        group.startReplica("a");
+        assertThat(replacedDirectory).doesNotExist();
+    }
+
+    @Test
     void everyReplicaReadsEveryCompletedWrite() throws Exception {
         group.startGroup("a", "b", "c");
         List<String> ids = List.of("a", "b", "c");

@@ -1,0 +1,29 @@
+package io.edgetopk.coordinator.replication;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+final class FileSync {
+    private FileSync() {}
+
+    static void syncPath(Path path) throws IOException {
+        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Syncs {@code directory} and everything in it, if it exists. */
+    static void syncTree(Path directory) throws IOException {
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try (var paths = Files.walk(directory)) {
+            for (Path path : paths.toList()) {
+                syncPath(path);
+            }
+        }
+    }
+}
