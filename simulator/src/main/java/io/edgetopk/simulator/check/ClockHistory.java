@@ -116,12 +116,16 @@ public final class ClockHistory {
         long earliestStartMs = window.getStartMs(epochMs - 2 * TOLERANCE_MS);
         boolean hasMistimedEvents = logSiteIds.stream().anyMatch(id -> getClock(id).mistimedUntilMs >= earliestStartMs);
         return !window.isAllTime()
-                && (mayDisagree(siteId) || hasMistimedEvents || startsAhead(siteId, window, windowStartMs));
+                && (mayDisagree(siteId) || hasMistimedEvents || startsAheadAt(epochMs, window, windowStartMs));
     }
 
-    boolean startsAhead(String siteId, Window window, long windowStartMs) {
-        return getMaxLeadMs() > TOLERANCE_MS
-                && windowStartMs > window.getStartMs(getTrueEpochMs() - getMaxHiddenErrorMs(siteId));
+    /** Returns whether wrong clocks have moved {@code windowStartMs} past the start that the true time gives. */
+    boolean startsAhead(Window window, long windowStartMs) {
+        return startsAheadAt(getTrueEpochMs(), window, windowStartMs);
+    }
+
+    private boolean startsAheadAt(long epochMs, Window window, long windowStartMs) {
+        return getMaxLeadMs() > TOLERANCE_MS && windowStartMs > window.getStartMs(epochMs);
     }
 
     /** Returns whether a time with this error can differ by more than the tolerance from one with the opposite error. */

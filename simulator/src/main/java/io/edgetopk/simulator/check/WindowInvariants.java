@@ -27,7 +27,7 @@ record WindowInvariants(Window window, Map<String, ExpectedLog> expectedLogs, Cl
     }
 
     boolean startsAhead(Answer.Site site) {
-        return clocks.startsAhead(site.id(), window, site.windowStartMs());
+        return clocks.startsAhead(window, site.windowStartMs());
     }
 
     boolean excusesStaleFlag(Answer answer, Answer.Site site) {

@@ -25,6 +25,12 @@ final class SimulationTest {
         checkSeeds(2843, 1);
     }
 
+    @Test
+    @Tag("system")
+    void windowIsMergedOnceTheReceiversClockIsCorrected() {
+        checkSeeds(2469, 1);
+    }
+
     /** With the first seeds, these have over 1,000 runs besides the combined ones. */
     @Test
     @Tag("system")
