@@ -26,7 +26,7 @@ final class IdleMessageCheck {
     private static final int MAX_RECEIVED_COUNT_PER_SESSION = 3;
 
     /** A session has started within this time of the connection of its link. */
-    private static final long SESSION_START_US = 2 * SECOND_US;
+    static final long SESSION_START_US = 2 * SECOND_US;
 
     private final SimulatedSite site;
     private final Host host;

@@ -13,6 +13,7 @@ import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.network.Host;
+import io.edgetopk.simulator.network.Network;
 import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
@@ -52,6 +53,10 @@ public final class Simulation {
     /** The user timeout of the direct link, the wait before a relay is tried, and one attempt at each replica. */
     private static final long RELAY_TIMEOUT_US = 15 * SECOND_US;
 
+    /** The next idle probe causes a connection attempt, unless one is pending. A session then starts on that link. */
+    private static final long DIRECT_LINK_TIMEOUT_US =
+            Network.CONNECT_TIMEOUT_US + IDLE_PROBE_TIMEOUT_US + IdleMessageCheck.SESSION_START_US;
+
     /** The barrier, the leader's request to a site, the site's probe and the reset in reply. */
     private static final long LINK_PROBE_TIMEOUT_US = 2 * SECOND_US;
 
@@ -73,6 +78,9 @@ public final class Simulation {
     private final FaultInjector injector;
     private final Liveness liveness;
     private long nextOperatorActionUs;
+
+    /** Runs after the single faults, so that those can affect a site that still uses a relay. */
+    private Runnable relayEndCheck = () -> {};
 
     /** {@code traceWriter} receives a line for each fault, frame and log entry. */
     public Simulation(long seed, @Nullable Consumer<String> traceWriter) {
@@ -131,6 +139,7 @@ public final class Simulation {
         context.trace(() -> "PHASE no more events");
         context.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();
+        relayEndCheck.run();
         runWithProbability("silence", liveness.hasLowLimit() ? 1 : SINGLE_FAULT_PROBABILITY, this::observeSilence);
         runWithProbability("loss of keepalives", KEEPALIVE_LOSS_PROBABILITY, this::loseKeepalives);
         return new Summary(
@@ -371,6 +380,13 @@ public final class Simulation {
         context.scheduler.runFor(RELAY_TIMEOUT_US);
         liveness.checkFreshness(context.getRunningSites());
         healing.run();
+        List<Socket> relayedLinks =
+                site.getSockets().stream().filter(Socket::isRelayed).toList();
+        long deadlineUs = context.scheduler.getNowUs() + DIRECT_LINK_TIMEOUT_US;
+        relayEndCheck = () -> liveness.waitUntil(
+                "the end of the relay of site=" + site.getName(),
+                deadlineUs - context.scheduler.getNowUs(),
+                () -> Collections.disjoint(site.getSockets(), relayedLinks));
         context.scheduler.runFor(SETTLING_US);
     }
 

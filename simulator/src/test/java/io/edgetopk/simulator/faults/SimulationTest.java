@@ -31,6 +31,12 @@ final class SimulationTest {
         checkSeeds(2469, 1);
     }
 
+    @Test
+    @Tag("system")
+    void siteLeavesItsRelayAtTheNextConnectionAttempt() {
+        checkSeeds(3619, 1);
+    }
+
     /** With the first seeds, these have over 1,000 runs besides the combined ones. */
     @Test
     @Tag("system")
