@@ -113,12 +113,16 @@ public final class RankingInvariants {
     }
 
     /**
-     * Returns whether the main answer has every saved event of a stopped site through another site. In a window, it is
-     * enough that all of them have expired.
+     * Returns whether the ranking has every saved event of a stopped site through another site. In a window, it is
+     * enough that all of them have expired. A blocked main answer keeps the sites of its last proof,
+     * so the prefix, which is over the same sites, is used instead.
      */
     public boolean isMerged(String siteId) {
-        Optional<Answer.Site> site = getLatest().flatMap(answer -> findSite(answer, siteId));
-        long windowStartMs = getLatest().stream()
+        Optional<Answer> latest = getLatest()
+                .flatMap(answer ->
+                        answer.status() == Answer.Status.BLOCKED ? prefixSeries.getLatest() : Optional.of(answer));
+        Optional<Answer.Site> site = latest.flatMap(answer -> findSite(answer, siteId));
+        long windowStartMs = latest.stream()
                 .flatMap(answer -> answer.sites().stream())
                 .mapToLong(Answer.Site::windowStartMs)
                 .max()

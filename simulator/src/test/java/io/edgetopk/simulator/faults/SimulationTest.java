@@ -37,6 +37,12 @@ final class SimulationTest {
         checkSeeds(3619, 1);
     }
 
+    @Test
+    @Tag("system")
+    void mergeIsSeenWhileAnotherSiteBlocksTheRanking() {
+        checkSeeds(10356, 1);
+    }
+
     /** With the first seeds, these have over 1,000 runs besides the combined ones. */
     @Test
     @Tag("system")
