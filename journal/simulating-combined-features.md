@@ -68,3 +68,23 @@ flag they allow it at most the 2 s by which clocks may differ.
 Only 14% of the seeds used the bulk lane. A fault that lowers a site's link rate to 1,000 B/s raised that to 19%. One planted bug was
 still missed in 500 seeds, and is in `sessions.pml` alone: a bulk queue that outlasts its session. It should show only if those reports
 enter a later batch than the next session's opening, which takes more than 512 kB of them.
+
+## Seeds beyond 1,600
+Ten of the seeds 1,601 to 12,000 failed at 64d0bfac or with the first two changes below, and three more in a run that was stopped after about 15,300.
+None gave a wrong answer, and every late answer was flagged. In five the simulator was wrong:
+
+| seed | cause | change |
+|---|---|---|
+| 2469 | A merge was exempt while its window might be ahead, allowing for the source's largest hidden clock error. That excused a correct window for 10 s, so the operator did not repeat a refused merge, and it expired during a check | Only a window that is ahead of the true time is exempt. That exemption too can expire during a check, which no seed has shown |
+| 8752, 10356, 14279 | A blocked answer keeps the sites of its last proof, so it never showed a complete merge. In two seeds the operator's repetitions starved another merge | The prefix shows the merge while the ranking is blocked |
+| 3619 | A site left its relay 14 s after the partition, during the idle check, which had assumed about 10 s. It backs off while it has a leader | A deadline of 42.5 s, from the interval of idle probes, in every run with that partition |
+
+Ending the backoff while a site uses a relay was not built. An attempt every 2 s would cost about 55 B/s for the whole partition, to save the relay's
+55 B/s for at most 37.5 s after it (both calculated).
+
+Two kinds of late answer are not fixed:
+
+| seed | cause |
+|---|---|
+| 5582 | A routine report of 1,204 bytes exceeded a datagram, and was the first frame on a silently dropped TCP connection. The check allows that delay only for a bulk frame, and was not widened. The simulator lacks `ConnectionTester`, so it overstates the delay |
+| 9679 | A ranking by weight over a calendar hour took three rounds at the start of the hour, at about 270 ms each, and the tick allows for two. The first round set the borders from a k-th estimate of 273,134 that turned out to be 0 |
