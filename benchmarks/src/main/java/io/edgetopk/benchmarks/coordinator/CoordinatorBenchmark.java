@@ -51,6 +51,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             "clients", Map.of("key", List.of("client"), "window", "5m"),
             "errors", Map.of("key", List.of("path"), "where", List.of("status>=500"), "window", "5m"));
 
+    private static final String PROTOCOL_THREAD_NAME = "protocol";
     private static final int FAULT_MS = 5_000;
     private static final int START_TIMEOUT_SECONDS = 300;
 
@@ -148,7 +149,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             waitForFreshAnswer(poller);
             runReadLoad(urls, readsPerSecond / 5, 0);
             System.out.println(
-                    "| phase | cores | peak RSS MB | longest gap s | elections | result |\n" + "|---".repeat(6) + "|");
+                    "| phase | cores | protocol thread's cores | peak RSS MB | longest gap s | elections | result |\n" + "|---".repeat(7) + "|");
             for (Phase phase : phases) {
                 measurePhase(phase, poller);
             }
@@ -194,14 +195,16 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         var usage = new ProcessUsage(measured.getPid());
         long startTerm = measured.getStatus().term();
         double startCpuSeconds = usage.getCpuSeconds();
+        long startThreadNanos = usage.getThreadCpuNanos(PROTOCOL_THREAD_NAME);
         long startNanos = System.nanoTime();
         poller.takeMaxGapSeconds();
         String result = runPhase(phase, leader, measured, poller);
         System.out.printf(
                 Locale.ROOT,
-                "| %s | %.2f | %d | %.2f | %d | %s |%n",
+                "| %s | %.2f | %.3f | %d | %.2f | %d | %s |%n",
                 phase.name().toLowerCase(Locale.ROOT),
                 (usage.getCpuSeconds() - startCpuSeconds) * 1e9 / (System.nanoTime() - startNanos),
+                (double) (usage.getThreadCpuNanos(PROTOCOL_THREAD_NAME) - startThreadNanos) / (System.nanoTime() - startNanos),
                 usage.getPeakResidentBytes() / 1_000_000,
                 poller.takeMaxGapSeconds(),
                 measured.getStatus().term() - startTerm,
@@ -267,12 +270,14 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     }
 
     private void waitForFreshAnswer(AnswerPoller poller) throws IOException, InterruptedException {
-        for (int second = 0; !poller.hasFreshAnswer(); second++) {
+        int second = 0;
+        for (; !poller.hasFreshAnswer(); second++) {
             if (second == START_TIMEOUT_SECONDS) {
                 throw new IOException("no live answer within " + second + " s; see the logs in " + directory);
             }
             Thread.sleep(1000);
         }
+        System.out.println("The first live answer over all sites came within " + second + " s of connecting.\n");
     }
 
     private ReadLoadReport runReadLoad(List<URI> urls, int requestsPerSecond, int readerCount)
