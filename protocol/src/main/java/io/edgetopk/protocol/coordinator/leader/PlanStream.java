@@ -77,7 +77,8 @@ final class PlanStream {
 
     /** Returns the encoded plan that starts the ranking in the session. */
     Payload createFirstPlan(RankingPlanner.Decision decision) {
-        return addPlan(computePlan(decision));
+        Certificate draft = createDraft();
+        return addPlan(computePlan(decision, draft), draft);
     }
 
     /** Returns true if the site continues with rules from an earlier session. */
@@ -88,7 +89,7 @@ final class PlanStream {
     /** Returns the encoded plan that starts the ranking with its inherited rules. The next plan has the targets. */
     Payload createReportRequest() {
         planIncomplete = true;
-        return addPlan(new Plan(/* urgent= */ true, null, List.of(), List.of()));
+        return addPlan(new Plan(/* urgent= */ true, null, List.of(), List.of()), createDraft());
     }
 
     /** Returns the encoded plan with what the site lacks of the decision's targets, if that is anything. */
@@ -112,22 +113,28 @@ final class PlanStream {
         if (comparison.equals(emptyComparison)) {
             return Optional.empty();
         }
-        Plan plan = computePlan(decision);
+        Certificate draft = createDraft();
+        Plan plan = computePlan(decision, draft);
         boolean lastPlanWaitsForTick =
                 !unadoptedPlans.isEmpty() && !plans.get(plans.size() - 1).urgent();
         emptyComparison = plan.isEmpty() && !(plan.urgent() && lastPlanWaitsForTick) ? comparison : null;
-        return emptyComparison == null ? Optional.of(addPlan(plan)) : Optional.empty();
+        return emptyComparison == null ? Optional.of(addPlan(plan, draft)) : Optional.empty();
     }
 
-    private Plan computePlan(RankingPlanner.Decision decision) {
-        PlanBuilder.Delta delta = decision.builder()
-                .computeDelta(committed.adopt(plans), decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
+    /** Returns the committed certificate with the rules of all plans that have been sent. */
+    private Certificate createDraft() {
+        return committed.adopt(plans);
+    }
+
+    private Plan computePlan(RankingPlanner.Decision decision, Certificate draft) {
+        PlanBuilder.Delta delta =
+                decision.builder().computeDelta(draft, decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
         planIncomplete = !delta.complete();
         return delta.plan();
     }
 
-    private Payload addPlan(Plan plan) {
-        Payload encoded = PlanCodec.encode(plan, committed.adopt(plans));
+    private Payload addPlan(Plan plan, Certificate draft) {
+        Payload encoded = PlanCodec.encode(plan, draft);
         plans.add(plan);
         unadoptedPlans.add(encoded);
         return encoded;
