@@ -360,16 +360,7 @@ public record Certificate(
                 digest);
     }
 
-    /** Returns a draft with the plans' rules. A draft states nothing until {@link #apply} completes it. */
-    public Certificate adopt(Iterable<Plan> plans) {
-        Certificate draft = this;
-        for (Plan plan : plans) {
-            draft = draft.adopt(plan);
-        }
-        return draft;
-    }
-
-    /** Returns a draft with the rules of {@code plan}. */
+    /** Returns a draft with the rules of {@code plan}. A draft states nothing until {@link #apply} completes it. */
     public Certificate adopt(Plan plan) {
         Map<Key, Integer> handles = findHandles(plan.newKeys());
         List<Entry> appended = new ArrayList<>();

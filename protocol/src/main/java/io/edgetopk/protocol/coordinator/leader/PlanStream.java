@@ -12,6 +12,7 @@ import io.edgetopk.protocol.planner.PlanBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The plans of one ranking in one session, from when they are sent until a committed certificate includes them. */
@@ -25,10 +26,10 @@ final class PlanStream {
 
     private final int keyByteBudget;
 
-    /** The plans that the committed certificate does not include yet. */
-    private final List<Plan> plans = new ArrayList<>();
+    /** The plans that the committed certificate does not include yet, as they were sent. */
+    private final List<Payload> plans = new ArrayList<>();
 
-    /** The last of those, as they were sent: the ones that the site has not adopted either. */
+    /** The last of those: the ones that the site has not adopted either. */
     private final List<Payload> unadoptedPlans = new ArrayList<>();
 
     private Certificate committed;
@@ -51,7 +52,7 @@ final class PlanStream {
 
     boolean hasUnansweredUrgentPlan() {
         return plans.subList(plans.size() - unadoptedPlans.size(), plans.size()).stream()
-                .anyMatch(Plan::urgent);
+                .anyMatch(PlanCodec::isUrgent);
     }
 
     /**
@@ -116,14 +117,14 @@ final class PlanStream {
         Certificate draft = createDraft();
         Plan plan = computePlan(decision, draft);
         boolean lastPlanWaitsForTick =
-                !unadoptedPlans.isEmpty() && !plans.get(plans.size() - 1).urgent();
+                !unadoptedPlans.isEmpty() && !PlanCodec.isUrgent(plans.get(plans.size() - 1));
         emptyComparison = plan.isEmpty() && !(plan.urgent() && lastPlanWaitsForTick) ? comparison : null;
         return emptyComparison == null ? Optional.of(addPlan(plan, draft)) : Optional.empty();
     }
 
     /** Returns the committed certificate with the rules of all plans that have been sent. */
     private Certificate createDraft() {
-        return committed.adopt(plans);
+        return PlanCodec.adopt(committed, plans, UnaryOperator.identity());
     }
 
     private Plan computePlan(RankingPlanner.Decision decision, Certificate draft) {
@@ -135,7 +136,7 @@ final class PlanStream {
 
     private Payload addPlan(Plan plan, Certificate draft) {
         Payload encoded = PlanCodec.encode(plan, draft);
-        plans.add(plan);
+        plans.add(encoded);
         unadoptedPlans.add(encoded);
         return encoded;
     }
