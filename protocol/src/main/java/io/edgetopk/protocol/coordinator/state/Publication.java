@@ -6,11 +6,12 @@ import io.edgetopk.protocol.coordinator.Answer.RankedKey;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Answer.Status;
 import io.edgetopk.protocol.coordinator.state.RankingScope.Blockage;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of one ranking: the last proof, shown with the flags that are true now. */
@@ -70,12 +71,9 @@ public final class Publication {
         nextExpiryMs = restoredExpiryMs;
     }
 
-    /** Takes what the scope proves. This is the only way in which a ranking or a watermark changes. */
-    void acceptIfProved(RankingScope scope, RankingState.Context context) {
-        if (kind != Kind.PREFIX && !scope.isProved()) {
-            return;
-        }
-        Map<String, Position> positions = new TreeMap<>();
+    /** Returns the positions of the scope's sites, and of those merged into them, by site id. */
+    static Map<String, Position> capturePositions(RankingScope scope) {
+        Map<String, Position> positions = new HashMap<>(2 * scope.sites().size());
         for (RankedSite site : scope.sites()) {
             Coverage coverage = site.certificate.coverage();
             positions.put(
@@ -102,6 +100,18 @@ public final class Publication {
                                 merge.receiver().getId()));
             }
         }
+        return positions;
+    }
+
+    /**
+     * Takes what the scope proves. This is the only way in which a ranking or a watermark changes.
+     *
+     * @param positions the result of {@link #capturePositions} for {@code scope}, which publications share and never modify
+     */
+    void acceptIfProved(RankingScope scope, Map<String, Position> positions, RankingState.Context context) {
+        if (kind != Kind.PREFIX && !scope.isProved()) {
+            return;
+        }
         List<RankedKey> ranking = scope.getProvedPrefix().stream()
                 .map(bounds -> new RankedKey(bounds.key(), bounds.lower(), bounds.upper()))
                 .toList();
@@ -117,14 +127,15 @@ public final class Publication {
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
     void forgetSealTimes() {
         if (proof != null) {
-            proof.positions()
-                    .replaceAll((id, old) -> new Position(
+            Map<String, Position> positions = new HashMap<>(proof.positions());
+            positions.replaceAll((id, old) -> new Position(
                             old.generation(),
                             old.watermark(),
                             RankedSite.UNKNOWN_TIME,
                             old.first(),
                             old.windowStartMs(),
                             old.mergedInto()));
+            proof = new Proof(proof.k(), proof.provedAtEpochMs(), proof.ranking(), positions, proof.total());
             nextExpiryMs = Long.MIN_VALUE;
         }
     }
@@ -185,7 +196,7 @@ public final class Publication {
                 List.copyOf(excluded),
                 proof.total(),
                 null);
-        if (answer == null || !removeVolatileFields(next).equals(removeVolatileFields(answer))) {
+        if (answer == null || !hasSameContent(next, answer)) {
             answer = next;
         }
     }
@@ -208,23 +219,19 @@ public final class Publication {
     }
 
     /** The version and the lags change all the time, and are no reason for a new version. */
-    private static Answer removeVolatileFields(Answer answer) {
-        List<Answer.Site> sites = answer.sites().stream()
-                .map(site -> new Answer.Site(
-                        site.id(),
-                        site.generation(),
-                        site.watermark(),
-                        site.stale(),
-                        site.reachable(),
-                        site.state(),
-                        0,
-                        site.forked(),
-                        site.clockOffsetMs(),
-                        site.first(),
-                        site.windowStartMs(),
-                        site.mergedInto(),
-                        site.laggingSenders()))
-                .toList();
+    private static boolean hasSameContent(Answer first, Answer second) {
+        return removeVersionAndSites(first).equals(removeVersionAndSites(second))
+                && first.sites().size() == second.sites().size()
+                && IntStream.range(0, first.sites().size())
+                        .allMatch(index -> removeLag(first.sites().get(index)).equals(removeLag(second.sites().get(index))));
+    }
+
+    private static Answer.Site removeLag(Answer.Site site) {
+        return new Answer.Site(site.id(), site.generation(), site.watermark(), site.stale(), site.reachable(), site.state(), 0,
+                site.forked(), site.clockOffsetMs(), site.first(), site.windowStartMs(), site.mergedInto(), site.laggingSenders());
+    }
+
+    private static Answer removeVersionAndSites(Answer answer) {
         return new Answer(
                 0,
                 answer.k(),
@@ -233,7 +240,7 @@ public final class Publication {
                 answer.blockedBy(),
                 answer.blockedReason(),
                 answer.ranking(),
-                sites,
+                List.of(),
                 answer.excludedSites(),
                 answer.total(),
                 answer.scope());

@@ -132,7 +132,7 @@ final class RankingSnapshotCodec {
         if (formatVersion > 2) {
             writer.writeLong(proof.total());
         }
-        writer.writeList(proof.positions().entrySet(), entry -> {
+        writer.writeList(new TreeMap<>(proof.positions()).entrySet(), entry -> {
             writer.writeString(entry.getKey());
             writer.writeUnsigned(entry.getValue().generation());
             writer.writeUnsigned(entry.getValue().watermark());

@@ -317,14 +317,16 @@ public final class RankingState {
                 removeOffsetsOfMergedSites();
             }
             verifyScopes(context.settings());
+            Map<String, Publication.Position> positions = Publication.capturePositions(allScope);
             if (context.mayPublish() && context.isRosterComplete()) {
-                publication.acceptIfProved(allScope, context);
+                publication.acceptIfProved(allScope, positions, context);
                 if (context.featureLevel() > 1) {
-                    prefixPublication.acceptIfProved(allScope, context);
+                    prefixPublication.acceptIfProved(allScope, positions, context);
                 }
             }
             if (context.mayPublish()) {
-                reachablePublication.acceptIfProved(reachableScope, context);
+                boolean areAllReachable = reachableScope.sites().size() == allScope.sites().size();
+reachablePublication.acceptIfProved(reachableScope, areAllReachable ? positions : Publication.capturePositions(reachableScope), context);
             }
         }
         if (changed || context.monotonicMs() >= getNextExpiryMs()) {
