@@ -93,6 +93,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     @Option(names = "--cdn", description = "Six rankings of CDN records, at 60,000 events/s a site.")
     private boolean hasCdnRankings;
 
+    @Option(names = "--cdn-rankings", split = ",", defaultValue = "hot,hour,heavy,clients,errors", description = "The rankings that --cdn adds to the default one.")
+    private List<String> cdnRankingNames;
+
     @Option(names = "--https-token", description = "Serve HTTPS, and require this token of 16 or more characters.")
     private @Nullable String token;
 
@@ -124,6 +127,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        if (!CDN_RANKINGS.keySet().containsAll(cdnRankingNames)) {
+            throw new IllegalArgumentException("--cdn-rankings=" + cdnRankingNames + " must be among " + new TreeMap<>(CDN_RANKINGS).keySet());
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> replicas.forEach(ReplicaProcess::killProcess)));
         var authority = CertificateAuthority.openOrCreate(
                 Files.createDirectory(directory).resolve("ca"));
@@ -137,9 +143,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         var traffic = new Traffic(createTrafficSpec(), seed, System.currentTimeMillis(), definitions);
         replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
         if (hasCdnRankings) {
-            for (Map.Entry<String, Map<String, Object>> ranking : CDN_RANKINGS.entrySet()) {
-                String path = "/v1/admin/rankings/" + ranking.getKey();
-                replicas.get(0).getAdminClient().put(path, ranking.getValue(), Object.class);
+            for (String name : cdnRankingNames) {
+                replicas.get(0).getAdminClient().put("/v1/admin/rankings/" + name, CDN_RANKINGS.get(name), Object.class);
             }
         }
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
@@ -179,7 +184,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         Map<String, RankingDefinition> definitions = new TreeMap<>();
         definitions.put(RankingDefinition.DEFAULT_NAME, RankingDefinition.fromFields(Map.of()));
         if (hasCdnRankings) {
-            CDN_RANKINGS.forEach((name, fields) -> definitions.put(name, RankingDefinition.fromFields(fields)));
+            cdnRankingNames.forEach(name -> definitions.put(name, RankingDefinition.fromFields(CDN_RANKINGS.get(name))));
         }
         return definitions;
     }
