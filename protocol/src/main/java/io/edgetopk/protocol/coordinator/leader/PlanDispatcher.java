@@ -14,6 +14,7 @@ import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -39,16 +40,18 @@ final class PlanDispatcher {
             decision = ranking.planner.getFirstDecision(false);
         }
 
-        void createPlans(Collection<Session> sessions, boolean sharesMessage) {
+        /** {@code runner} takes one task for each session, since their plan streams share no mutable state. */
+        void createPlans(Collection<Session> sessions, boolean sharesMessage, ParallelRunner runner) {
             WireAccounting.selectRanking(ranking.state.id);
             decision = sharesMessage ? ranking.planner.refresh(decision) : decision;
-            for (Session session : sessions) {
-                if (session.hasRanking(ranking.state.id)) {
-                    session.getPlanStream(ranking.state.id)
+            Map<Session, Payload> created = new ConcurrentHashMap<>();
+            runner.runAll(sessions.stream()
+                    .filter(session -> session.hasRanking(ranking.state.id))
+                    .<Runnable>map(session -> () -> session.getPlanStream(ranking.state.id)
                             .createPlan(decision)
-                            .ifPresent(plan -> plans.put(session, plan));
-                }
-            }
+                            .ifPresent(plan -> created.put(session, plan)))
+                    .toList());
+            sessions.stream().filter(created::containsKey).forEach(session -> plans.put(session, created.get(session)));
         }
     }
 
@@ -248,7 +251,7 @@ final class PlanDispatcher {
         runner.runAll(updates);
         boolean sharesMessage = runs.stream().anyMatch(run -> run.decision.isChanged());
         runner.runAll(runs.stream()
-                .<Runnable>map(run -> () -> run.createPlans(sessions, sharesMessage))
+                .<Runnable>map(run -> () -> run.createPlans(sessions, sharesMessage, runner))
                 .toList());
         runs.forEach(run -> addPlans(run, nowMs));
         sessions.forEach(session -> sendDuePlans(session, nowMs, output));
