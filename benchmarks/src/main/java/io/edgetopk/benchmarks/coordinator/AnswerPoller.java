@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class AnswerPoller implements AutoCloseable {
     private static final int POLL_INTERVAL_MS = 50;
 
-    /** Guards the fields below, and the model's cuts. */
+    /** Guards the fields below. */
     private final Traffic traffic;
 
     private final SiteFleet fleet;

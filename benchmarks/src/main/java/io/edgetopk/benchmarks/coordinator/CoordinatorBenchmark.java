@@ -87,8 +87,14 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     @Option(names = "--sites", defaultValue = "400", description = "Sites of 200,000 events/s on average.")
     private int siteCount;
 
-    @Option(names = "--flash-crowd", description = "300 keys climb to rank 100 in the first 30 s, and stay there.")
+    @Option(names = "--flash-crowd", description = "300 keys climb to rank 100 in 30 s, and stay there.")
     private boolean hasFlashCrowd;
+
+    @Option(names = "--flash-start", defaultValue = "0", description = "The second at which the flash crowd starts.")
+    private int flashStartSeconds;
+
+    @Option(names = "--modelled-objects", defaultValue = "5000", description = "Objects with counts of their own. Each is sampled at each site in each tick.")
+    private int modelledObjectCount;
 
     @Option(names = "--cdn", description = "Six rankings of CDN records, at 60,000 events/s a site.")
     private boolean hasCdnRankings;
@@ -167,6 +173,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     private TrafficSpec createTrafficSpec() {
         var spec = new TrafficSpec();
         spec.siteCount = siteCount;
+        spec.flashStartSeconds = flashStartSeconds;
+        spec.modelledObjectCount = modelledObjectCount;
+        spec.samplerCount = SiteFleet.THREAD_COUNT;
         spec.followsSearchThreshold = false;
         spec.kind = hasFlashCrowd ? WorkloadKind.MIXED : WorkloadKind.DRIFTING;
         spec.ageSeconds = hasFlashCrowd ? FLASH_CROWD_AGE_SECONDS : AGE_SECONDS;
@@ -175,7 +184,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             spec.ageSeconds = CDN_AGE_SECONDS;
             spec.eventsPerSecond = 60_000;
             spec.singleUseShare = 0.1;
-            spec.hasRecords = true;
+            // Records multiply the sampling time by the number of statuses, and a window alone needs none.
+            spec.hasRecords = cdnRankingNames.stream().anyMatch(name -> CDN_RANKINGS.get(name).size() > 1);
         }
         return spec;
     }

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** Every site of a modelled workload in this process, each with its own certificate and a link to each replica. */
 final class SiteFleet implements AutoCloseable {
-    private static final int THREAD_COUNT = 8;
+    static final int THREAD_COUNT = 8;
     private static final int LINK_BYTES_PER_SECOND = 32_000;
     private static final int TIMER_INTERVAL_MS = 2;
 

@@ -43,8 +43,7 @@ final class IntervalSampler {
         poisson = new PoissonSampler(random);
         schedules = new SiteSchedule[workload.getSiteCount()];
         Arrays.setAll(schedules, workload::createSchedule);
-        siteWeights = new double[content.getObjectShare() > 0 ? schedules.length : 0][];
-        Arrays.setAll(siteWeights, workload::createWeights);
+        siteWeights = new double[schedules.length][];
         objectEvents = createBuffers();
         clientEvents = createBuffers();
     }
@@ -122,6 +121,9 @@ final class IntervalSampler {
     }
 
     private void addObjects(int site, long fromMs, long toMs, double eventsPerMs) {
+        if (siteWeights[site] == null) {
+            siteWeights[site] = workload.createWeights(site);
+        }
         double[] weights = workload.applyDrift(siteWeights[site], Math.toIntExact((fromMs + toMs) / 2000));
         double totalWeight = 0;
         for (double weight : weights) {

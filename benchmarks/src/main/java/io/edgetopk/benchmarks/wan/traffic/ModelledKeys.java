@@ -90,17 +90,17 @@ final class ModelledKeys {
     }
 
     /** Returns the objects that are requested at some time from {@code fromMs} to {@code toMs}. */
-    List<ModelledObject> findObjects(long fromMs, long toMs) {
+    synchronized List<ModelledObject> findObjects(long fromMs, long toMs) {
         if (!content.replacesObjects()) {
             return objects;
         }
         while ((generationCount - 1) * LIFETIME_MS < toMs) {
             addGeneration();
         }
-        return objects.subList(countEndedObjects(fromMs), countEndedObjects(toMs + LIFETIME_MS - 1));
+        return new ArrayList<>(objects.subList(countEndedObjects(fromMs), countEndedObjects(toMs + LIFETIME_MS - 1)));
     }
 
-    int getSegmentKeyIndex(long segment) {
+    synchronized int getSegmentKeyIndex(long segment) {
         while (segmentKeyIndexes.size() <= segment) {
             segmentKeyIndexes.add(addObject(segmentAllocator, content.getSegmentKeyId(segmentKeyIndexes.size())));
         }

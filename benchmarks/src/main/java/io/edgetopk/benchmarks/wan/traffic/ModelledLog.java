@@ -57,10 +57,8 @@ public final class ModelledLog implements SiteLog {
 
     @Override
     public Cut sealCut(int rankingId, long windowStartMs) {
-        synchronized (traffic) {
-            String name = Optional.ofNullable(rankingNames.get(rankingId)).orElseThrow();
-            return events.sealCut(name, windowStartMs, clockEpochMs.getAsLong());
-        }
+        String name = Optional.ofNullable(rankingNames.get(rankingId)).orElseThrow();
+        return events.sealCut(name, windowStartMs, clockEpochMs.getAsLong());
     }
 
     @Override

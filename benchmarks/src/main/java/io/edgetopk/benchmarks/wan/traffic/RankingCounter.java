@@ -41,7 +41,7 @@ public final class RankingCounter {
     }
 
     /** Returns the latest retained cut with {@code watermark} whose window starts no later than {@code startMs}. */
-    public Optional<ModelledCut> findCut(long watermark, long startMs) {
+    public synchronized Optional<ModelledCut> findCut(long watermark, long startMs) {
         return cuts.stream()
                 .filter(cut ->
                         cut.getWatermark() == watermark && cut.getCoverage().windowStartMs() <= startMs)
@@ -85,7 +85,7 @@ public final class RankingCounter {
         return Math.min((double) lastThreshold + 1, traffic.getMinTailShare() * (double) total);
     }
 
-    ModelledCut sealCut(long watermark, long newWindowStartMs, long nowEpochMs) {
+    synchronized ModelledCut sealCut(long watermark, long newWindowStartMs, long nowEpochMs) {
         windowStartMs = Math.max(windowStartMs, newWindowStartMs);
         while (!panes.isEmpty() && panes.getFirst().startMs() < windowStartMs) {
             panes.removeFirst();

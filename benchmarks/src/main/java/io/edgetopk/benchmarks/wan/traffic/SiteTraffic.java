@@ -10,12 +10,14 @@ import java.util.Optional;
 public final class SiteTraffic {
     private final Traffic traffic;
     private final int site;
+    private final IntervalSampler sampler;
     private final Map<String, RankingCounter> rankings = new LinkedHashMap<>();
     private final Map<Projection, ProjectionCounter> counters = new LinkedHashMap<>();
     private long sampledUntilEpochMs;
     private long watermark;
 
-    SiteTraffic(Traffic traffic, int site) {
+    SiteTraffic(Traffic traffic, int site, IntervalSampler sampler) {
+        this.sampler = sampler;
         this.traffic = traffic;
         this.site = site;
         sampledUntilEpochMs = traffic.getOriginEpochMs();
@@ -58,7 +60,7 @@ public final class SiteTraffic {
                 endMs = Math.min(endMs, ranking.openPane(sampledUntilEpochMs));
             }
             long originMs = traffic.getOriginEpochMs();
-            countEvents(traffic.sampler.sampleObjects(site, sampledUntilEpochMs - originMs, endMs - originMs));
+            synchronized (sampler) { countEvents(sampler.sampleObjects(site, sampledUntilEpochMs - originMs, endMs - originMs)); }
             sampledUntilEpochMs = endMs;
         }
     }
@@ -69,7 +71,7 @@ public final class SiteTraffic {
         for (ProjectionCounter counter : counters.values()) {
             boolean countsClients = counter.projection.keyField() == Projection.KeyField.CLIENT;
             if (countsClients && byClient.isEmpty()) {
-                byClient = traffic.sampler.sampleClients();
+                byClient = sampler.sampleClients();
             }
             counter.addEvents(
                     countsClients ? byClient : byObject,

@@ -2,14 +2,15 @@ package io.edgetopk.benchmarks.wan.traffic;
 
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.workload.stream.Workload;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * The traffic of {@code edgetopk load} at all sites, sampled by interval instead of by event. Cuts may be read on any
- * thread. For all else, callers on several threads synchronize on this object.
+ * The traffic of {@code edgetopk load} at all sites, sampled by interval instead of by event. Cuts may be found and read on
+ * any thread, and each site may seal them on its own. For all else, callers on several threads synchronize on this object.
  */
 public final class Traffic {
     /** Popularity is constant within one sampled interval. Only the history before the run has such long ones. */
@@ -17,8 +18,6 @@ public final class Traffic {
 
     /** Divided by k, about a third of the share that a border has in Zipf traffic. */
     private static final double MIN_TAIL_SHARE_TIMES_K = 0.01;
-
-    final IntervalSampler sampler;
 
     private final TrafficSpec spec;
     private final long startEpochMs;
@@ -37,17 +36,21 @@ public final class Traffic {
         Workload workload = spec.createWorkload(seed);
         keys = new ModelledKeys(workload, spec);
         random = new SplittableRandom(seed);
-        sampler = new IntervalSampler(workload, keys, random.split());
+        List<IntervalSampler> samplers = Stream.generate(() -> new IntervalSampler(workload, keys, random.split())).limit(spec.samplerCount).toList();
         sites = IntStream.range(0, spec.siteCount)
-                .mapToObj(site -> new SiteTraffic(this, site))
+                .mapToObj(site -> new SiteTraffic(this, site, samplers.get(site % samplers.size())))
                 .toList();
         initialRankings.forEach(
                 (name, definition) -> sites.forEach(site -> site.addRanking(name, definition, getOriginEpochMs())));
-        // All sites advance together, because the workload caches only the latest steps of its drift.
+        IntStream.range(0, spec.samplerCount).parallel().forEach(this::sampleHistory);
+    }
+
+    private void sampleHistory(int samplerIndex) {
+        // The sites advance together, because the workload caches only the latest steps of its drift.
         for (long epochMs = getOriginEpochMs(); epochMs < startEpochMs; ) {
             epochMs = Math.min(startEpochMs, epochMs + MAX_INTERVAL_MS);
-            for (SiteTraffic site : sites) {
-                site.advanceTo(epochMs);
+            for (int site = samplerIndex; site < sites.size(); site += spec.samplerCount) {
+                sites.get(site).advanceTo(epochMs);
             }
         }
     }

@@ -30,6 +30,9 @@ public final class TrafficSpec {
     /** How many objects have counts of their own at any time: those with the largest share at any site. */
     public int modelledObjectCount = 5_000;
 
+    /** How many sites can be sampled at once. Sites whose indexes are equal modulo this share a sampler. */
+    public int samplerCount = 1;
+
     /** If positive, the clients are this many and equally active, which {@code load} cannot generate. */
     public int flatClientCount;
 
