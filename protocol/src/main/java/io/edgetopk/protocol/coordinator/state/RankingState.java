@@ -101,7 +101,7 @@ public final class RankingState {
 
     /** A site that a rebuilt cluster awaits may have any labels, so every ranking names it as missing. */
     boolean selectsSite(SiteRecord site) {
-        return definition.selectsSite(site.getLabels()) || (site.awaited && site.status.labels() == null);
+        return isGlobal() || definition.selectsSite(site.getLabels()) || (site.awaited && site.status.labels() == null);
     }
 
     /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
