@@ -244,7 +244,7 @@ public record Certificate(
         return roundsCounts() && entry.anchorProgress() == coverage.progress() ? entry.getAnchorError() : 0;
     }
 
-    public boolean roundsCounts() {
+    private boolean roundsCounts() {
         return limits.precisionBits() > 0 && progressPerTick > 0;
     }
 
@@ -337,19 +337,6 @@ public record Certificate(
     /** Returns the hash code of the key at {@code index}, without loading that key. */
     public int getKeyHash(int index) {
         return getEntryList().getKeyHash(index);
-    }
-
-    /** Returns the rule of the entry at {@code index}, without loading its estimate. */
-    public Rule getRule(int index) {
-        return getEntryList().getRule(index);
-    }
-
-    public int getHandle(int index) {
-        return getEntryList().getHandle(index);
-    }
-
-    public Key getKey(int index) {
-        return getEntryList().getKey(index);
     }
 
     /** Returns the capacity that the entries take. */

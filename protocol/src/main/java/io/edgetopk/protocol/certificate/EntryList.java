@@ -109,11 +109,6 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return keys[index];
     }
 
-    Rule getRule(int index) {
-        int widths = rules[RULE_FIELDS * index + 1];
-        return new Rule(widths >> SlackLevel.BITS, rules[RULE_FIELDS * index], widths & ((1 << SlackLevel.BITS) - 1));
-    }
-
     int getKeyHash(int index) {
         return keyHashes[index];
     }

@@ -2,7 +2,6 @@ package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,28 +16,18 @@ final class EntrySums {
     private static final int ESTIMATE = 0;
     private static final int LOWER = 1;
     private static final int UPPER_LESS_BORDERS = 2;
-    private static final int ENTRY_COUNT = 3;
-    private static final int FIELD_COUNT = 4;
+    private static final int FIELD_COUNT = 3;
 
-    final KeyTable keys;
+    final KeyTable keys = new KeyTable();
 
-    private Map<String, IndexedCertificate> sites = Map.of();
+    private final Map<String, IndexedCertificate> sites = new HashMap<>();
     private long[] sums = new long[0];
 
     /** For each ordered pair of ids, how much more of a lead the order rules prove than the guards alone. */
     private final Long2LongOpenHashMap extraLeads = new Long2LongOpenHashMap();
 
-    EntrySums(KeyTable keys) {
-        this.keys = keys;
-    }
-
-    /** Returns true if one of these certificates has an entry for {@code id}, which may be {@link KeyTable#NO_ID}. */
-    boolean isTracked(int id) {
-        return id != KeyTable.NO_ID && sums[FIELD_COUNT * id + ENTRY_COUNT] > 0;
-    }
-
-    int countTrackedKeys() {
-        return (int) IntStream.range(0, keys.getIdLimit()).filter(this::isTracked).count();
+    IndexedCertificate getCertificate(String siteId) {
+        return Objects.requireNonNull(sites.get(siteId), siteId);
     }
 
     long getEstimate(int id) {
@@ -60,41 +49,40 @@ final class EntrySums {
 
     /** Makes {@code next}, by site id, the certificates in the sums. It visits only those that differ. */
     @SuppressWarnings("ReferenceEquality") // A certificate that is equal but not the same is only replaced needlessly.
-    void replaceAll(Map<String, IndexedCertificate> next) {
-        if (sums.length < FIELD_COUNT * keys.getIdLimit()) {
-            sums = Arrays.copyOf(sums, Math.max(2 * sums.length, FIELD_COUNT * keys.getIdLimit()));
-        }
-        List<IndexedCertificate> replaced = sites.entrySet().stream()
-                .filter(site -> site.getValue() != next.get(site.getKey()))
-                .map(Map.Entry::getValue)
+    void replaceAll(Map<String, Certificate> next) {
+        List<String> replacedIds = sites.entrySet().stream()
+                .filter(site -> site.getValue().certificate() != next.get(site.getKey()))
+                .map(Map.Entry::getKey)
                 .toList();
-        boolean startsAnew = 2 * replaced.size() > sites.size();
+        boolean startsAnew = 2 * replacedIds.size() > sites.size();
         if (startsAnew) {
             Arrays.fill(sums, 0);
             extraLeads.clear();
-        } else {
-            replaced.forEach(indexed -> addEntries(indexed, -1));
         }
-        next.forEach((siteId, indexed) -> {
-            if (startsAnew || sites.get(siteId) != indexed) {
+        for (String siteId : replacedIds) {
+            if (!startsAnew) {
+                addEntries(getCertificate(siteId), -1);
+            }
+            if (!next.containsKey(siteId)) {
+                var unused = Objects.requireNonNull(sites.remove(siteId)).replaceWith(Certificate.EMPTY, keys);
+            }
+        }
+        next.forEach((siteId, certificate) -> {
+            IndexedCertificate old = sites.get(siteId);
+            if (startsAnew || old == null || old.certificate() != certificate) {
+                IndexedCertificate indexed = Objects.requireNonNullElse(old, IndexedCertificate.EMPTY)
+                        .replaceWith(certificate, keys);
+                sites.put(siteId, indexed);
                 addEntries(indexed, 1);
             }
         });
-        sites = next;
     }
 
-    /** Returns a read-only copy without the certificates of {@code subset}. */
-    EntrySums subtract(EntrySums subset) {
-        EntrySums difference = new EntrySums(keys);
-        difference.sums = new long[FIELD_COUNT * keys.getIdLimit()];
-        Arrays.setAll(difference.sums, index -> sums[index] - subset.sums[index]);
-        difference.extraLeads.putAll(extraLeads);
-        subset.extraLeads.forEach((pair, lead) -> difference.extraLeads.addTo(pair, -lead));
-        return difference;
-    }
-
-    /** {@code sign} is -1 to subtract entries that were added before, even if their ids have been reused since. */
+    /** {@code sign} is -1 to subtract entries that were added before. */
     private void addEntries(IndexedCertificate indexed, int sign) {
+        if (sums.length < FIELD_COUNT * keys.getIdLimit()) {
+            sums = Arrays.copyOf(sums, Math.max(2 * sums.length, FIELD_COUNT * keys.getIdLimit()));
+        }
         Certificate certificate = indexed.certificate();
         EntryList entries = certificate.getEntryList();
         int[] keyIds = indexed.keyIds();
@@ -104,7 +92,6 @@ final class EntrySums {
             long estimate = certificate.getEstimate(entry);
             long guard = certificate.getGuardWidth(entry);
             int offset = FIELD_COUNT * keyIds[index];
-            sums[offset + ENTRY_COUNT] += sign;
             sums[offset + ESTIMATE] += sign * estimate;
             sums[offset + LOWER] += sign * Certificate.getLowerBound(estimate, guard);
             sums[offset + UPPER_LESS_BORDERS] += sign * (certificate.getUpperBound(estimate, guard) - border);

@@ -11,7 +11,7 @@ public record IndexedCertificate(Certificate certificate, int[] keyIds) {
         EntryList oldEntries = certificate.getEntryList();
         EntryList newEntries = next.getEntryList();
         if (newEntries.sharesKeysWith(oldEntries)) {
-            return next == certificate ? this : new IndexedCertificate(next, keyIds);
+            return new IndexedCertificate(next, keyIds);
         }
         int[] newIds = new int[newEntries.size()];
         int oldIndex = 0;

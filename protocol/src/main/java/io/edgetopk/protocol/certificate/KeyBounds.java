@@ -112,7 +112,7 @@ final class KeyBounds {
     }
 
     private boolean mayHaveEvents(int id) {
-        return sums.isTracked(id) && getUpper(id) != 0;
+        return sums.keys.isUsed(id) && getUpper(id) != 0;
     }
 
     private Bounds createBounds(int id) {
@@ -143,7 +143,7 @@ final class KeyBounds {
 
     private void addOffsetsToTrackedKeys() {
         for (int id = 0; id < offsetSums.length; id++) {
-            DormantKey dormant = sums.isTracked(id) ? dormantKeys.find(sums.keys.getKey(id)) : null;
+            DormantKey dormant = sums.keys.isUsed(id) ? dormantKeys.find(sums.keys.getKey(id)) : null;
             if (dormant != null && dormant.holders().intersects(countedSites)) {
                 offsetSums[id] = dormantKeys.getTotalWithout(dormant, excludedSites);
                 adjustmentSums[id] = getAdjustment(dormant.holders());
@@ -169,7 +169,7 @@ final class KeyBounds {
                 if (!isAmongFirst(
                         highest, limit, createDormantBounds(dormant.key(), dormant.total(), margin), BY_UPPER_BOUND)) {
                     break;
-                } else if (!sums.isTracked(sums.keys.findId(dormant.key()))) {
+                } else if (sums.keys.findId(dormant.key()) == KeyTable.NO_ID) {
                     long total = dormantKeys.getTotalWithout(dormant, excludedSites);
                     addIfAmongFirst(highest, limit, createDormantBounds(dormant.key(), total, margin), BY_UPPER_BOUND);
                 }

@@ -39,6 +39,14 @@ public final class KeyTable {
         return id == NO_ID ? key : getKey(id);
     }
 
+    int size() {
+        return ids.size();
+    }
+
+    boolean isUsed(int id) {
+        return entryCounts.getInt(id) > 0;
+    }
+
     Key getKey(int id) {
         return Objects.requireNonNull(keys.get(id));
     }

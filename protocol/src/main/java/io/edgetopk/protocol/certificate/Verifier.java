@@ -2,8 +2,6 @@ package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
-import java.util.HashMap;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -29,14 +27,7 @@ public final class Verifier {
     private static final Comparator<Bounds> BY_ESTIMATE =
             Comparator.comparingLong(Bounds::estimate).reversed();
     private final DormantKeys dormantKeys;
-    private final KeyTable keyTable = new KeyTable();
-    private final EntrySums allSums = new EntrySums(keyTable);
-    private EntrySums excludedSums = new EntrySums(keyTable);
-    private Map<String, IndexedCertificate> allCertificates = Map.of();
-
-    /** This and the fields below are of the sites that are not excluded. */
-    private EntrySums sums = allSums;
-
+    private final EntrySums sums = new EntrySums();
     private Map<String, Certificate> certificates = Map.of();
 
     /** The best position that a key can have if no site tracks it. */
@@ -50,41 +41,12 @@ public final class Verifier {
 
     /** Makes {@code next}, by site id, the certificates to verify. */
     public void replaceAll(Map<String, Certificate> next) {
-        allCertificates.forEach((siteId, old) -> {
-            if (!next.containsKey(siteId)) {
-                var unused = old.replaceWith(Certificate.EMPTY, keyTable);
-            }
-        });
-        Map<String, IndexedCertificate> indexed = new HashMap<>(2 * next.size());
-        next.forEach((siteId, certificate) -> indexed.put(
-                siteId, allCertificates.getOrDefault(siteId, IndexedCertificate.EMPTY).replaceWith(certificate, keyTable)));
-        allCertificates = indexed;
-        allSums.replaceAll(indexed);
-        selectCertificates(next, allSums);
-    }
-
-    /**
-     * Omits {@code siteIds} from the verifications. Call it at most once after each {@link #replaceAll}. Their sums are
-     * kept for the next call, so the entries of a site that stays unreachable are not visited again.
-     */
-    public void excludeSites(Set<String> siteIds) {
-        if (siteIds.isEmpty()) {
-            excludedSums = new EntrySums(keyTable);
-            return;
-        }
-        excludedSums.replaceAll(siteIds.stream().collect(Collectors.toMap(siteId -> siteId, this::getCertificate)));
-        Map<String, Certificate> remaining = new HashMap<>(certificates);
-        remaining.keySet().removeAll(siteIds);
-        selectCertificates(remaining, allSums.subtract(excludedSums));
-    }
-
-    private void selectCertificates(Map<String, Certificate> selected, EntrySums selectedSums) {
-        certificates = selected;
-        sums = selectedSums;
+        certificates = next;
+        sums.replaceAll(next);
         untracked = new Position(0, null);
         limitReached = false;
         long totalSum = 0;
-        for (Certificate certificate : selected.values()) {
+        for (Certificate certificate : next.values()) {
             limitReached |=
                     certificate.coverage().stopped() || certificate.coverage().total() > MAX_TOTAL - totalSum;
             totalSum += certificate.coverage().total();
@@ -97,12 +59,12 @@ public final class Verifier {
     }
 
     public KeyTable getKeyTable() {
-        return keyTable;
+        return sums.keys;
     }
 
-    /** Returns one of the certificates, even if its site is excluded. */
+    /** Returns one of the certificates to verify. */
     public IndexedCertificate getCertificate(String siteId) {
-        return Objects.requireNonNull(allCertificates.get(siteId), siteId);
+        return sums.getCertificate(siteId);
     }
 
     /** Returns true if a site has stopped counting, or the totals exceed {@link #MAX_TOTAL}. */
@@ -117,7 +79,7 @@ public final class Verifier {
      */
     public VerificationResult verify(int k, boolean requireExactCounts) {
         if (limitReached) {
-            return new VerificationResult(k, List.of(), /* borderProved= */ false, Set.of(), 0, null, sums.countTrackedKeys());
+            return new VerificationResult(k, List.of(), /* borderProved= */ false, Set.of(), 0, null, sums.keys.size());
         }
         KeyBounds keys = new KeyBounds(certificates, sums, dormantKeys, untracked.count(), k);
         List<Bounds> leaders = keys.findLeaders(k);
@@ -131,7 +93,7 @@ public final class Verifier {
                 ? null
                 : verifyOrder(keys, leaders.subList(0, aboveBorderCount), aboveBorderCount, requireExactCounts);
         return new VerificationResult(
-                k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, sums.countTrackedKeys());
+                k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, sums.keys.size());
     }
 
     private void addBorder(Certificate certificate) {
@@ -176,7 +138,7 @@ public final class Verifier {
         int prefixLength =
                 unproved.isEmpty() ? rankCount : findPrefixLength(candidates, rankCount, threshold, requireExactCounts);
         return new VerificationResult(
-                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, sums.countTrackedKeys());
+                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, sums.keys.size());
     }
 
     /**

@@ -2,7 +2,7 @@ package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.certificate.SlackLevel;
+import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.Plan.Assignment;
@@ -76,23 +76,18 @@ public final class PlanBuilder {
         // Null for a key that needs its rule in any case.
         @Nullable Rule[] currentRules = new Rule[keys.length];
         int missingCount = keys.length;
-        for (int entryIndex = 0; entryIndex < draft.entries().size(); entryIndex++) {
-            Rule currentRule = draft.getRule(entryIndex);
-            if (currentRule.guard() == SlackLevel.LOCAL) {
-                continue;
-            }
-            Key key = draft.getKey(entryIndex);
-            Integer index = indexes.get(key);
+        for (Entry entry : draft.entries()) {
+            Integer index = entry.isWatched() ? indexes.get(entry.key()) : null;
             if (index != null) {
-                references[index] = draft.getHandle(entryIndex);
+                references[index] = entry.handle();
                 missingCount--;
-                boolean isTooCoarse = draft.roundsCounts() && unprovedKeys.contains(key) && draft.getAnchorError(draft.entries().get(entryIndex)) > 0;
-                currentRules[index] = isTooCoarse ? null : currentRule;
-            } else {
+                boolean isTooCoarse = draft.getAnchorError(entry) > 0 && unprovedKeys.contains(entry.key());
+                currentRules[index] = isTooCoarse ? null : entry.getRule();
+            } else if (entry.isWatched()) {
                 Rule rule = limits.dormancyThreshold() > 0
-                        ? targets.dormantRules().getOrDefault(key, Rule.LOCAL)
+                        ? targets.dormantRules().getOrDefault(entry.key(), Rule.LOCAL)
                         : Rule.LOCAL;
-                assignments.add(new Assignment(draft.getHandle(entryIndex), rule.restrictTo(draft.formatVersion())));
+                assignments.add(new Assignment(entry.handle(), rule.restrictTo(draft.formatVersion())));
             }
         }
         // Most entries are unwatched, and most plans concern none of them.
@@ -100,10 +95,10 @@ public final class PlanBuilder {
                 missingCount > 0 && entryIndex < draft.entries().size();
                 entryIndex++) {
             Integer index = hashes.contains(draft.getKeyHash(entryIndex))
-                    ? indexes.get(draft.getKey(entryIndex))
+                    ? indexes.get(draft.entries().get(entryIndex).key())
                     : null;
             if (index != null && references[index] == NO_REFERENCE) {
-                references[index] = draft.getHandle(entryIndex);
+                references[index] = draft.entries().get(entryIndex).handle();
                 missingCount--;
             }
         }

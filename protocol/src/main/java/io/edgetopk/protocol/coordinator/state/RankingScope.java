@@ -19,19 +19,19 @@ import java.util.List;
  * A set of sites, all or only the reachable ones, with what their certificates prove.
  *
  * @param sites has no site that is merged into another
- * @param verifier keeps the verified certificates of {@code sites} until this scope is replaced
+ * @param impreciseSites those whose certificates leave open a count that the proof needs
  * @param limitReached true if the totals are too large to prove anything
  */
 public record RankingScope(
         List<RankedSite> sites,
         MergedSites mergedSites,
         VerificationResult result,
-        Verifier verifier,
+        List<RankedSite> impreciseSites,
         boolean limitReached,
         boolean hasDormantKeys,
         int siteCapacity) {
-    static final RankingScope EMPTY = verify(
-            List.of(), MergedSites.NONE, new Verifier(new DormantKeys()), new CoordinatorSettings(1, false, 1), 1);
+    static final RankingScope EMPTY = new RankingScope(
+            List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), List.of(), false, false, 1);
 
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
@@ -48,7 +48,7 @@ public record RankingScope(
                 sites,
                 mergedSites,
                 result,
-                verifier,
+                findImpreciseSites(sites, verifier, result),
                 verifier.isLimitReached(),
                 verifier.hasDormantKeys(),
                 Limits.divideCapacity(settings.maxTrackedEntries(), registeredCount));
@@ -105,7 +105,6 @@ public record RankingScope(
         if (!excludedHolders.isEmpty() && result.hasUnprovedDormantKey()) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(excludedHolders));
         }
-        List<RankedSite> impreciseSites = findImpreciseSites();
         List<RankedSite> unreachable =
                 impreciseSites.stream().filter(site -> !site.isReachable()).toList();
         List<RankedSite> full = impreciseSites.stream()
@@ -135,9 +134,11 @@ public record RankingScope(
         return borderSum > 0 && borderSum >= result.getKthEstimate() - nextEstimate;
     }
 
-    /** Returns the sites whose certificates leave open a count that the proof needs. It may visit every entry. */
-    private List<RankedSite> findImpreciseSites() {
-        if (!result.borderProved()) {
+    private static List<RankedSite> findImpreciseSites(
+            List<RankedSite> sites, Verifier verifier, VerificationResult result) {
+        if (result.isProved()) {
+            return List.of();
+        } else if (!result.borderProved()) {
             return sites.stream()
                     .filter(site -> site.certificate.getBorder() > 0)
                     .toList();

@@ -353,10 +353,13 @@ reachablePublication.acceptIfProved(reachableScope, areAllReachable ? positions 
         List<RankedSite> reachable =
                 counted.stream().filter(RankedSite::isReachable).toList();
         Verifier verifier = getVerifier();
-        verifier.replaceAll(getCertificates(counted));
-        allScope = RankingScope.verify(counted, merged, verifier, settings, sites.size());
-        verifier.excludeSites(counted.stream().filter(site -> !site.isReachable()).map(RankedSite::getId).collect(Collectors.toSet()));
-        reachableScope = reachable.size() == counted.size() ? allScope : RankingScope.verify(reachable, merged, verifier, settings, sites.size());
+        verifier.replaceAll(getCertificates(reachable));
+        reachableScope = RankingScope.verify(reachable, merged, verifier, settings, sites.size());
+        allScope = reachableScope;
+        if (reachable.size() < counted.size()) {
+            verifier.replaceAll(getCertificates(counted));
+            allScope = RankingScope.verify(counted, merged, verifier, settings, sites.size());
+        }
     }
 
     public static Map<String, Certificate> getCertificates(List<RankedSite> selected) {
