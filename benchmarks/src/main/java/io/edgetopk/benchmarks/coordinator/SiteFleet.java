@@ -45,12 +45,13 @@ final class SiteFleet implements AutoCloseable {
         return traffic.toRunSeconds(System.currentTimeMillis());
     }
 
-    /** Issues every certificate first, so that all sites connect at once. */
+    /** Issues every certificate and samples the events so far first, so that all sites connect and report at once. */
     void connectSites(CertificateAuthority authority, Path tlsDirectory, List<ReplicaProcess> replicas) {
         List<LinkClient> clients = IntStream.range(0, logs.size())
                 .parallel()
                 .mapToObj(index -> createClient(authority, tlsDirectory, index))
                 .toList();
+        traffic.advanceSites(System.currentTimeMillis());
         for (int threadIndex = 0; threadIndex < THREAD_COUNT; threadIndex++) {
             int firstIndex = threadIndex;
             EventLoop loop = threads.get(threadIndex).getNextLoop();

@@ -2,7 +2,7 @@ package io.edgetopk.protocol.coordinator;
 
 import java.util.List;
 
-/** Runs work on several rankings, which share no mutable state, so the result does not depend on the order. */
+/** Runs tasks that share no mutable state, so the result does not depend on the order. A task may call it again. */
 public interface ParallelRunner {
     /** Runs the tasks in order on the calling thread. */
     ParallelRunner SERIAL = tasks -> tasks.forEach(Runnable::run);

@@ -42,17 +42,20 @@ public final class Traffic {
                 .toList();
         initialRankings.forEach(
                 (name, definition) -> sites.forEach(site -> site.addRanking(name, definition, getOriginEpochMs())));
-        IntStream.range(0, spec.samplerCount).parallel().forEach(this::sampleHistory);
-    }
-
-    private void sampleHistory(int samplerIndex) {
-        // The sites advance together, because the workload caches only the latest steps of its drift.
+        // All sites advance together, because the workload caches only the latest steps of its drift.
         for (long epochMs = getOriginEpochMs(); epochMs < startEpochMs; ) {
             epochMs = Math.min(startEpochMs, epochMs + MAX_INTERVAL_MS);
+            advanceSites(epochMs);
+        }
+    }
+
+    /** Samples the events of all sites up to {@code epochMs}. No site may seal a cut meanwhile. */
+    public void advanceSites(long epochMs) {
+        IntStream.range(0, spec.samplerCount).parallel().forEach(samplerIndex -> {
             for (int site = samplerIndex; site < sites.size(); site += spec.samplerCount) {
                 sites.get(site).advanceTo(epochMs);
             }
-        }
+        });
     }
 
     public static String getSiteId(int siteIndex) {
