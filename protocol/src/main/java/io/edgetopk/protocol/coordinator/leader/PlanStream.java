@@ -33,10 +33,6 @@ final class PlanStream {
     private final List<Payload> unadoptedPlans = new ArrayList<>();
 
     private Certificate committed;
-
-    /** {@link #committed} with as many of {@link #plans} as {@link #updateDraft} has needed so far. */
-    private Certificate draft;
-
     private boolean planIncomplete;
 
     /** The inputs of the last comparison that found nothing to send. A resolution repeats it after every commit. */
@@ -52,7 +48,6 @@ final class PlanStream {
 
         this.keyByteBudget = keyByteBudget;
         committed = base;
-        draft = base;
     }
 
     boolean hasUnansweredUrgentPlan() {
@@ -73,19 +68,18 @@ final class PlanStream {
     }
 
     /** Drops the plans that the replicated certificate now includes. */
-    @SuppressWarnings("ReferenceEquality") // An equal certificate in another instance only costs a new draft.
     void handleCommitted(RankedSite site) {
-        if (site.getCertificate() != committed && site.getStreamId().equals(streamId)) {
+        if (site.getStreamId().equals(streamId)) {
             int committedCount = (int) (site.getCertificate().planEpoch() - committed.planEpoch());
             plans.subList(0, committedCount).clear();
             committed = site.getCertificate();
-            draft = committed;
         }
     }
 
     /** Returns the encoded plan that starts the ranking in the session. */
     Payload createFirstPlan(RankingPlanner.Decision decision) {
-        return addPlan(computePlan(decision));
+        Certificate draft = createDraft();
+        return addPlan(computePlan(decision, draft), draft);
     }
 
     /** Returns true if the site continues with rules from an earlier session. */
@@ -96,7 +90,7 @@ final class PlanStream {
     /** Returns the encoded plan that starts the ranking with its inherited rules. The next plan has the targets. */
     Payload createReportRequest() {
         planIncomplete = true;
-        return addPlan(new Plan(/* urgent= */ true, null, List.of(), List.of()));
+        return addPlan(new Plan(/* urgent= */ true, null, List.of(), List.of()), createDraft());
     }
 
     /** Returns the encoded plan with what the site lacks of the decision's targets, if that is anything. */
@@ -120,29 +114,28 @@ final class PlanStream {
         if (comparison.equals(emptyComparison)) {
             return Optional.empty();
         }
-        Plan plan = computePlan(decision);
+        Certificate draft = createDraft();
+        Plan plan = computePlan(decision, draft);
         boolean lastPlanWaitsForTick =
                 !unadoptedPlans.isEmpty() && !PlanCodec.isUrgent(plans.get(plans.size() - 1));
         emptyComparison = plan.isEmpty() && !(plan.urgent() && lastPlanWaitsForTick) ? comparison : null;
-        return emptyComparison == null ? Optional.of(addPlan(plan)) : Optional.empty();
+        return emptyComparison == null ? Optional.of(addPlan(plan, draft)) : Optional.empty();
     }
 
     /** Returns the committed certificate with the rules of all plans that have been sent. */
-    private Certificate updateDraft() {
-        int includedCount = (int) (draft.planEpoch() - committed.planEpoch());
-        draft = PlanCodec.adopt(draft, plans.subList(includedCount, plans.size()), UnaryOperator.identity());
-        return draft;
+    private Certificate createDraft() {
+        return PlanCodec.adopt(committed, plans, UnaryOperator.identity());
     }
 
-    private Plan computePlan(RankingPlanner.Decision decision) {
+    private Plan computePlan(RankingPlanner.Decision decision, Certificate draft) {
         PlanBuilder.Delta delta =
-                decision.builder().computeDelta(updateDraft(), decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
+                decision.builder().computeDelta(draft, decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
         planIncomplete = !delta.complete();
         return delta.plan();
     }
 
-    private Payload addPlan(Plan plan) {
-        Payload encoded = PlanCodec.encode(plan, updateDraft());
+    private Payload addPlan(Plan plan, Certificate draft) {
+        Payload encoded = PlanCodec.encode(plan, draft);
         plans.add(encoded);
         unadoptedPlans.add(encoded);
         return encoded;
