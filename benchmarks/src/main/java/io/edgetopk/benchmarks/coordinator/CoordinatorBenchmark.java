@@ -93,13 +93,20 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     @Option(names = "--flash-start", defaultValue = "0", description = "The second at which the flash crowd starts.")
     private int flashStartSeconds;
 
-    @Option(names = "--modelled-objects", defaultValue = "5000", description = "Objects with counts of their own. Each is sampled at each site in each tick.")
+    @Option(
+            names = "--modelled-objects",
+            defaultValue = "5000",
+            description = "Objects with counts of their own. Each is sampled at each site in each tick.")
     private int modelledObjectCount;
 
     @Option(names = "--cdn", description = "Six rankings of CDN records, at 60,000 events/s a site.")
     private boolean hasCdnRankings;
 
-    @Option(names = "--cdn-rankings", split = ",", defaultValue = "hot,hour,heavy,clients,errors", description = "The rankings that --cdn adds to the default one.")
+    @Option(
+            names = "--cdn-rankings",
+            split = ",",
+            defaultValue = "hot,hour,heavy,clients,errors",
+            description = "The rankings that --cdn adds to the default one.")
     private List<String> cdnRankingNames;
 
     @Option(names = "--https-token", description = "Serve HTTPS, and require this token of 16 or more characters.")
@@ -134,7 +141,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         if (!CDN_RANKINGS.keySet().containsAll(cdnRankingNames)) {
-            throw new IllegalArgumentException("--cdn-rankings=" + cdnRankingNames + " must be among " + new TreeMap<>(CDN_RANKINGS).keySet());
+            throw new IllegalArgumentException(
+                    "--cdn-rankings=" + cdnRankingNames + " must be among " + new TreeMap<>(CDN_RANKINGS).keySet());
         }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> replicas.forEach(ReplicaProcess::killProcess)));
         var authority = CertificateAuthority.openOrCreate(
@@ -150,7 +158,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
         if (hasCdnRankings) {
             for (String name : cdnRankingNames) {
-                replicas.get(0).getAdminClient().put("/v1/admin/rankings/" + name, CDN_RANKINGS.get(name), Object.class);
+                replicas.get(0)
+                        .getAdminClient()
+                        .put("/v1/admin/rankings/" + name, CDN_RANKINGS.get(name), Object.class);
             }
         }
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
@@ -160,7 +170,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             waitForFreshAnswer(poller);
             runReadLoad(urls, readsPerSecond / 5, 0);
             System.out.println(
-                    "| phase | cores | protocol thread's cores | peak RSS MB | longest gap s | elections | result |\n" + "|---".repeat(7) + "|");
+                    "| phase | cores | protocol thread's cores | peak RSS MB | longest gap s | elections | result |\n"
+                            + "|---".repeat(7) + "|");
             for (Phase phase : phases) {
                 measurePhase(phase, poller);
             }
@@ -185,7 +196,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             spec.eventsPerSecond = 60_000;
             spec.singleUseShare = 0.1;
             // Records multiply the sampling time by the number of statuses, and a window alone needs none.
-            spec.hasRecords = cdnRankingNames.stream().anyMatch(name -> CDN_RANKINGS.get(name).size() > 1);
+            spec.hasRecords = cdnRankingNames.stream()
+                    .anyMatch(name -> CDN_RANKINGS.get(name).size() > 1);
         }
         return spec;
     }
@@ -194,7 +206,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         Map<String, RankingDefinition> definitions = new TreeMap<>();
         definitions.put(RankingDefinition.DEFAULT_NAME, RankingDefinition.fromFields(Map.of()));
         if (hasCdnRankings) {
-            cdnRankingNames.forEach(name -> definitions.put(name, RankingDefinition.fromFields(CDN_RANKINGS.get(name))));
+            cdnRankingNames.forEach(
+                    name -> definitions.put(name, RankingDefinition.fromFields(CDN_RANKINGS.get(name))));
         }
         return definitions;
     }
@@ -219,7 +232,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
                 "| %s | %.2f | %.3f | %d | %.2f | %d | %s |%n",
                 phase.name().toLowerCase(Locale.ROOT),
                 (usage.getCpuSeconds() - startCpuSeconds) * 1e9 / (System.nanoTime() - startNanos),
-                (double) (usage.getThreadCpuNanos(PROTOCOL_THREAD_NAME) - startThreadNanos) / (System.nanoTime() - startNanos),
+                (double) (usage.getThreadCpuNanos(PROTOCOL_THREAD_NAME) - startThreadNanos)
+                        / (System.nanoTime() - startNanos),
                 usage.getPeakResidentBytes() / 1_000_000,
                 poller.takeMaxGapSeconds(),
                 measured.getStatus().term() - startTerm,

@@ -60,7 +60,9 @@ public final class SiteTraffic {
                 endMs = Math.min(endMs, ranking.openPane(sampledUntilEpochMs));
             }
             long originMs = traffic.getOriginEpochMs();
-            synchronized (sampler) { countEvents(sampler.sampleObjects(site, sampledUntilEpochMs - originMs, endMs - originMs)); }
+            synchronized (sampler) {
+                countEvents(sampler.sampleObjects(site, sampledUntilEpochMs - originMs, endMs - originMs));
+            }
             sampledUntilEpochMs = endMs;
         }
     }

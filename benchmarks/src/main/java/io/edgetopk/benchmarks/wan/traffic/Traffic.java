@@ -2,11 +2,11 @@ package io.edgetopk.benchmarks.wan.traffic;
 
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.workload.stream.Workload;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The traffic of {@code edgetopk load} at all sites, sampled by interval instead of by event. Cuts may be found and read on
@@ -36,7 +36,9 @@ public final class Traffic {
         Workload workload = spec.createWorkload(seed);
         keys = new ModelledKeys(workload, spec);
         random = new SplittableRandom(seed);
-        List<IntervalSampler> samplers = Stream.generate(() -> new IntervalSampler(workload, keys, random.split())).limit(spec.samplerCount).toList();
+        List<IntervalSampler> samplers = Stream.generate(() -> new IntervalSampler(workload, keys, random.split()))
+                .limit(spec.samplerCount)
+                .toList();
         sites = IntStream.range(0, spec.siteCount)
                 .mapToObj(site -> new SiteTraffic(this, site, samplers.get(site % samplers.size())))
                 .toList();

@@ -14,7 +14,6 @@ import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 

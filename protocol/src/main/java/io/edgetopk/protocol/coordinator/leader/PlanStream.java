@@ -116,8 +116,7 @@ final class PlanStream {
         }
         Certificate draft = createDraft();
         Plan plan = computePlan(decision, draft);
-        boolean lastPlanWaitsForTick =
-                !unadoptedPlans.isEmpty() && !PlanCodec.isUrgent(plans.get(plans.size() - 1));
+        boolean lastPlanWaitsForTick = !unadoptedPlans.isEmpty() && !PlanCodec.isUrgent(plans.get(plans.size() - 1));
         emptyComparison = plan.isEmpty() && !(plan.urgent() && lastPlanWaitsForTick) ? comparison : null;
         return emptyComparison == null ? Optional.of(addPlan(plan, draft)) : Optional.empty();
     }

@@ -6,12 +6,12 @@ import io.edgetopk.protocol.coordinator.Answer.RankedKey;
 import io.edgetopk.protocol.coordinator.Answer.SiteState;
 import io.edgetopk.protocol.coordinator.Answer.Status;
 import io.edgetopk.protocol.coordinator.state.RankingScope.Blockage;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of one ranking: the last proof, shown with the flags that are true now. */
@@ -129,12 +129,12 @@ public final class Publication {
         if (proof != null) {
             Map<String, Position> positions = new HashMap<>(proof.positions());
             positions.replaceAll((id, old) -> new Position(
-                            old.generation(),
-                            old.watermark(),
-                            RankedSite.UNKNOWN_TIME,
-                            old.first(),
-                            old.windowStartMs(),
-                            old.mergedInto()));
+                    old.generation(),
+                    old.watermark(),
+                    RankedSite.UNKNOWN_TIME,
+                    old.first(),
+                    old.windowStartMs(),
+                    old.mergedInto()));
             proof = new Proof(proof.k(), proof.provedAtEpochMs(), proof.ranking(), positions, proof.total());
             nextExpiryMs = Long.MIN_VALUE;
         }
@@ -223,12 +223,25 @@ public final class Publication {
         return removeVersionAndSites(first).equals(removeVersionAndSites(second))
                 && first.sites().size() == second.sites().size()
                 && IntStream.range(0, first.sites().size())
-                        .allMatch(index -> removeLag(first.sites().get(index)).equals(removeLag(second.sites().get(index))));
+                        .allMatch(index -> removeLag(first.sites().get(index))
+                                .equals(removeLag(second.sites().get(index))));
     }
 
     private static Answer.Site removeLag(Answer.Site site) {
-        return new Answer.Site(site.id(), site.generation(), site.watermark(), site.stale(), site.reachable(), site.state(), 0,
-                site.forked(), site.clockOffsetMs(), site.first(), site.windowStartMs(), site.mergedInto(), site.laggingSenders());
+        return new Answer.Site(
+                site.id(),
+                site.generation(),
+                site.watermark(),
+                site.stale(),
+                site.reachable(),
+                site.state(),
+                0,
+                site.forked(),
+                site.clockOffsetMs(),
+                site.first(),
+                site.windowStartMs(),
+                site.mergedInto(),
+                site.laggingSenders());
     }
 
     private static Answer removeVersionAndSites(Answer answer) {

@@ -325,8 +325,12 @@ public final class RankingState {
                 }
             }
             if (context.mayPublish()) {
-                boolean areAllReachable = reachableScope.sites().size() == allScope.sites().size();
-reachablePublication.acceptIfProved(reachableScope, areAllReachable ? positions : Publication.capturePositions(reachableScope), context);
+                boolean areAllReachable =
+                        reachableScope.sites().size() == allScope.sites().size();
+                reachablePublication.acceptIfProved(
+                        reachableScope,
+                        areAllReachable ? positions : Publication.capturePositions(reachableScope),
+                        context);
             }
         }
         if (changed || context.monotonicMs() >= getNextExpiryMs()) {
