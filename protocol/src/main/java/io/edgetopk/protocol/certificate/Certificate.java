@@ -7,16 +7,15 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
 import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
 import io.edgetopk.protocol.codec.MalformedDataException;
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,8 +68,6 @@ public record Certificate(
 
     /** Part of the format. Enough for a few keys of each of a dozen shapes. */
     private static final int NAMED_KEY_COUNT = 48;
-
-    private static final int NO_HANDLE = 0;
 
     public Certificate {
         entries = EntryList.copyOf(entries);
@@ -365,17 +362,15 @@ public record Certificate(
 
     /** Returns a draft with the rules of {@code plan}. A draft states nothing until {@link #apply} completes it. */
     public Certificate adopt(Plan plan) {
-        Object2IntMap<Key> handles = findHandles(plan.newKeys());
+        Map<Key, Integer> handles = findHandles(plan.newKeys());
         List<Entry> appended = new ArrayList<>();
         int[] newKeyHandles = new int[plan.newKeys().size()];
         for (int index = 0; index < newKeyHandles.length; index++) {
-            Key key = plan.newKeys().get(index);
-            newKeyHandles[index] = handles.getInt(key);
-            if (newKeyHandles[index] == NO_HANDLE) {
-                newKeyHandles[index] = nextHandle + appended.size();
-                handles.put(key, newKeyHandles[index]);
-                appended.add(Entry.createUnreported(newKeyHandles[index], key));
-            }
+            newKeyHandles[index] = handles.computeIfAbsent(plan.newKeys().get(index), key -> {
+                int handle = nextHandle + appended.size();
+                appended.add(Entry.createUnreported(handle, key));
+                return handle;
+            });
         }
         EntryList extended = getEntryList().splice(new BitSet(), appended);
         IntUnaryOperator resolveHandle = reference -> reference < 0 ? newKeyHandles[-1 - reference] : reference;
@@ -523,12 +518,12 @@ public record Certificate(
             reactivations.forEach(
                     reactivation -> offsets.put(reactivation.index() - entries.size(), reactivation.count()));
         }
-        Object2IntMap<Key> handles =
+        Map<Key, Integer> handles =
                 findHandles(addedKeys.stream().map(AddedKey::key).toList());
         List<Entry> created = new ArrayList<>();
         for (AddedKey added : addedKeys) {
             int handle = nextHandle + created.size();
-            if (handles.put(added.key(), handle) != NO_HANDLE) {
+            if (handles.put(added.key(), handle) != null) {
                 throw new MalformedDataException("the report adds a key that is tracked already");
             }
             created.add(Estimator.startEntry(
@@ -558,18 +553,17 @@ public record Certificate(
                         .toList();
     }
 
-    /** Returns a mutable map with the handle of each of {@code keys}, or {@link #NO_HANDLE} if it has no entry. */
-    private Object2IntMap<Key> findHandles(List<Key> keys) {
-        Object2IntMap<Key> handles = new Object2IntOpenHashMap<>(keys.size());
-        IntSet hashes = new IntOpenHashSet(keys.size(), Hash.VERY_FAST_LOAD_FACTOR);
-        for (Key key : keys) {
-            handles.put(key, NO_HANDLE);
-            hashes.add(key.hashCode());
-        }
-        EntryList list = getEntryList();
-        for (int index = 0; !keys.isEmpty() && index < list.size(); index++) {
-            if (hashes.contains(list.getKeyHash(index))) {
-                handles.replace(list.getKey(index), list.getHandle(index));
+    /** Returns a mutable map with the handle of each of {@code keys} that has an entry. */
+    private Map<Key, Integer> findHandles(List<Key> keys) {
+        Map<Key, Integer> handles = new HashMap<>();
+        if (!keys.isEmpty()) {
+            Set<Key> keySet = new HashSet<>(keys);
+            IntSet hashes = IntOpenHashSet.toSet(keys.stream().mapToInt(Key::hashCode));
+            EntryList list = getEntryList();
+            for (int index = 0; index < list.size(); index++) {
+                if (hashes.contains(list.getKeyHash(index)) && keySet.contains(list.getKey(index))) {
+                    handles.put(list.getKey(index), list.getHandle(index));
+                }
             }
         }
         return handles;
