@@ -24,16 +24,4 @@ A profile of the real leader showed three more costs: the unwatched guard, compu
 every key; and a visit of every session after each commit. dfb7437 removes them. On 60 simulated sites, timed alternately three times each, the
 leader took 33 to 35 millicores against 33 to 60, which is no measurable gain. The whole run, with its sites, took 5% less CPU. It was not timed alone at 400 sites.
 
-## 4,000 sites
-Real sites on lossy links overloaded the leader ([the runs](scheduler-at-scale.md)). `benchmarks/coordinator --sites 4000 --flash-crowd` on 481c3eb shows
-where, in one flight recording of its first 100 s on a busy machine. With one ranking, nothing but decoding is parallel. Of 1,710 samples of the protocol thread:
-
-| Work | Samples | Grows with |
-|---|---|---|
-| Each site's plan, which adopts its pending plans twice | 407 | Sites times watched keys, for each plan |
-| Verification, including the search for the sites that block a proof | 356 | Changed entries; all entries while unproved |
-| Three publications | 223 | Sites, for each batch and each stale flag that falls due |
-| Capturing the state for readers | 150 | Sites, for each batch |
-
-Pending plans also held 1.7 million assignments as objects. Not tried: building plans in parallel by site, one encoded plan for sites with equal
-handles, and publications that share their unchanged sites.
+The work continues in [The leader at 4,000 sites](leader-at-4000-sites.md).
