@@ -140,10 +140,6 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        if (!CDN_RANKINGS.keySet().containsAll(cdnRankingNames)) {
-            throw new IllegalArgumentException(
-                    "--cdn-rankings=" + cdnRankingNames + " must be among " + new TreeMap<>(CDN_RANKINGS).keySet());
-        }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> replicas.forEach(ReplicaProcess::killProcess)));
         var authority = CertificateAuthority.openOrCreate(
                 Files.createDirectory(directory).resolve("ca"));
@@ -158,9 +154,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
         if (hasCdnRankings) {
             for (String name : cdnRankingNames) {
-                replicas.get(0)
-                        .getAdminClient()
-                        .put("/v1/admin/rankings/" + name, CDN_RANKINGS.get(name), Object.class);
+                replicas.get(0).getAdminClient().put("/v1/admin/rankings/" + name, getCdnFields(name), Object.class);
             }
         }
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
@@ -181,6 +175,15 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         return 0;
     }
 
+    private static Map<String, Object> getCdnFields(String rankingName) {
+        Map<String, Object> fields = CDN_RANKINGS.get(rankingName);
+        if (fields == null) {
+            throw new IllegalArgumentException(
+                    "--cdn-rankings=" + rankingName + " must be among " + new TreeMap<>(CDN_RANKINGS).keySet());
+        }
+        return fields;
+    }
+
     private TrafficSpec createTrafficSpec() {
         var spec = new TrafficSpec();
         spec.siteCount = siteCount;
@@ -196,8 +199,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             spec.eventsPerSecond = 60_000;
             spec.singleUseShare = 0.1;
             // Records multiply the sampling time by the number of statuses, and a window alone needs none.
-            spec.hasRecords = cdnRankingNames.stream()
-                    .anyMatch(name -> CDN_RANKINGS.get(name).size() > 1);
+            spec.hasRecords =
+                    cdnRankingNames.stream().anyMatch(name -> getCdnFields(name).size() > 1);
         }
         return spec;
     }
@@ -206,8 +209,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         Map<String, RankingDefinition> definitions = new TreeMap<>();
         definitions.put(RankingDefinition.DEFAULT_NAME, RankingDefinition.fromFields(Map.of()));
         if (hasCdnRankings) {
-            cdnRankingNames.forEach(
-                    name -> definitions.put(name, RankingDefinition.fromFields(CDN_RANKINGS.get(name))));
+            cdnRankingNames.forEach(name -> definitions.put(name, RankingDefinition.fromFields(getCdnFields(name))));
         }
         return definitions;
     }
