@@ -65,3 +65,32 @@ The CDN trace on four threads, starting from the kept changes and open addressin
 
 The second wrong guess was that the work for each site in each batch was large. Capturing the state for readers took 1.0 of 34 s, so it is
 still done in full. Skipping the labels took it to 0.7 to 0.9 s.
+
+## Complete runs
+```sh
+benchmarks/coordinator --dir DIR --sites 3200 --modelled-objects 1500 --reads 100 --connections 10 --seconds 10 \
+    --cdn --cdn-rankings hot steady,steady
+```
+The flash crowd has `--flash-crowd` and four phases instead. Sites and replicas shared 14 cores on the busy machine, without loss. Old (64d0bfa) and new ran
+alternately, only twice each. The start includes issuing the certificates, about 10 s. No version that was read was wrong.
+
+| Traffic | Version | Start, s | Protocol thread's cores | Leader's cores | Longest delay, s | Peak GB |
+|---|---|---|---|---|---|---|
+| CDN, two rankings | Old | 39, 35 | 0.45, 0.44 | 1.9, 1.8 | 3.9, 2.5 | 3.5, 2.7 |
+| | New | 41, 32 | 0.37, 0.42 | 1.5, 1.7 | 2.0, 3.1 | 2.4, 2.3 |
+| Flash crowd | Old | 34, 24 | 0.46, 0.50 | 1.8, 1.9 | 9.2, 4.3 | 3.4, 2.3 |
+| | New | 62, 27 | 0.42, 0.45 | 1.8, 2.1 | 6.4, 6.9 | 3.2, 2.4 |
+| 400 sites, side by side | Old | 14, 14, 10 | 0.054, 0.052, 0.039 | 0.62, 0.57, 0.44 | 1.3, 1.3, 1.2 | 0.57, 0.59, 0.55 |
+| | New | 15, 13, 11 | 0.052, 0.037, 0.036 | 0.53, 0.54, 0.43 | 1.4, 1.2, 1.2 | 0.55, 0.56, 0.63 |
+
+The new version's first flash crowd shared its cores with tests, and was stopped after one phase. The protocol thread has about a tenth less work.
+Neither the start nor the delays improved measurably, so the targets are not met.
+
+## Against 15f7ca6
+Whether the leader has become slower is not settled. That release refuses wire version 3, so only its own benchmark can drive both.
+With it, neither had a live answer within 80 s at 3,200 sites, after 23 s of the protocol thread for the release and 21 s for 64d0bfa.
+Side by side at 1,600 sites they used 56 and 50 s in 150 s, and only 64d0bfa finished the warm-up. Each is one run, in wire version 2.
+
+## Not tried
+One encoded plan for sites with equal handles, and coding key names in parallel. A fixed young generation of 1 GB cut the pauses during
+the start at 4,000 sites from 2.6 to 0.9 s in one run, for 430 MB, but the start took 27 s either way. It was not tried in a flash crowd.
