@@ -76,6 +76,10 @@ final class BorderPolicy {
         namedAtMs = nowMs;
     }
 
+    void recordProof(long nowMs) {
+        provedAtMs = nowMs;
+    }
+
     /** Returns limits with half the border, unless a site has yet to reach the border of {@code current}. */
     Limits lowerBorder(PlannerInput input, Limits current) {
         if (!isBorderFalling(input, current)) {

@@ -166,6 +166,11 @@ public final class Planner {
         return targets;
     }
 
+    /** Records a proof over the reachable sites that no {@link #update} may see, because a round is open. */
+    public void recordProof(long nowMs) {
+        borderPolicy.recordProof(nowMs);
+    }
+
     /** An exact sum of weights takes 30 bits or more, and the order needs only enough to tell neighbors apart. */
     private static int choosePrecisionBits(PlannerInput input) {
         double k = input.result().k();

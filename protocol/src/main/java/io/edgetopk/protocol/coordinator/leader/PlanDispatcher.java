@@ -146,6 +146,7 @@ final class PlanDispatcher {
                 }
                 ranking.markChanged();
             }
+            ranking.planner.handleCommitted(nowMs);
             boolean awaitsFirstSession = !ranking.planner.hasTargets() && sessions.isEmpty();
             if (!awaitsFirstSession && ranking.takePlannerRun(batcher, nowMs)) {
                 dueRankingIds.add(entry.id());

@@ -68,6 +68,13 @@ final class RankingPlanner {
                 && nowMs - Publication.MAX_FRESH_AGE_MS < provedAtMs;
     }
 
+    /** Call after every commit. The ranking can be proved in each tick while a round waits for one site's reply. */
+    void handleCommitted(long nowMs) {
+        if (ranking.getReachableScope().result().isProved()) {
+            planner.recordProof(nowMs);
+        }
+    }
+
     Targets getTargets() {
         return builder.getTargets();
     }
