@@ -6,6 +6,7 @@ import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** More tied keys than the entries and the dormant keys together may take. */
@@ -36,5 +37,22 @@ class StateLimitTest {
         }
 
         assertThat(reasons.stream().distinct()).containsExactly(BlockedReason.STATE_LIMIT);
+    }
+
+    @Test
+    void nearlyTiedKeysThatFitTheCapacityAreAllWatched() {
+        var cluster = new TestCluster(3, new CoordinatorSettings(1, false, 3 * 460));
+        var random = new Random(1);
+        for (int tick = 0; tick < 30; tick++) {
+            for (int index = 0; index < 400; index++) {
+                int deviation = random.nextInt(-20, 21);
+                cluster.sites.get(0).add("key" + index, 100 + deviation);
+                cluster.sites.get(1).add("key" + index, 100 - deviation);
+                cluster.sites.get(2).add("key" + index, 100);
+            }
+            cluster.runFor(1000);
+        }
+
+        assertThat(cluster.getAnswer().blockedReason()).isNull();
     }
 }

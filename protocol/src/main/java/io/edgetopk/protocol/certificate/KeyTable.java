@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,11 @@ public final class KeyTable {
     public Key intern(Key key) {
         int id = findId(key);
         return id == NO_ID ? key : getKey(id);
+    }
+
+    /** Returns the keys that have entries, in no defined order. */
+    public Stream<Key> streamKeys() {
+        return ids.keySet().stream();
     }
 
     int size() {

@@ -1,7 +1,10 @@
 package io.edgetopk.protocol.planner;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.VerificationResult;
+import java.util.stream.Stream;
 
 /**
  * Chooses how many entries each site may track, and from how many on it makes keys dormant.
@@ -52,6 +55,32 @@ final class CapacityPolicy {
         return isNeeded && !input.hasGrowingBacklog() && input.hasDormantCapacity() && !input.hasWindow()
                 ? threshold
                 : 0;
+    }
+
+    /** A site can make its waiting keys dormant only if the watch list leaves it the capacity to send them. */
+    static int chooseWatchCapacity(PlannerInput input, Limits limits) {
+        int reservedUnits = Math.min(
+                limits.dormancyThreshold() / 2,
+                Math.max(0, limits.capacity() - 2 * input.result().k()));
+        return limits.capacity()
+                - (reservedUnits == 0 || canTrackAllKeys(input, limits.capacity()) ? 0 : reservedUnits);
+    }
+
+    /** Returns true if no keys are waiting, and {@code capacity} holds every key that a site tracks or a plan could name. */
+    private static boolean canTrackAllKeys(PlannerInput input, int capacity) {
+        if (input.result().trackedKeyCount() > capacity
+                || input.getReachableCertificates().stream()
+                        .anyMatch(certificate -> certificate.backlog().raisedBorder() > 0)) {
+            return false;
+        }
+        Stream<Key> candidateKeys = Stream.of(input.result(), input.reachableResult())
+                .flatMap(result -> result.candidates().stream())
+                .map(VerificationResult.Bounds::key);
+        return Stream.concat(input.keys().streamKeys(), candidateKeys)
+                        .distinct()
+                        .mapToInt(Limits::getCapacityUnits)
+                        .sum()
+                <= capacity;
     }
 
     /** Returns the first capacity, which is also the dormancy threshold. */

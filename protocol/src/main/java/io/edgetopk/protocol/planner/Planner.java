@@ -192,8 +192,7 @@ public final class Planner {
                         new Constraints(
                                 outlook.exactKeys(),
                                 mayWiden,
-                                getWatchCapacity(
-                                        limits, outlook.input().result().k())),
+                                CapacityPolicy.chooseWatchCapacity(outlook.input(), limits)),
                         outlook.input().getAgeTicks());
     }
 
@@ -258,12 +257,6 @@ public final class Planner {
             }
         }
         return keys;
-    }
-
-    /** A site can make its waiting keys dormant only if the watch list leaves it the capacity to send them. */
-    private static int getWatchCapacity(Limits limits, int k) {
-        int reservedUnits = Math.min(limits.dormancyThreshold() / 2, Math.max(0, limits.capacity() - 2 * k));
-        return limits.capacity() - reservedUnits;
     }
 
     /** While a site cannot lower its border, the ranks above the borders are resolved for the prefix. */
