@@ -55,4 +55,25 @@ class StateLimitTest {
 
         assertThat(cluster.getAnswer().blockedReason()).isNull();
     }
+
+    @Test
+    void idleSiteGetsNoMessagesWhileTheDormantKeysAreAtTheirLimit() {
+        var cluster = new TestCluster(1, new CoordinatorSettings(50, false, 160));
+        cluster.checksRestoredReplica = false;
+        TestSite site = cluster.sites.get(0);
+        for (int index = 0; index < 100; index++) {
+            site.add("key" + index, 9);
+        }
+        cluster.runFor(5000);
+        for (int index = 0; index < 4; index++) {
+            site.add("x".repeat(4000) + index, 100);
+        }
+        cluster.runFor(20_000);
+
+        cluster.sent.clear();
+        cluster.runFor(6000);
+
+        assertThat(cluster.sent).allMatch(TestCluster.Sent::isFromSite);
+        assertThat(cluster.getAnswer().blockedReason()).isEqualTo(BlockedReason.STATE_LIMIT);
+    }
 }

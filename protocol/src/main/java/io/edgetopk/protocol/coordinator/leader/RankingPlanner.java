@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.DormantKeys;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -124,6 +125,21 @@ final class RankingPlanner {
         return verifier.verify(settings.k(), settings.exactCounts());
     }
 
+    /**
+     * Once dormancy has stopped, the watched keys count as dormant too. The capacity that their reactivation frees would
+     * otherwise start it again, and their release would stop it, in every round.
+     */
+    private boolean hasDormantCapacity() {
+        boolean hasStopped = getTargets().limits().dormancyThreshold() == 0
+                && ranking.getDormantKeys().getKeyCount() > 0;
+        return registry.hasDormantCapacity(
+                hasStopped
+                        ? getTargets().watchList().keySet().stream()
+                                .mapToLong(Limits::getCapacityUnits)
+                                .sum()
+                        : 0);
+    }
+
     private PlannerInput createPlannerInput(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
         RankingScope all = ranking.getAllScope();
         return new PlannerInput(
@@ -136,7 +152,7 @@ final class RankingPlanner {
                 getReachableResult(settings),
                 settings.exactCounts(),
                 all.siteCapacity(),
-                registry.hasDormantCapacity(),
+                hasDormantCapacity(),
                 sharedKeys,
                 tickMs,
                 nowMs);

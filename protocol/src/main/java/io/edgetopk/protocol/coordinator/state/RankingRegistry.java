@@ -104,11 +104,12 @@ public final class RankingRegistry {
         }
     }
 
-    public boolean hasDormantCapacity() {
+    /** Returns true if the dormant keys of all rankings, and {@code reservedUnits}, are below their limit. */
+    public boolean hasDormantCapacity(long reservedUnits) {
         return getAll().stream()
                         .mapToLong(ranking -> ranking.dormantKeys.getCapacityUnits())
                         .sum()
-                < options.maxTrackedEntries() / DORMANT_LIMIT_DIVISOR;
+                < options.maxTrackedEntries() / DORMANT_LIMIT_DIVISOR - reservedUnits;
     }
 
     public long getEntryCount() {
