@@ -51,6 +51,46 @@ class DormantOffsetsScenarioTest {
         assertThat(cluster.sent).allMatch(sent -> sent.byteCount() < 100);
     }
 
+    @Test
+    void keyStaysWatchedWhileALostSitesOffsetIsNearRankK() {
+        TestCluster cluster = new TestCluster(2, new CoordinatorSettings(1, false, 2 * ENTRIES_PER_SITE));
+        TestSite lostSite = cluster.sites.get(0);
+        TestSite reachableSite = cluster.sites.get(1);
+        lostSite.add("top", 10_000);
+        lostSite.add("dormant", 7500);
+        addSmallKeys(reachableSite, 3000);
+        cluster.runFor(3000);
+        for (int index = 0; index < 110; index++) {
+            lostSite.add("key" + index, 1500);
+            cluster.runFor(100);
+        }
+        reachableSite.add("local", 6000);
+        cluster.runFor(3000);
+        cluster.disconnect(lostSite);
+        cluster.runFor(3000);
+        cluster.failOver(); // The new leader finds no need for dormancy at reachableSite.
+        cluster.runFor(3000);
+        cluster.commit(Commands.reset("s1")); // This discards its own offsets.
+        cluster.runFor(5000);
+
+        for (int step = 0; step < 300; step++) {
+            addSmallKeys(reachableSite, 10); // The growing total changes the border share, which takes plans.
+            cluster.runFor(50);
+            assertThat(cluster.coordinator
+                            .getCertificate("default", "s1")
+                            .orElseThrow()
+                            .entries())
+                    .as("entries at step=%d", step)
+                    .anyMatch(entry -> entry.key().equals(Key.of("dormant")) && entry.isWatched());
+        }
+    }
+
+    private static void addSmallKeys(TestSite site, int keyCount) {
+        for (int index = 0; index < keyCount; index++) {
+            site.add("small" + site.getWatermark(), 1000);
+        }
+    }
+
     private TestCluster playSegmentsAndLoseFirstSite(int siteCount) {
         TestCluster cluster =
                 new TestCluster(siteCount, new CoordinatorSettings(2, false, siteCount * ENTRIES_PER_SITE));

@@ -101,6 +101,9 @@ final class TrendTracker {
             Trend trend = Objects.requireNonNull(trends.get(bounds.key()));
             trend.hasLostOffsets =
                     bounds.dormantTotal() > 0 && trend.trackingSiteCount == siteCount && !trend.isDormant;
+            if (trend.hasLostOffsets) {
+                trend.lostUpper = (double) bounds.upper() - trend.entryUpper; // An offset replaces its site's border.
+            }
         }
         return trends;
     }
