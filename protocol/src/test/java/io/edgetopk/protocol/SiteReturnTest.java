@@ -61,4 +61,20 @@ class SiteReturnTest {
         cluster.extraDelayMs = (receiver, message) -> 0;
         cluster.runFor(delayMs + site.delayMs);
     }
+
+    @Test
+    void tickShortensAfterSlowCommitsBeforeANewSessionHasARoundTrip() {
+        var cluster = new TestCluster(1, new CoordinatorSettings(1, false, 100_000));
+        TestSite site = cluster.sites.get(0);
+        cluster.runFor(6000);
+        cluster.commitDelayMs = 2100;
+        cluster.runFor(12_000);
+        assertThat(cluster.coordinator.getStatistics().tickMs()).isEqualTo(2250);
+
+        cluster.commitDelayMs = 10;
+        cluster.restart(site);
+        cluster.runFor(7000);
+
+        assertThat(cluster.coordinator.getStatistics().tickMs()).isEqualTo(1000);
+    }
 }

@@ -368,7 +368,7 @@ public final class Leader {
         sessions.values().stream()
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
-                .ifPresent(schedule::adaptTo);
+                .ifPresentOrElse(schedule::adaptTo, schedule::shortenOverloadedTick);
 
         for (Session session : sessions.values()) {
             session.sendScheduleIfNeeded(schedule, nowMs, output);

@@ -96,8 +96,7 @@ final class TickSchedule {
         roundTripMs = longestRoundTripMs;
         double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
         double availableMs = Publication.MAX_FRESH_AGE_MS - marginMs - 3 * roundTripMs;
-        int minTickMs = (int) Math.max(
-                MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (sustainedCommitMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
+        int minTickMs = getMinTickMs();
         tickMs = Math.max(tickMs, minTickMs);
         while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {
             tickMs -= TICK_STEP_MS;
@@ -105,6 +104,13 @@ final class TickSchedule {
         shortTickCount = canGrowWithin(availableMs) ? shortTickCount + 1 : 0;
         while (shortTickCount >= GROWTH_DELAY_TICKS && canGrowWithin(availableMs)) {
             tickMs += TICK_STEP_MS;
+        }
+    }
+
+    /** Replaces {@link #adaptTo} while no site has a round trip. A new session takes four ticks to measure one. */
+    void shortenOverloadedTick() {
+        if (tickMs > MAX_TICK_MS) {
+            tickMs = Math.min(tickMs, getMinTickMs());
         }
     }
 
@@ -131,6 +137,11 @@ final class TickSchedule {
     /** Returns how long to collect updates that nothing waits for: so long that their commits take half of the time at most. */
     long getLateDelayMs() {
         return Math.max(MIN_LATE_DELAY_MS, Math.min((long) commitMs, getReportTimeoutMs()));
+    }
+
+    private int getMinTickMs() {
+        return (int) Math.max(
+                MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (sustainedCommitMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
     }
 
     private boolean canGrowWithin(double availableMs) {
