@@ -88,3 +88,20 @@ Two kinds of late answer are not fixed:
 |---|---|
 | 5582 | A routine report of 1,204 bytes exceeded a datagram, and was the first frame on a silently dropped TCP connection. The check allows that delay only for a bulk frame, and was not widened. The simulator lacks `ConnectionTester`, so it overstates the delay |
 | 9679 | A ranking by weight over a calendar hour took three rounds at the start of the hour, at about 270 ms each, and the tick allows for two. The first round set the borders from a k-th estimate of 273,134 that turned out to be 0 |
+
+The other six were faults of the leader:
+
+| seed | symptom | cause | change |
+|---|---|---|---|
+| 9502, 10389 | Blocked although all keys fitted, in 9502 as `resolving` for over 30 s | A quarter of the capacity was reserved for waiting keys, of which there were none | No reserve if all keys fit |
+| 10155 | 248 reports in 6 s from an idle site | Reactivating four keys freed capacity for dormant keys. Dormancy resumed, released them, and stopped | Once it has stopped, watched keys count as dormant |
+| 12977 | A round in every tick at an idle site | The forecast took the lost sites' borders instead of their offsets, and released a key that the proof needed. *Wrong guess:* the share of the entries, which alternated between 256 and 258 and only triggered the plans | The forecast uses the verifier's bound |
+| 7530 | All sites held their cuts 1.5 s after a proof | The planner saw no proof while a round waited 4.6 s for one site | Every commit records a proof |
+| 15293 | The tick stayed at 2,250 ms after the commits were fast again | It changed only if a session had a round trip, and all were new | It shortens without one |
+
+Each has a test that fails without its change. The seeds themselves prove little, because any change of a plan changes the rest of a run.
+
+With all changes, 4 of the seeds 1 to 12,000 fail: 5582 and 9679, 2996 for the same reason as 5582, and 9608. In that one 960 nearly tied keys exceed
+a capacity of 939. Two watch lists alternate, the planner stops at the repetition, and the sites hold their cuts. No site is full, so the reason
+stays `resolving` instead of `state_limit`. That is not fixed. Releasing the cuts might end the block, but the right reason needs the
+replicated state to know that the watch list is full.
