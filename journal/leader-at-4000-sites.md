@@ -4,7 +4,7 @@
 With CDN traffic, two rankings and 1% loss, 4,000 sites took 36 s from empty and were then 3 to 57 s late, at 3 to 3.8 cores and 13 GB.
 The targets are 8 s, then 2 s, 2 cores and 4 GB.
 
-Real sites on lossy links overloaded the leader ([the runs](scheduler-at-scale.md)). `benchmarks/coordinator --sites 4000 --flash-crowd` on 481c3eb shows
+Real sites on lossy links overloaded the leader ([the run](upgrade-and-faults-at-scale.md)). `benchmarks/coordinator --sites 4000 --flash-crowd` on 481c3eb shows
 where, in one flight recording of its first 100 s on a busy machine. With one ranking, nothing but decoding is parallel. Of 1,710 samples of the protocol thread:
 
 | Work | Samples | Grows with |

@@ -16,16 +16,18 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
 final class PlanDispatcher {
@@ -44,14 +46,17 @@ final class PlanDispatcher {
         void createPlans(Collection<Session> sessions, boolean sharesMessage, ParallelRunner runner) {
             WireAccounting.selectRanking(ranking.state.id);
             decision = sharesMessage ? ranking.planner.refresh(decision) : decision;
-            Map<Session, Payload> created = new ConcurrentHashMap<>();
-            runner.runAll(sessions.stream()
+            List<Session> receivers = sessions.stream()
                     .filter(session -> session.hasRanking(ranking.state.id))
-                    .<Runnable>map(session -> () -> session.getPlanStream(ranking.state.id)
-                            .createPlan(decision)
-                            .ifPresent(plan -> created.put(session, plan)))
+                    .toList();
+            List<Optional<Payload>> created = new ArrayList<>(Collections.nCopies(receivers.size(), Optional.empty()));
+            runner.runAll(IntStream.range(0, receivers.size())
+                    .<Runnable>mapToObj(index -> () -> created.set(
+                            index,
+                            receivers.get(index).getPlanStream(ranking.state.id).createPlan(decision)))
                     .toList());
-            sessions.stream().filter(created::containsKey).forEach(session -> plans.put(session, created.get(session)));
+            IntStream.range(0, receivers.size())
+                    .forEach(index -> created.get(index).ifPresent(plan -> plans.put(receivers.get(index), plan)));
         }
     }
 
