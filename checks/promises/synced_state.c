@@ -7,10 +7,14 @@
  *
  * As in a file system with one ordered journal, all names are saved by the sync of a directory, of a new file, or of a file
  * whose size has changed. synced_state.py rebuilds the data directory from this record.
+ *
+ * If the file `hold` in $SYNCED_DIRECTORY has the line "PATTERN COUNT", then COUNT more syncs complete, starting with the first whose
+ * path matches the glob PATTERN. Every later sync appends its path to the file `held`, and never returns.
  */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <ftw.h>
 #include <limits.h>
 #include <pthread.h>
@@ -92,6 +96,35 @@ static bool save_content(const char *source_path, ino_t inode) {
     return offset != previous_size;
 }
 
+static FILE *open_record_file(const char *name, const char *mode) {
+    char path[PATH_MAX];
+    snprintf(path, PATH_MAX, "%s/%s", getenv("SYNCED_DIRECTORY"), name);
+    return fopen(path, mode);
+}
+
+static bool should_hold_sync(const char *path) {
+    static bool has_matched;
+    static int remaining_count;
+    FILE *request = has_matched ? NULL : open_record_file("hold", "r");
+    if (request) {
+        char pattern[256];
+        has_matched = fscanf(request, "%255s %d", pattern, &remaining_count) == 2 && fnmatch(pattern, path, 0) == 0;
+        fclose(request);
+    }
+    return has_matched && remaining_count-- <= 0;
+}
+
+/* Releases `mutex`, and blocks until the process is killed. */
+static void hold_sync(const char *path) {
+    FILE *held = open_record_file("held", "a");
+    require_success(held ? fprintf(held, "%s\n", path) : -1, "fopen");
+    require_success(fclose(held), "fclose");
+    pthread_mutex_unlock(&mutex);
+    while (true) {
+        pause();
+    }
+}
+
 static int record_sync(int descriptor) {
     char descriptor_path[32], path[PATH_MAX] = "";
     snprintf(descriptor_path, sizeof descriptor_path, "/proc/self/fd/%d", descriptor);
@@ -103,6 +136,9 @@ static int record_sync(int descriptor) {
     if (strncmp(path, data_directory, strlen(data_directory)) == 0) {
         usleep(random() % MAX_SYNC_DELAY_US);
         pthread_mutex_lock(&mutex);
+        if (should_hold_sync(path)) {
+            hold_sync(path);
+        }
         if (S_ISDIR(status.st_mode) ||
             (link_inode(descriptor_path, status.st_ino) && save_content(descriptor_path, status.st_ino))) {
             save_names();

@@ -40,16 +40,37 @@ class SyncedState:
     def mark_all_synced(self) -> None:
         shutil.rmtree(self.synced_directory, ignore_errors=True)
         self.synced_directory.mkdir()
+        self.save_names()
+        for path in self.synced_directory.glob("*.current"):
+            shutil.copy(path, path.with_suffix(".synced"))
+
+    def save_names(self) -> None:
         with open(self.synced_directory / "names", "w") as names:
             for path in [self.data_directory, *sorted(self.data_directory.rglob("*"))]:
                 inode = path.stat().st_ino if path.is_file() else 0
                 print(inode, path, file=names)
-                if inode:
-                    shutil.copy(path, self.synced_directory / f"{inode}.synced")
-                    (self.synced_directory / f"{inode}.current").hardlink_to(path)
+                if inode and not (link := self.synced_directory / f"{inode}.current").exists():
+                    link.hardlink_to(path)
+
+    def hold_syncs(self, pattern: str, completed_count: int) -> None:
+        """From the first sync of a path that matches `pattern`, lets `completed_count` syncs complete and blocks all others."""
+        (self.synced_directory / "hold").write_text(f"{pattern} {completed_count}\n")
+
+    def has_held_sync(self) -> bool:
+        return (self.synced_directory / "held").exists()
+
+    def clear_hold(self) -> list[str]:
+        """Lets the next process sync. Returns the paths whose syncs the stopped process was blocked in."""
+        held = self.synced_directory / "held"
+        paths = held.read_text().splitlines() if held.exists() else []
+        held.unlink(missing_ok=True)
+        (self.synced_directory / "hold").unlink(missing_ok=True)
+        return paths
 
     def drop_unsynced_writes(self, random: Random, is_torn: bool) -> int:
         """Drops all unsynced writes of the stopped process, or some if `is_torn`. Returns the number of files that lost any."""
+        if is_torn and random.random() < 0.5:
+            self.save_names()  # A file system also commits its journal without a sync.
         shutil.rmtree(self.data_directory)
         changed_count = 0
         for line in (self.synced_directory / "names").read_text().splitlines():
