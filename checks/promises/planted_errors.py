@@ -65,6 +65,7 @@ def change_version_content(history: History) -> None:
 def republish_old_content(history: History) -> None:
     answer = edit_last_answer(history)
     answer.update(get_first_answer(history), version=answer["version"])
+    answer["sites"] = [site | {"stale": False} for site in answer["sites"]]  # After a slow start, all were stale.
 
 
 def repeat_stream_event(history: History) -> None:

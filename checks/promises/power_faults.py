@@ -37,7 +37,7 @@ class PowerFaults(PartitionFaults):
         faults["power losses during the sites' spills and snapshots"] = self.interrupt_site_snapshots
         faults["power loss during the replicas' snapshots"] = self.interrupt_replica_snapshots
         faults["power losses during the replicas' segment changes"] = self.interrupt_segment_changes
-        faults["power loss while an empty follower catches up"] = partial(self.interrupt_restore, "follower", SNAPSHOT_PATTERN, 3)
+        faults["power loss while an empty follower catches up"] = partial(self.interrupt_restore, "follower", SNAPSHOT_PATTERN, 6)
         if self.cluster.mirrors:
             faults["power loss while an empty site is restored"] = partial(self.interrupt_restore, "site", "*", 24)
         faults["power loss after PUT and after DELETE"] = self.interrupt_power_after_commands
@@ -96,7 +96,7 @@ class PowerFaults(PartitionFaults):
         nodes = self.cluster.get_nodes()
         self.restart_during_sync(nodes)
         for is_torn in (False, True, True):
-            self.hold_syncs(nodes, "*", 12)
+            self.hold_syncs(nodes, "*", 24)  # About half of these sync the files that a replica finds at its start.
             self.wait_for_held_syncs(nodes)
             self.cut_power(nodes, is_torn)
             self.restore_power(nodes)
@@ -129,12 +129,11 @@ class PowerFaults(PartitionFaults):
     def interrupt_segment_changes(self) -> None:
         """The first entry of a term closes the open segment, and starts a new one."""
         nodes = self.cluster.coordinators
-        for _ in range(3):
-            self.cut_power(nodes, True)
-            self.hold_syncs(nodes, LOG_PATTERN, 4)
-            self.restore_power(nodes)
-            self.wait_for_held_syncs(nodes)
-        self.cycle_power(nodes, True)
+        for _ in range(2):
+            self.cluster.find_leader().pause_process()
+            self.hold_syncs(nodes, LOG_PATTERN, 3)
+            self.wait_for_held_syncs(self.cluster.get_responsive_coordinators())
+            self.cycle_power(nodes, True)
 
     def interrupt_restore(self, target: str, pattern: str, max_completed_count: int) -> None:
         [node] = nodes = self.select_nodes(target)
