@@ -106,13 +106,19 @@ final class AdminApi {
                         () -> submitCatalogChange(
                                 Commands.putRanking(name, definition), definition.getMinFormatVersion()),
                         "defined ranking " + name)
-                // The barrier makes this replica apply the command, if another one has committed it.
-                .thenCompose(response -> HttpFailures.mapUnavailable(replica.awaitBarrier(), 504, "outcome_unknown")
+                // The first barrier makes this replica apply the command, if another one has committed it.
+                // After the second, every read includes the reports with which the sites adopted the ranking.
+                .thenCompose(response -> awaitBarrierAfterCommand()
                         .thenCompose(ignored -> awaitAdoption(name))
+                        .thenCompose(ignored -> awaitBarrierAfterCommand())
                         .thenApply(ignored -> hasNoSite(name, definition)
                                 ? createResponse("defined ranking " + name + ", but no site has the labels "
                                         + definition.siteLabels() + " yet")
                                 : response));
+    }
+
+    private CompletableFuture<?> awaitBarrierAfterCommand() {
+        return HttpFailures.mapUnavailable(replica.awaitBarrier(), 504, "outcome_unknown");
     }
 
     private boolean hasNoSite(String name, RankingDefinition definition) {
