@@ -32,6 +32,26 @@ No ranking, count or total was wrong, no acknowledged event was lost, and no ver
 took 1.89 s, stable rankings took at most 0.033% as many messages as events, and power losses dropped writes from 70 files.
 The CI run failed in `power` (finding 5). Its longest failover took 0.82 s, and in `partitions` four healthy reads got 503 at a load average of 120.
 
+### With blocked syncs
+
+These ran on a960621, six to eight at a time on 14 cores, at load averages of 32-119. None broke a safety or liveness rule. Nine of the
+14 runs missed timing rules, mostly by finding 8, and otherwise by 503s or a delay after one site's failure, which were not investigated.
+
+| Scenario | Seeds | Faults |
+|---|---|---|
+| `power` | 1-4 | 52 |
+| `mirrored-power` | 1-3 | 48 |
+| Both, with CI's `--duration 120` | 1 | 8 |
+| Five runs of selected faults, with the reproductions of findings 6 and 7 | 1, 3, 4, 5 | 20 |
+
+The fix of findings 6 and 7 added syncs, which used up the number that a fault lets complete. `held-syncs.txt` showed that three faults
+then mostly stopped before their operation. The segment change now follows a leader's pause instead of a restart, and the recovery and the
+snapshot's installation let twice as many syncs complete. Seeds 1 and 2 of `power`, seed 1 of `mirrored-power` and three selected runs
+preceded that change. Four power losses just after the installation's rename passed.
+
+An earlier run failed its self-test: after a slow start, the first answer marked every site stale, so republishing it broke no `stale-flag`
+rule. The planted copy now clears the flags.
+
 ## Findings
 
 1. For 10 s after a site's restart, live answers had `lagging_senders` 0 although its shipper had stopped. Fixed in f27d037.
@@ -46,8 +66,12 @@ The CI run failed in `power` (finding 5). Its longest failover took 0.82 s, and 
 5. A replica did not start after [a torn write of its log](ratis-guards.md#torn-writes). Fixed in 471ede2.
 6. On 471ede2, all replicas were killed between a log write and its sync, recovered, and then lost power. None started again: "Found a gap
    between logs". Ratis had read the entry from the page cache, and closed its segment without a sync, so all three lost a committed entry.
+   Fixed in a960621.
 7. On 471ede2, a follower lost power while it installed the leader's snapshot, and did not start again: "did not match stored MD5 checksum".
-   Ratis renames the snapshot's directory before the product syncs the file.
+   Ratis renames the snapshot's directory before the product syncs the file. Fixed in a960621.
+8. Open, cause unknown. On a960621, in five of seven full runs, `default` was still stale 3 s after every node was ready from a power loss
+   of all. The answers said so. In `power` with seed 2, the five named rankings were live within 1.7 s of the sites' finding the leader,
+   but the watermarks of `default` first advanced 3.2 s after it showed both sites as reachable.
 
 Three rules were wrong. `resend` required a duplicate's reply to repeat `rankings`, and `untimed` after the site had lost its windows;
 only the positions and the time are promised. The latter failed twice in the first run above, whose record passes the corrected rule.
