@@ -20,6 +20,7 @@ import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -281,7 +282,10 @@ class LinkTest {
         Link link = createSiteClient()
                 .connect(startLeader(ANY_PORT).getAddress(), clientEvents)
                 .get();
-        serverEvents.links.take().setReading(false);
+        Link accepted = serverEvents.links.take();
+        // Linux can otherwise grow the buffer until it holds all frames, and the window never closes.
+        accepted.getChannel().setOption(ChannelOption.SO_RCVBUF, 1 << 16);
+        accepted.setReading(false);
         for (int index = 0; index < 3; index++) {
             link.send(createFrame(Link.MAX_FRAME_BYTES));
         }
