@@ -52,6 +52,30 @@ preceded that change. Four power losses just after the installation's rename pas
 An earlier run failed its self-test: after a slow start, the first answer marked every site stale, so republishing it broke no `stale-flag`
 rule. The planted copy now clears the flags.
 
+These runs had 3.5 million events and 305,527 answers, and 711 files lost unsynced writes. The delays include the outages. The largest was
+52.3 s, in `mirrored-power` with seed 3, where two more faults began before `default` had caught up.
+
+### The final run
+
+Both ran once and at the same time, on 7367e6a with the new seed 2031, at load averages of 13-47.
+
+| Scenarios | Faults | Events | Answers | Files that lost writes | Exit code |
+|---|---|---|---|---|---|
+| All 22, with `--jobs 5 --duration 180`, which left out 69 faults | 188 | 24.8 million | 767,404 | 129 | 3 |
+| `power` and `mirrored-power`, with every fault | 29 | 0.7 million | 83,409 | 180 | 0 |
+
+No safety or liveness rule failed, and every planted error was reported. Every fault of `clocks` and `partitions` ran, as did those of
+window expiry and datagram loss. The longest failover took 0.84 s. Two sites acknowledged events on a lost log before its detection,
+which is a documented limit. Apart from finding 9, the largest delay of `default` was 1.66 s.
+
+`view-freshness` failed for 1.3 s in `mirrored-rankings`, with an age of up to 7.7 s: one site was killed before the other's first report
+after a restart. That is the rule's known false alarm, described at the end.
+
+The runs precede cb3a4a2, which makes the reply to a ranking's creation wait until reads include its adoption. A unit test found that race.
+
+Each of P1 to P5 has rules. The failures at scale have only small counterparts: `churn` and the rate rules for F1, `entry-limit` for F2,
+and the bursts with a failover for F3. No rule compares the traffic with forwarding, or checks the delay of a start with hundreds of sites.
+
 ## Findings
 
 1. For 10 s after a site's restart, live answers had `lagging_senders` 0 although its shipper had stopped. Fixed in f27d037.
@@ -72,6 +96,10 @@ rule. The planted copy now clears the flags.
 8. Open, cause unknown. On a960621, in five of seven full runs, `default` was still stale 3 s after every node was ready from a power loss
    of all. The answers said so. In `power` with seed 2, the five named rankings were live within 1.7 s of the sites' finding the leader,
    but the watermarks of `default` first advanced 3.2 s after it showed both sites as reachable.
+   It did not recur in the final run's four power scenarios, at load averages of 13-32, where the largest delay was 1.58 s.
+9. Open, cause not established. In the final run of `slow-links` (64 kbit/s), `default` became live after a burst and a site's kill, and 4.3 s
+   later was `blocked` by the other site for 2.1 s. The delay was 3.08 s when the next burst began, at a load average of 15. The answers were
+   exact, and said that they were late. Remaining work of the burst would be a documented limit, but the record does not show the link's traffic then.
 
 Three rules were wrong. `resend` required a duplicate's reply to repeat `rankings`, and `untimed` after the site had lost its windows;
 only the positions and the time are promised. The latter failed twice in the first run above, whose record passes the corrected rule.

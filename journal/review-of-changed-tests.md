@@ -29,6 +29,10 @@ These later changes were read in the same way. The CI run of 64d0bfa caught 53 o
 | The scenario `clocks` (a0f5b9c) | As strict for what is promised. Only the setup waits, and a stored answer is still required and compared |
 | `FileDiskTest` (e01a373) | The same exact counts. **Weaker in time, accepted:** 120 s replace the library's default of 10 s, which was no promise. A hang still fails |
 | `WanBenchmarkTest` (7828bd6) | New, and replaces nothing. It requires that the ranking was blocked, so it cannot pass without the case. It was not run without the fix |
+| The simulator's exemption of a merge (86942e4) | Stricter. The hidden clock error is never negative, so the new condition implies the old one. The allowance for stale flags is unchanged |
+| The end of a relay (ea6f1f9) | **Weaker in time, accepted:** 42.5 s replace an implicit 10 s, which was no promise. It applies to more runs, and the limits on freshness and idle messages stay. It would miss a late end if it began after its deadline; in seeds 3,600 to 3,899, all 48 checks began before it |
+| A merge that is read from the prefix (54671a3) | As strict for what is promised. The prefix is checked against the true counts too, and the main answer must still become live and fresh. A blocked one now has its own 30 s after the merge's 30 s, where it had to show the merge within the first |
+| `republish_old_content` (7367e6a) | As strict. No rule changed, and the same three must report the planted error. An old answer that flags every site as stale is no violation of `stale-flag` |
 
 ## A test for each fault of 0.2.0
 
