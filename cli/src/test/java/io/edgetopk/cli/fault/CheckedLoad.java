@@ -23,6 +23,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** A load whose history is checked against the promises, and the conditions that a fault test waits for. */
@@ -54,6 +56,13 @@ final class CheckedLoad implements AutoCloseable {
 
     TopK getLatestAnswer() {
         return run.getLatestAnswer();
+    }
+
+    /** Kills a site when its feeder has a batch that the site has not saved. */
+    void killSiteBeforeNextSend(String siteId) throws Exception {
+        var kill = new FutureTask<Void>(() -> cluster.killNodes(List.of(siteId)), null);
+        run.scheduleBeforeNextSend(siteId, kill);
+        kill.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Returns keys of a site that this load does not feed. Their producer must send them in order. */

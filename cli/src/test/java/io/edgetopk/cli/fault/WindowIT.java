@@ -63,7 +63,7 @@ class WindowIT extends FaultTestBase {
     @Test
     void siteLostForLongerThanTheWindowStopsBlockingIt() throws Exception {
         createRankings();
-        cluster.killNodes(List.of("s3"));
+        load.killSiteBeforeNextSend("s3");
         Instant lostAt = Instant.now();
 
         TopK answer = load.waitForRanking(

@@ -40,6 +40,13 @@ public final class Feeders {
         }
     }
 
+    SiteFeeder getFeeder(String siteId) {
+        return feeders.get(initialState.sites().stream()
+                .map(site -> site.status().site())
+                .toList()
+                .indexOf(siteId));
+    }
+
     /** Returns the latest stream time that a site has reached in earlier runs. */
     long getStreamTimeMs() {
         return feeders.stream().mapToLong(SiteFeeder::getStreamTimeMs).max().orElseThrow();

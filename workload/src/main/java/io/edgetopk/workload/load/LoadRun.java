@@ -32,6 +32,7 @@ public final class LoadRun implements AutoCloseable {
     private final LoadSettings settings;
     private final RunDescription description;
     private final HistoryAnalyzer analyzer;
+    private final Feeders feeders;
     private final Workers feederWorkers;
     private final Workers readerWorkers;
     private final String mainRanking;
@@ -39,7 +40,9 @@ public final class LoadRun implements AutoCloseable {
     private final long startMs = RunClock.getTimeMs();
     private volatile List<Violation> violations = List.of();
 
-    private LoadRun(LoadSettings settings, HistoryAnalyzer analyzer, InitialClusterState initialState) {
+    private LoadRun(
+            LoadSettings settings, HistoryAnalyzer analyzer, InitialClusterState initialState, Feeders feeders) {
+        this.feeders = feeders;
         this.settings = settings;
         description = initialState.run();
         this.analyzer = analyzer;
@@ -65,7 +68,7 @@ public final class LoadRun implements AutoCloseable {
         checkExistingEvents(initialState, analyzer);
         analyzer.accept(new HistoryEntry.Definition(RunClock.getTimeMs(), initialState.ranking(), initialState.spec()));
         Feeders feeders = new Feeders(settings, initialState, analyzer);
-        LoadRun run = new LoadRun(settings, analyzer, initialState);
+        LoadRun run = new LoadRun(settings, analyzer, initialState, feeders);
         AnswerReaders.startReading(
                 run.readerWorkers, settings.coordinatorUrls(), settings.coordinatorClients(), run::recordAnswer);
         run.readerWorkers.startTask("oracle", run::checkRankingsUntilStopped);
@@ -111,6 +114,11 @@ public final class LoadRun implements AutoCloseable {
         while (RunClock.getTimeMs() < endMs && !hasFailed()) {
             Thread.sleep(Math.max(0, Math.min(POLL_INTERVAL_MS, endMs - RunClock.getTimeMs())));
         }
+    }
+
+    /** Runs {@code action} on the site's feeder thread, when its next batch has been created but not yet sent. */
+    public void scheduleBeforeNextSend(String siteId, Runnable action) {
+        feeders.getFeeder(siteId).scheduleBeforeNextSend(action);
     }
 
     /**

@@ -8,7 +8,9 @@ import io.edgetopk.workload.stream.SiteStream;
 import io.edgetopk.workload.stream.Workload;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -20,6 +22,7 @@ final class SiteFeeder {
     private static final int MAX_BODY_BYTES = 4 << 20;
     private static final long WAN_SAMPLE_INTERVAL_MS = 1000;
 
+    private final Queue<Runnable> actionsBeforeSend = new ConcurrentLinkedQueue<>();
     private final InitialClusterState.Site site;
     private final SiteClient client;
     private final SiteStream stream;
@@ -74,9 +77,16 @@ final class SiteFeeder {
         sampleWanCounters();
     }
 
+    void scheduleBeforeNextSend(Runnable action) {
+        actionsBeforeSend.add(action);
+    }
+
     private void sendBatch(Workers workers, int eventCount) throws IOException {
         long createdAtMs = RunClock.getTimeMs();
         ByteBuffer body = encoder.encodeEvents(position, eventCount, createdAtMs);
+        while (!actionsBeforeSend.isEmpty()) {
+            actionsBeforeSend.remove().run();
+        }
         long startNs = System.nanoTime();
         IngestAck ack;
         try {
