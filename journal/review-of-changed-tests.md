@@ -33,6 +33,9 @@ These later changes were read in the same way. The CI run of 64d0bfa caught 53 o
 | The end of a relay (ea6f1f9) | **Weaker in time, accepted:** 42.5 s replace an implicit 10 s, which was no promise. It applies to more runs, and the limits on freshness and idle messages stay. It would miss a late end if it began after its deadline; in seeds 3,600 to 3,899, all 48 checks began before it |
 | A merge that is read from the prefix (54671a3) | As strict for what is promised. The prefix is checked against the true counts too, and the main answer must still become live and fresh. A blocked one now has its own 30 s after the merge's 30 s, where it had to show the merge within the first |
 | `republish_old_content` (7367e6a) | As strict. No rule changed, and the same three must report the planted error. An old answer that flags every site as stale is no violation of `stale-flag` |
+| The late batch of `WindowIT` (7b566c1), only read | As strict, and an unsaved batch is now certain. **A second race remains**, which also explains the failure's `tooOld=0`: the test reads the count once, but `Reporter` sends event counts at most every 5 s. If the restarted site's status precedes the batch, the rankings can be live before the next status. The assertion should poll. Neither cause is a product fault; which one occurred is unknown |
+| The user timeout in `LinkTest` (7e9d9d8), only read | As strict: the assertions are the same. The cause is plausible, since `tcp_rmem` allowed 32 MiB and the test sends 12 MiB. A product fault is unlikely, because the timeout stays set for at least 60 s after a write, but is not excluded: the failure was not reproduced |
+| `power_faults.py` (7367e6a), only read | No rule changed, and the cause was lost coverage, not a product failure. Two ranges of sync counts only grew. **Fewer samples, accepted:** the segment change has two power losses, not four, and at most three completed syncs, not four, but a start's syncs no longer consume that count. Consecutive losses during a start remain in `interrupt_recovery`. As before, a fault that holds no sync still passes |
 
 ## A test for each fault of 0.2.0
 
