@@ -105,3 +105,9 @@ Three rules were wrong. `resend` required a duplicate's reply to repeat `ranking
 only the positions and the time are promised. The latter failed twice in the first run above, whose record passes the corrected rule.
 `stream-order` took two readers with one name for one. `view-freshness` still applies when one site fails before another has reconnected,
 and can then report a delay that is not promised.
+
+## Open: the entry limit
+
+On 7b566c1, at a load average of up to 120, `flood` saw 12,011 tracked entries with a limit of 12,000. The four runs before it had passed.
+No answer was wrong. From the source, each ranking takes its new share when it is next verified, and its sites shrink only after the next plan, so
+one ranking can grow before another has shrunk. That cause is not confirmed, and neither the product nor the rule was changed.

@@ -75,10 +75,13 @@ class WindowIT extends FaultTestBase {
 
         cluster.restartNodes(List.of("s3"));
         waitUntilAllLive();
-        assertThat(cluster.fetchResource(cluster.waitForLeader(), "/v1/rankings", RankingList.class)
-                        .rankings())
-                .filteredOn(ranking -> ranking.name().equals("recent"))
-                .allMatch(ranking -> ranking.tooOld() > 0);
+        // A site reports these counts at most every 5 s.
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(
+                                cluster.fetchResource(cluster.waitForLeader(), "/v1/rankings", RankingList.class)
+                                        .rankings())
+                        .filteredOn(ranking -> ranking.name().equals("recent"))
+                        .allMatch(ranking -> ranking.tooOld() > 0));
         checkEveryRankingWasRecounted();
     }
 
