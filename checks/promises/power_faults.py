@@ -40,6 +40,7 @@ class PowerFaults(PartitionFaults):
         faults["power loss while an empty follower catches up"] = partial(self.interrupt_restore, "follower", SNAPSHOT_PATTERN, 6)
         if self.cluster.mirrors:
             faults["power loss while an empty site is restored"] = partial(self.interrupt_restore, "site", "*", 24)
+        faults["kill everything, power losses at random times"] = self.interrupt_recovery_at_random_times
         faults["power loss after PUT and after DELETE"] = self.interrupt_power_after_commands
         return faults
 
@@ -144,6 +145,14 @@ class PowerFaults(PartitionFaults):
         self.cluster.start_nodes(nodes)
         self.wait_for_held_syncs(nodes)
         self.cycle_power(nodes, True)
+
+    def interrupt_recovery_at_random_times(self) -> None:
+        nodes = self.cluster.get_nodes()
+        self.restart_target("everything")
+        for is_torn in (False, True, True):
+            time.sleep(self.random.uniform(1.0, 6.0))
+            self.cut_power(nodes, is_torn)
+            self.restore_power(nodes)
 
     def interrupt_power_after_commands(self) -> None:
         nodes = self.cluster.get_nodes()

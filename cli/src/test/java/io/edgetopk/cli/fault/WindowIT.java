@@ -14,6 +14,7 @@ import io.edgetopk.workload.history.LoadReport;
 import io.edgetopk.workload.stream.WorkloadKind;
 import io.edgetopk.workload.stream.WorkloadSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -75,8 +76,8 @@ class WindowIT extends FaultTestBase {
 
         cluster.restartNodes(List.of("s3"));
         waitUntilAllLive();
-        // A site reports these counts at most every 5 s.
-        await().atMost(TIMEOUT)
+        // A site reports these counts at most every 5 s, and a report takes up to 2 s.
+        await().atMost(Duration.ofSeconds(7))
                 .untilAsserted(() -> assertThat(
                                 cluster.fetchResource(cluster.waitForLeader(), "/v1/rankings", RankingList.class)
                                         .rankings())
