@@ -3,7 +3,6 @@ package io.edgetopk.cli;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.AdminClient;
-import io.edgetopk.client.ApiException;
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.SiteList;
 import io.edgetopk.client.api.TopK;
@@ -109,15 +108,8 @@ final class SitesCommand {
     }
 
     private static Map<String, Map<String, String>> fetchLabels(AdminClient client) throws IOException {
-        try {
-            return client.get("/v1/sites", SiteList.class).sites().stream()
-                    .collect(Collectors.toMap(SiteList.Site::id, SiteList.Site::labels));
-        } catch (ApiException e) {
-            if (e.getStatusCode() != 404) {
-                throw e;
-            }
-            return Map.of(); // During an upgrade, a coordinator of release 0.2 can answer.
-        }
+        return client.get("/v1/sites", SiteList.class).sites().stream()
+                .collect(Collectors.toMap(SiteList.Site::id, SiteList.Site::labels));
     }
 
     private static String getResource(String siteId) {

@@ -155,7 +155,7 @@ final class AdminApi {
                     if (!appliedState.get().rankings().containsKey(name)) {
                         throw new HttpException(404, "unknown_ranking", "ranking " + name + " does not exist");
                     }
-                    return submitCatalogChange(Commands.deleteRanking(name), FormatVersion.PREVIOUS);
+                    return submitCatalogChange(Commands.deleteRanking(name), 2);
                 },
                 "deleted ranking " + name);
     }

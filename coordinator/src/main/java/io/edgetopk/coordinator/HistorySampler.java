@@ -1,7 +1,6 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.coordinator.history.AnswerHistory;
-import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.ranking.Window;
 import java.time.Duration;
 import java.util.Optional;
@@ -48,7 +47,7 @@ final class HistorySampler {
         AppliedState before = current.isFromSnapshot() ? null : timed;
         OptionalLong time = current.clock().findTimeMs();
         timed = time.isPresent() ? current : before;
-        if (current.featureLevel() <= FormatVersion.PREVIOUS) {
+        if (current.featureLevel() < 3) {
             PreviousReleaseSampler.forEachSample(previous, current, consumer);
             return;
         }

@@ -5,8 +5,8 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.Window;
 
 /**
- * Chooses the answers that release 0.2 stores. It applies until every replica is upgraded, since replicas of both releases
- * must serve the same history, and to the entries of that time when they are replayed.
+ * Chooses the answers that release 0.2 stores. It applies when the entries of that release are replayed, so that
+ * its stored history stays as it is.
  */
 final class PreviousReleaseSampler {
     private PreviousReleaseSampler() {}

@@ -8,10 +8,10 @@ public final class FormatVersion {
     /** Release 0.1: one ranking, over all time. */
     public static final int FIRST = 1;
 
-    /** Release 0.2. A link has this version or a later one; only stored data is older. */
-    public static final int PREVIOUS = 2;
+    /** Release 0.3. A link has this version or a later one; only stored data is older. */
+    public static final int PREVIOUS = 3;
 
-    public static final int LATEST = 3;
+    public static final int LATEST = 4;
 
     private FormatVersion() {}
 }

@@ -39,7 +39,7 @@ class MalformedFrameTest {
         CoordinatorProtocol coordinator = new CoordinatorProtocol(new CoordinatorSettings(1, false, 1));
         coordinator.handleConnected(5, "s1", 0);
         assertThat(coordinator.handleMessage(5, hello.toByteArray(), 0).closes())
-                .containsExactly(new Output.Close(5, "site s1: malformed frame: wire version=4 must be in 2..3"));
+                .containsExactly(new Output.Close(5, "site s1: malformed frame: wire version=5 must be in 3..4"));
     }
 
     @Test

@@ -1,6 +1,6 @@
 package io.edgetopk.protocol.certificate;
 
-/** The {@link Estimator} of format versions 1 and 2, for stored logs and for sites of release 0.2. Nothing here may change. */
+/** The {@link Estimator} of format versions 1 and 2, for stored logs. Nothing here may change. */
 final class Version2Estimator {
     /** See {@link Estimator#FINGERPRINT}. */
     static final long FINGERPRINT = 0xE691FB9BB3A2C53AL;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A key's count at one site.
  *
- * @param total the sum of all keys' counts at {@code watermark}; null if a site of wire version 2 leaves it unknown
+ * @param total the sum of all keys' counts at {@code watermark}; null if a stored certificate of version 2 leaves it unknown
  * @param stale true if the site has not replied to the query, so that the count has its certified bounds
  */
 public record SiteCount(

@@ -1,7 +1,6 @@
 package io.edgetopk.protocol.message;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.ranking.EventCounts;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A site sends {@link Hello} on each link. The leader answers with {@link Resume} and an urgent {@link PlanUpdate},
  * or with {@link Refusal}. The site confirms with {@link Resumed}, and then sends one {@link Report} a tick and one for
  * each urgent plan. A {@code rankingIndex} numbers the rankings in the order in which the session has started them. A
- * {@link CatalogUpdate} starts and ends rankings; in version 2 the leader starts a new session instead.
+ * {@link CatalogUpdate} starts and ends rankings.
  */
 public sealed interface Message {
     /** Names a sequence of certificates. A site starts a new one whenever it cannot continue the last. */
@@ -36,7 +35,7 @@ public sealed interface Message {
      * @param streamNumbers by ranking id; an absent one is 0
      * @param versionEra for a rebuilt cluster: every version that was published so far belongs to an earlier era
      * @param catalog for a rebuilt cluster
-     * @param labels they select the rankings of the session; empty in version 2, which has them in its first status
+     * @param labels they select the rankings of the session
      */
     record Hello(
             int minWireVersion,
@@ -145,7 +144,7 @@ public sealed interface Message {
     /**
      * Leader to site: new rules.
      *
-     * @param keyNames the new keys of all plans, coded by {@link KeyNames}; empty in version 2
+     * @param keyNames the new keys of all plans, coded by {@link KeyNames}
      */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
     record PlanUpdate(List<RankingPlan> plans, byte[] keyNames) implements Message {}
@@ -159,8 +158,8 @@ public sealed interface Message {
      *
      * @param timeCode the time of the tick, coded by {@link TickTimeCoder}; 0 unless {@code isTick}
      * @param status only in a tick, and only if it has changed
-     * @param keyNames the added keys, coded by {@link KeyNames}; empty in version 2
-     * @param diffs the encoded changes to the rankings' certificates: one for all, or in version 2 one for each
+     * @param keyNames the added keys, coded by {@link KeyNames}
+     * @param diffs the encoded changes to the rankings' certificates: one for all, or none without a ranking
      */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
     record Report(
@@ -191,7 +190,7 @@ public sealed interface Message {
      * @param clockOffsetMs the site's wall clock minus the leader's, or 0 if they agree
      * @param laggingSenders the followers of log files that have stopped or are behind; 0 in version 2
      * @param eventCounts by ranking id, for the rankings that have not counted every record
-     * @param labels by name; on a link, null except in the first status of a version 2 session
+     * @param labels by name; null on a link
      */
     record SiteStatus(
             long clockOffsetMs,
@@ -213,7 +212,7 @@ public sealed interface Message {
      * Site to leader: the answer to a {@link CountQuery}.
      *
      * @param mergedLogCount how many logs of retired sites the count includes
-     * @param total the sum of all keys' counts at the same cut; {@link Coverage#UNKNOWN_TOTAL} in version 2
+     * @param total the sum of all keys' counts at the same cut
      */
     record CountReply(long queryId, long count, long watermark, int mergedLogCount, long total) implements Message {}
 

@@ -87,7 +87,7 @@ public final class MessageCodec {
             ReportCodec.writeReport(writer, report, version);
         } else if (message instanceof PlanUpdate update) {
             writer.writeEnum(Type.PLAN);
-            ReportCodec.writePlans(writer, update, version);
+            ReportCodec.writePlans(writer, update);
         } else if (message instanceof Hello hello) {
             writer.writeEnum(Type.HELLO);
             writeHello(writer, hello);
@@ -124,9 +124,7 @@ public final class MessageCodec {
             writer.writeUnsigned(reply.count());
             writer.writeUnsigned(reply.watermark());
             writer.writeUnsigned(reply.mergedLogCount());
-            if (version > 2) {
-                writer.writeUnsigned(reply.total());
-            }
+            writer.writeUnsigned(reply.total());
         } else if (message instanceof ForkCheck check) {
             writer.writeEnum(Type.FORK_CHECK);
             writer.writeLong(check.incarnationId());
@@ -150,7 +148,7 @@ public final class MessageCodec {
         BitReader reader = new BitReader(frame);
         Message message = switch (reader.readEnum(Type.class)) {
             case REPORT -> ReportCodec.readReport(reader, version);
-            case PLAN -> ReportCodec.readPlans(reader, version);
+            case PLAN -> ReportCodec.readPlans(reader);
             case HELLO -> readHello(reader);
             case RESUME -> readResume(reader, version);
             case REFUSAL -> new Refusal(reader.readEnum(Refusal.Reason.class), reader.readUnsigned());
@@ -167,9 +165,7 @@ public final class MessageCodec {
                         checkRange("count", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS),
                         reader.readUnsigned(),
                         reader.readInt("mergedLogCount"),
-                        version > 2
-                                ? checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS)
-                                : Coverage.UNKNOWN_TOTAL);
+                        checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS));
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
                 new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));
@@ -206,9 +202,7 @@ public final class MessageCodec {
                 });
         writer.writeUnsigned(hello.versionEra());
         hello.catalog().write(writer, hello.minWireVersion());
-        if (hello.minWireVersion() > 2) {
-            Labels.writeLabels(writer, hello.labels());
-        }
+        Labels.writeLabels(writer, hello.labels());
     }
 
     private static Hello readHello(BitReader reader) {
@@ -237,16 +231,14 @@ public final class MessageCodec {
                 linkBytesPerSecond,
                 reader.readInt("versionEra", 0, VersionEra.MAX),
                 RankingCatalog.read(reader, minVersion),
-                minVersion > 2 ? Labels.readLabels(reader) : Labels.NONE);
+                Labels.readLabels(reader));
     }
 
     private static void writeResume(BitWriter writer, Resume resume, int version) {
         writer.writeUnsigned(version);
         writer.writeUnsigned(resume.versionEra());
         resume.catalog().write(writer, version);
-        if (version > 2) {
-            writer.writeUnsigned(resume.streams().size());
-        }
+        writer.writeUnsigned(resume.streams().size());
         writer.writeUnsigned(resume.term());
         writer.writeUnsigned(resume.sessionNumber());
         writer.writeLong(resume.clusterId());
@@ -261,9 +253,7 @@ public final class MessageCodec {
         reader.readInt("wire version", version, version);
         int versionEra = reader.readInt("versionEra");
         RankingCatalog catalog = RankingCatalog.read(reader, version);
-        int streamCount = version > 2
-                ? reader.readInt("stream count", 0, catalog.entries().size())
-                : catalog.entries().size();
+        int streamCount = reader.readInt("stream count", 0, catalog.entries().size());
         return new Resume(
                 reader.readUnsigned(),
                 reader.readUnsigned(),
@@ -280,11 +270,10 @@ public final class MessageCodec {
     }
 
     private static Message readBulkMessage(BitReader reader, int version) {
-        checkRange("wire version of a bulk frame", version, 3, FormatVersion.LATEST);
         reader.skipToByteBoundary();
         return switch (reader.readEnum(Type.class)) {
             case REPORT -> ReportCodec.readReport(reader, version);
-            case PLAN -> ReportCodec.readPlans(reader, version);
+            case PLAN -> ReportCodec.readPlans(reader);
             default -> throw new MalformedDataException("a bulk frame must be a report or a plan");
         };
     }

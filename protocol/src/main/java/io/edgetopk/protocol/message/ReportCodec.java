@@ -51,7 +51,7 @@ public final class ReportCodec {
             nextIndex = ranking.rankingIndex() + 1;
         }
         writer.writeBoolean(false);
-        writeKeyNames(writer, report.keyNames(), version);
+        writeKeyNames(writer, report.keyNames());
         writePayloads(writer, report.diffs());
     }
 
@@ -67,28 +67,27 @@ public final class ReportCodec {
             nextIndex = index + 1;
         }
         checkRange("ranking count", rankings.size(), 0, RankingCatalog.MAX_ENTRIES);
-        int diffCount = version > 2 ? Math.min(1, rankings.size()) : rankings.size();
         return new Report(
                 kind != Kind.REPLY,
                 timeCode,
                 rankings,
                 status,
-                readKeyNames(reader, version),
-                readPayloads(reader, diffCount));
+                readKeyNames(reader),
+                readPayloads(reader, Math.min(1, rankings.size())));
     }
 
-    static void writePlans(BitWriter writer, PlanUpdate update, int version) {
+    static void writePlans(BitWriter writer, PlanUpdate update) {
         writer.writeList(update.plans(), plan -> writer.writeUnsigned(plan.rankingIndex()));
-        writeKeyNames(writer, update.keyNames(), version);
+        writeKeyNames(writer, update.keyNames());
         if (update.keyNames().length > 0) {
             update.plans().forEach(plan -> writer.writeUnsigned(plan.keyCount()));
         }
         writePayloads(writer, update.plans().stream().map(RankingPlan::plan).toList());
     }
 
-    static PlanUpdate readPlans(BitReader reader, int version) {
+    static PlanUpdate readPlans(BitReader reader) {
         List<Integer> indexes = reader.readList(() -> checkIndex(reader.readUnsigned()));
-        byte[] keyNames = readKeyNames(reader, version);
+        byte[] keyNames = readKeyNames(reader);
         List<Integer> keyCounts = indexes.stream()
                 .map(index -> keyNames.length > 0 ? reader.readInt("keyCount") : 0)
                 .toList();
@@ -146,17 +145,15 @@ public final class ReportCodec {
         return payloads;
     }
 
-    private static void writeKeyNames(BitWriter writer, byte[] keyNames, int version) {
-        if (version > 2) {
-            writer.writeBoolean(keyNames.length > 0);
-        }
+    private static void writeKeyNames(BitWriter writer, byte[] keyNames) {
+        writer.writeBoolean(keyNames.length > 0);
         if (keyNames.length > 0) {
             writer.writeBytes(keyNames);
         }
     }
 
-    private static byte[] readKeyNames(BitReader reader, int version) {
-        return version > 2 && reader.readBoolean() ? reader.readBytes() : new byte[0];
+    private static byte[] readKeyNames(BitReader reader) {
+        return reader.readBoolean() ? reader.readBytes() : new byte[0];
     }
 
     private static long readTimeCode(BitReader reader) {

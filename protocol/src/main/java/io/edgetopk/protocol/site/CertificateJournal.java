@@ -1,6 +1,5 @@
 package io.edgetopk.protocol.site;
 
-import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
@@ -97,7 +96,7 @@ final class CertificateJournal {
     }
 
     private static SiteCertificate readCheckpoint(BitReader reader, CertificateStream stream) {
-        int version = reader.readInt("journal format version", FormatVersion.PREVIOUS, Certificate.FORMAT_VERSION);
+        int version = reader.readInt("journal format version", 2, Certificate.FORMAT_VERSION);
         long sequence = reader.readUnsigned();
         Certificate certificate = CertificateCodec.readCertificate(reader, version, reader::readKey);
         List<KeyCount> offsets = reader.readList(() -> new KeyCount(reader.readKey(), reader.readUnsigned()));

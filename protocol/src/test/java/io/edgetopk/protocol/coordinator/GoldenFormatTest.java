@@ -57,7 +57,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The bytes of every message and command. Those of version 2 were written by release 0.2.0. */
+/** The bytes of every message and command. Those of versions 2 and 3 were written by releases 0.2.0 and 0.3.0. */
 class GoldenFormatTest {
     private static final StreamId STREAM = new StreamId(0x1122334455667788L, 3);
     private static final byte[] PAYLOAD = {1, 2, 3};
@@ -69,7 +69,7 @@ class GoldenFormatTest {
     private static final SortedMap<String, String> LABELS = new TreeMap<>(Map.of("region", "eu"));
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {3, 4})
     void messagesKeepTheirBytes(int version) throws IOException {
         StringBuilder text = new StringBuilder();
         for (Message message : listMessages(version)) {
@@ -84,7 +84,7 @@ class GoldenFormatTest {
 
     /** {@link LogReplayTest} has the commands of version 1, and the snapshots. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {2, 3, 4})
     void commandsAndRegistrationKeepTheirBytes(int version) throws IOException {
         Payload payload = new Payload(PAYLOAD, version > 2 ? List.of(Key.of("/a"), Key.of("/b")) : List.of());
         List<NextCertificate> certificates = List.of(
@@ -92,7 +92,7 @@ class GoldenFormatTest {
                 new NextCertificate(9, STREAM, 3, 4000, List.of()));
         List<Update> updates = List.of(
                 new Open("s1", 77, 2, 99, version, 1, createCatalog(version), getLabels(version)),
-                new Certify("s1", 2, version, certificates.subList(0, version - 1), payload),
+                new Certify("s1", 2, version, certificates.subList(0, version > 2 ? 2 : 1), payload),
                 new MarkLogLost("s1", 2),
                 new SetReachable("s1", true),
                 new MarkForked("s1", 2),
@@ -192,30 +192,21 @@ class GoldenFormatTest {
                 List.of(new RankingReport(3, 1500, 0), new RankingReport(1, RankingReport.MISALIGNED_CUT, 2));
         messages.addAll(List.of(
                 new Report(true, 0, List.of(new RankingReport(0, 0, 0)), null, NO_NAMES, List.of(PAYLOAD)),
-                new Report(
-                        true,
-                        0,
-                        reports,
-                        createStatus(version),
-                        NO_NAMES,
-                        Collections.nCopies(version > 2 ? 1 : 2, PAYLOAD)),
+                new Report(true, 0, reports, createStatus(version), NO_NAMES, List.of(PAYLOAD)),
                 new PlanUpdate(List.of(new RankingPlan(2, 0, PAYLOAD), new RankingPlan(0, 0, PAYLOAD)), NO_NAMES),
                 new Refusal(Refusal.Reason.OLD_REPLICAS, 4),
                 new ForkCheck(STREAM.incarnationId(), 1234),
                 new ForkFound(),
                 new Message.CountQuery(7, 5, Key.of("/a")),
-                new Message.CountReply(7, 300, 9000, 1, version > 2 ? 8000 : Coverage.UNKNOWN_TOTAL)));
-        if (version > 2) {
-            messages.addAll(List.of(
-                    new Message.CatalogUpdate(catalog, streams),
-                    new Message.Bulk(
-                            9,
-                            5000,
-                            new Report(
-                                    false, 0, List.of(new RankingReport(200, 0, 0)), null, PAYLOAD, List.of(PAYLOAD))),
-                    new Message.Bulk(9, 0, new PlanUpdate(List.of(new RankingPlan(1, 2, PAYLOAD)), PAYLOAD)),
-                    new Message.BulkReceived(2)));
-        }
+                new Message.CountReply(7, 300, 9000, 1, 8000)));
+        messages.addAll(List.of(
+                new Message.CatalogUpdate(catalog, streams),
+                new Message.Bulk(
+                        9,
+                        5000,
+                        new Report(false, 0, List.of(new RankingReport(200, 0, 0)), null, PAYLOAD, List.of(PAYLOAD))),
+                new Message.Bulk(9, 0, new PlanUpdate(List.of(new RankingPlan(1, 2, PAYLOAD)), PAYLOAD)),
+                new Message.BulkReceived(2)));
         return messages;
     }
 }

@@ -3,7 +3,6 @@ package io.edgetopk.protocol.coordinator.leader;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
-import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.state.MergedSites;
@@ -94,8 +93,8 @@ final class CountCollector {
             return new SiteCount(site.getId(), 0, 0, merge.log().watermark(), labels, 0L, false);
         } else if (reply != null
                 && reply.mergedLogCount() == certificate.coverage().mergedLogs().size()) {
-            Long total = reply.total() == Coverage.UNKNOWN_TOTAL ? null : reply.total();
-            return new SiteCount(site.getId(), reply.count(), reply.count(), reply.watermark(), labels, total, false);
+            return new SiteCount(
+                    site.getId(), reply.count(), reply.count(), reply.watermark(), labels, reply.total(), false);
         }
         for (Entry entry : certificate.entries()) {
             if (entry.key().equals(query.key())) {

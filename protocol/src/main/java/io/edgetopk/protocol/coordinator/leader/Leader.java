@@ -212,10 +212,7 @@ public final class Leader {
         if (!announcedCatalog.equals(state.rankings.getCatalog())) {
             announcedCatalog = state.rankings.getCatalog();
             // A rebuilt cluster learns its catalog from a hello, which may also have changed that site's labels.
-            restartSessions(
-                    getSessionLinks(session -> session.getLink().getWireVersion() < 3 || command instanceof Batch),
-                    nowMs,
-                    output);
+            restartSessions(getSessionLinks(session -> command instanceof Batch), nowMs, output);
             plans.updateCatalog(sessions.values(), nowMs, output);
         }
         batcher.takeCommitted().ifPresent(batch -> handleBatchCommitted(batch, nowMs, output));
@@ -329,7 +326,7 @@ public final class Leader {
     /** The last hello of two simultaneous processes sets the labels, but the first gets the session. */
     private boolean hasRegisteredLabels(SiteLink link) {
         SiteRecord site = Objects.requireNonNull(state.sites.find(link.siteId()));
-        return link.getWireVersion() < 3 || link.hello().labels().equals(site.getLabels());
+        return link.hello().labels().equals(site.getLabels());
     }
 
     private void openSession(SiteLink link, long nowMs, Output output) {

@@ -24,9 +24,6 @@ final class PlanSender {
     private final KeyNames names;
     private final LinkScheduler<Part> scheduler;
 
-    /** Version 2 has one lane. */
-    private final List<Part> version2Parts = new ArrayList<>();
-
     PlanSender(SiteLink link, long sessionNumber, KeyNames names) {
         this.link = link;
         this.sessionNumber = sessionNumber;
@@ -40,11 +37,7 @@ final class PlanSender {
                 rankingId,
                 plan,
                 plan.bytes().length + names.estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()));
-        if (link.getWireVersion() > 2) {
-            scheduler.addPart(rankingIndex, part, part.byteCount(), /* hasMoreKeys= */ false);
-        } else {
-            version2Parts.add(part);
-        }
+        scheduler.addPart(rankingIndex, part, part.byteCount(), /* hasMoreKeys= */ false);
     }
 
     void handleBulkReceived(int rankingIndex) {
@@ -57,8 +50,7 @@ final class PlanSender {
 
     /** Sends the routine plans, in frames that each fit a datagram, and the bulk plans that are due. */
     void sendDuePlans(long nowMs, Output output) {
-        List<Part> frame = new ArrayList<>(version2Parts);
-        version2Parts.clear();
+        List<Part> frame = new ArrayList<>();
         for (Part part : scheduler.takeRoutineParts()) {
             int frameBytes = frame.stream().mapToInt(Part::byteCount).sum();
             if (!frame.isEmpty() && frameBytes + part.byteCount() > LinkScheduler.MAX_FRAME_BYTES) {

@@ -190,8 +190,7 @@ final class Session {
                 && parts.get(0).rankingIndex() < nextIndex
                 && !channels.containsKey(parts.get(0).rankingIndex())) {
             return List.of(); // It has waited in the bulk lane since before its ranking was deleted.
-        } else if (report.diffs().size() < parts.size()
-                && parts.stream().map(RankingReport::rankingIndex).distinct().count() < parts.size()) {
+        } else if (parts.stream().map(RankingReport::rankingIndex).distinct().count() < parts.size()) {
             throw new MalformedDataException("the report has two certificates of one ranking");
         }
         return parts.stream()
@@ -205,14 +204,14 @@ final class Session {
 
     /** Returns the log records of {@code report}, which has {@code certificates} and {@code keys}. */
     List<Certify> createUpdates(Report report, List<NextCertificate> certificates, List<Key> keys) {
-        return IntStream.range(0, certificates.isEmpty() ? 0 : report.diffs().size())
-                .mapToObj(index -> new Certify(
+        return certificates.isEmpty()
+                ? List.of()
+                : List.of(new Certify(
                         getSiteId(),
                         generation,
                         link.getWireVersion(),
-                        link.getWireVersion() > 2 ? certificates : List.of(certificates.get(index)),
-                        new Payload(report.diffs().get(index), keys)))
-                .toList();
+                        certificates,
+                        new Payload(report.diffs().get(0), keys)));
     }
 
     void acknowledgeBulk(Report report, Output output) {
@@ -270,10 +269,8 @@ final class Session {
 
     /** Adds the rankings that the site should report and that the session lacks. */
     private List<StreamStart> addChannels(RankingRegistry rankings) {
-        List<RankingCatalog.Entry> entries = rankings.getCatalog()
-                .restrictTo(link.getWireVersion())
-                .selectForSite(link.hello().labels())
-                .entries();
+        List<RankingCatalog.Entry> entries =
+                rankings.getCatalog().selectForSite(link.hello().labels()).entries();
         List<StreamStart> starts = new ArrayList<>();
         for (RankingCatalog.Entry entry : entries) {
             if (!hasRanking(entry.id())) {
