@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,14 @@ import org.jspecify.annotations.Nullable;
  * @param id that of the internal ranking which proves the answer
  * @param status that of the same ranking; null until the period is due
  * @param mistimedSiteIds the sites at which a wrong clock may have moved events into or out of the period
+ * @param retirementTimesMs by site id; null below feature level 4, which does not record them
  */
 record ClosingPeriod(
-        int id, Window.Closing window, @Nullable RankingStatus status, Set<String> mistimedSiteIds) {
+        int id,
+        Window.Closing window,
+        @Nullable RankingStatus status,
+        Set<String> mistimedSiteIds,
+        @Nullable Map<String, Long> retirementTimesMs) {
     static Optional<ClosingPeriod> capture(CoordinatorProtocol protocol, String rankingName) {
         return protocol.getCatalog().findClosingEntry(rankingName).map(entry -> {
             var window = (Window.Closing) entry.definition().window();
@@ -41,12 +47,16 @@ record ClosingPeriod(
                             .collect(Collectors.toSet())
                     : Set.of();
             return new ClosingPeriod(
-                    entry.id(), window, window.isDue() ? protocol.getStatus(entry) : null, mistimedIds);
+                    entry.id(),
+                    window,
+                    window.isDue() ? protocol.getStatus(entry) : null,
+                    mistimedIds,
+                    protocol.getFeatureLevel() > 3 ? protocol.getRetirementTimesMs(rankingName) : null);
         });
     }
 
     /**
-     * Returns the proved answer that covers the most sites. A site that has not reported past the grace has an empty
+     * Returns the proved answer that awaits the fewest sites, and of those the one that covers the most. A site that has not reported past the grace has an empty
      * certificate, so the answer is exact without it.
      */
     Optional<PeriodAnswer> findAnswer(PublishedRanking ranking) {
@@ -54,11 +64,21 @@ record ClosingPeriod(
         if (status == null || live == null) {
             return Optional.empty();
         }
+        Set<String> activeIds = retirementTimesMs == null
+                ? Set.of()
+                : live.sites().stream()
+                        .filter(site -> site.state() != Answer.SiteState.RETIRED)
+                        .map(Answer.Site::id)
+                        .collect(Collectors.toSet());
         return Stream.of(status.answer(), status.reachableAnswer())
                 .filter(Objects::nonNull)
-                .max(Comparator.comparingLong(answer ->
-                        answer.sites().stream().filter(this::isReported).count()))
-                .map(proved -> createAnswer(proved, live.sites(), status.createdAtMs()));
+                .max(Comparator.<Answer>comparingLong(answer -> countReported(answer, activeIds::contains))
+                        .thenComparingLong(answer -> countReported(answer, id -> true)))
+                .map(proved -> createAnswer(
+                        proved,
+                        live.sites(),
+                        status.createdAtMs(),
+                        ranking.view().createdAtMs()));
     }
 
     /** Returns true if a limit prevents the proof, whichever sites return. */
@@ -70,7 +90,8 @@ record ClosingPeriod(
     }
 
     /** {@code liveSites} are all sites of the calendar ranking itself. */
-    private PeriodAnswer createAnswer(Answer proved, List<Answer.Site> liveSites, long createdAtMs) {
+    private PeriodAnswer createAnswer(
+            Answer proved, List<Answer.Site> liveSites, long createdAtMs, long rankingCreatedAtMs) {
         Map<String, Answer.Site> reported = proved.sites().stream()
                 .filter(this::isReported)
                 .collect(Collectors.toMap(Answer.Site::id, site -> site));
@@ -79,9 +100,8 @@ record ClosingPeriod(
         List<String> awaitedIds = new ArrayList<>();
         for (Answer.Site live : liveSites) {
             boolean isRetired = live.state() == Answer.SiteState.RETIRED;
-            // A lost site's window stops at the end of its last period with events.
             Answer.Site site = reported.getOrDefault(
-                    live.id(), isRetired && live.windowStartMs() < window.startMs() ? live : null);
+                    live.id(), isRetired && hasLeftBefore(live, rankingCreatedAtMs) ? live : null);
             if (site != null) {
                 sites.add(removeLiveFlags(site));
             } else {
@@ -112,6 +132,21 @@ record ClosingPeriod(
                 Instant.ofEpochMilli(window.getEndMs()),
                 awaitedIds.isEmpty(),
                 awaitedIds);
+    }
+
+    /** A site that was cut off can have events of any period before its retirement, whatever it has reported. */
+    private boolean hasLeftBefore(Answer.Site retired, long rankingCreatedAtMs) {
+        if (retirementTimesMs == null) {
+            return retired.windowStartMs() < window.startMs();
+        }
+        long retiredAtMs = retirementTimesMs.getOrDefault(retired.id(), Long.MAX_VALUE);
+        return retiredAtMs <= Math.max(window.startMs(), rankingCreatedAtMs);
+    }
+
+    private long countReported(Answer answer, Predicate<String> siteIds) {
+        return answer.sites().stream()
+                .filter(site -> isReported(site) && siteIds.test(site.id()))
+                .count();
     }
 
     private boolean isReported(Answer.Site site) {

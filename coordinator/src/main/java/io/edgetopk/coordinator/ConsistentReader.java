@@ -41,12 +41,17 @@ final class ConsistentReader {
         return sharedRead.awaitNext();
     }
 
+    /** Returns the state after an entry that the leader has stamped after this call. */
+    CompletableFuture<AppliedState> readStateAfterBarrier() {
+        return awaitBarrier.get().thenApply(this::getState);
+    }
+
     private CompletableFuture<AppliedState> confirmState() {
         return awaitReadPoint
                 .get()
                 .thenCompose(point -> point.flatMap(this::findValidState)
                         .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> awaitBarrier.get().thenApply(this::getState)));
+                        .orElseGet(this::readStateAfterBarrier));
     }
 
     private Optional<AppliedState> findValidState(ReadPoint point) {

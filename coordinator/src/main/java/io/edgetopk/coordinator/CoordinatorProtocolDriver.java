@@ -44,6 +44,9 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     interface Environment {
         CompletableFuture<?> proposeCommand(byte[] command);
 
+        /** Precedes every read of {@code current}, so that a query of the history can wait for its samples. */
+        void sampleAnswers(AppliedState previous, AppliedState current);
+
         /** {@code current} follows an entry, or is that of a snapshot. */
         void handleNewState(AppliedState previous, AppliedState current);
 
@@ -287,6 +290,7 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     private void publishState(long logIndex, @Nullable Stamp stamp) {
         AppliedState previous = recentStates.getLatest();
         AppliedState current = previous.captureNext(protocol, logIndex, stamp);
+        environment.sampleAnswers(previous, current);
         recentStates.addState(current);
         environment.handleNewState(previous, current);
     }

@@ -224,8 +224,12 @@ public final class CoordinatorServer implements Closeable {
         }
 
         @Override
-        public void handleNewState(AppliedState previous, AppliedState current) {
+        public void sampleAnswers(AppliedState previous, AppliedState current) {
             sampler.sampleAnswers(previous, current, answerHistory);
+        }
+
+        @Override
+        public void handleNewState(AppliedState previous, AppliedState current) {
             periodCloser.handleNewState(previous, current, MonotonicClock.getNowMs());
             if (!current.collectVersions().equals(previous.collectVersions())) {
                 streams.announceVersions(current.logIndex());

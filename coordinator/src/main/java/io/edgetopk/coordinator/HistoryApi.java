@@ -6,6 +6,7 @@ import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
+import io.edgetopk.transport.http.Response;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /** The stored answers over HTTP. */
 final class HistoryApi {
@@ -20,6 +22,23 @@ final class HistoryApi {
 
     /** A range that ends this shortly before the latest entry was meant to end now. */
     private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(2);
+
+    /** A client's clock may be this far ahead, so a request for such a time can be repeated. */
+    private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(1);
+
+    /** Answers about {@code time}. The log's time advances only with its entries, so it needs one after that. */
+    private record TimedResponder(Instant time, RankingRouter.Responder responder) implements RankingRouter.Responder {
+        @Override
+        public boolean needsLaterEntry(AppliedState state) {
+            return state.clock().findTimeMs().stream()
+                    .noneMatch(nowMs -> Instant.ofEpochMilli(nowMs).isAfter(time));
+        }
+
+        @Override
+        public CompletableFuture<Response> createResponse(AppliedState state, PublishedRanking ranking) {
+            return responder.createResponse(state, ranking);
+        }
+    }
 
     private final AnswerHistory history;
 
@@ -46,10 +65,39 @@ final class HistoryApi {
     private RankingRouter.Responder serveAnswer(Request request) {
         Instant time = QueryParameters.getTime(request, "at").orElseThrow();
         int limit = QueryParameters.getLimit(request);
-        return (state, ranking) -> history.findAnswer(ranking.getHistoryDirectory(), time)
-                .thenApply(found -> found.orElseThrow(() -> new HttpException(
-                        404, "no_history", "ranking " + ranking.name() + " has no stored answer at or before " + time)))
-                .thenApply(answer -> new EncodedJson(answer.limitRanking(limit)).getResponse(request));
+        return new TimedResponder(
+                time,
+                (state, ranking) -> awaitSample(state, ranking, time)
+                        .thenCompose(ignored -> history.findAnswer(ranking.getHistoryDirectory(), time))
+                        .thenApply(found -> found.orElseThrow(() -> new HttpException(
+                                404,
+                                "no_history",
+                                "ranking " + ranking.name() + " has no stored answer at or before " + time)))
+                        .thenApply(answer -> new EncodedJson(answer.limitRanking(limit)).getResponse(request)));
+    }
+
+    /** Completes once no later sample can become the answer at {@code time}. */
+    private CompletableFuture<?> awaitSample(AppliedState state, PublishedRanking ranking, Instant time) {
+        Instant boundary = Instant.ofEpochMilli(HistorySampler.getBoundaryMs(ranking, time.toEpochMilli()));
+        if (state.clock().findTimeMs().isEmpty()) {
+            return history.awaitWrites()
+                    .thenCompose(ignored -> history.findAnswer(
+                            ranking.getHistoryDirectory(), boundary, Instant.ofEpochMilli(Long.MAX_VALUE)))
+                    .thenApply(later -> later.orElseThrow(HistoryApi::createUnknownTimeError));
+        }
+        Instant now = Instant.ofEpochMilli(state.clock().findTimeMs().getAsLong());
+        if (boundary.isAfter(now)) {
+            String message = "at=" + time + " is in the future: the cluster's time is " + now;
+            throw boundary.isAfter(now.plus(MAX_CLOCK_LEAD))
+                    ? QueryParameters.createBadRequest(message)
+                    : new HttpException(503, "not_current", message);
+        }
+        return history.awaitWrites();
+    }
+
+    private static HttpException createUnknownTimeError() {
+        return new HttpException(
+                503, "not_current", "the time is unknown until the sites have compared their clocks with the leader's");
     }
 
     private RankingRouter.Responder servePeriod(Request request) {
@@ -58,7 +106,7 @@ final class HistoryApi {
                         ? Optional.empty()
                         : QueryParameters.getTime(request, "period");
         int limit = QueryParameters.getLimit(request);
-        return (state, ranking) -> {
+        RankingRouter.Responder responder = (state, ranking) -> {
             if (!(ranking.view().definition().window() instanceof Window.Calendar defined)) {
                 throw QueryParameters.createBadRequest(
                         "period needs a ranking with the window hour or day, which " + ranking.name() + " is not");
@@ -66,8 +114,9 @@ final class HistoryApi {
             Window calendar = defined.resolveZone()
                     .orElseThrow(() -> new HttpException(
                             503, "not_current", "this replica's JDK lacks time_zone=" + defined.zoneId()));
-            Instant included = time.orElseGet(
-                    () -> Instant.ofEpochMilli(calendar.getStartMs(state.clock().estimateTimeMs()) - 1));
+            Instant included = time.orElseGet(() -> Instant.ofEpochMilli(
+                    calendar.getStartMs(state.clock().findTimeMs().orElseThrow(HistoryApi::createUnknownTimeError))
+                            - 1));
             return new PeriodHistory(history)
                     .findAnswer(state, ranking, calendar, included.toEpochMilli())
                     .thenApply(found -> found.orElseThrow(() -> new HttpException(
@@ -76,26 +125,28 @@ final class HistoryApi {
                             "ranking " + ranking.name() + " has no answer of the period that contains " + included)))
                     .thenApply(answer -> new EncodedJson(answer.limitRanking(limit)).getResponse(request));
         };
+        return time.isPresent() ? responder : new TimedResponder(Instant.MAX, responder);
     }
 
     private RankingRouter.Responder serveKey(Request request) {
         String key = QueryParameters.getKey(request).toString();
         Optional<Instant> requestedTo = QueryParameters.getTime(request, "to");
         Optional<Instant> requestedFrom = QueryParameters.getTime(request, "from");
-        return (state, ranking) -> {
+        return new TimedResponder(requestedTo.orElse(Instant.MAX), (state, ranking) -> {
             Instant now = Instant.ofEpochMilli(state.clock().estimateTimeMs());
-            // The latest entry can be older than the request.
+            // The client's clock can be ahead.
             Instant to = requestedTo.orElse(requestedFrom.filter(now::isBefore).orElse(now));
             Instant from = requestedFrom.orElse(to.minus(DEFAULT_RANGE));
             if (from.isAfter(to)) {
                 throw QueryParameters.createBadRequest("from=" + from + " must not be after to=" + to);
             }
             boolean includesNow = !now.isBefore(from) && !now.isAfter(to.plus(CLOCK_TOLERANCE));
-            return history.readKeyHistory(ranking.getHistoryDirectory(), key, from, to)
+            return history.awaitWrites()
+                    .thenCompose(ignored -> history.readKeyHistory(ranking.getHistoryDirectory(), key, from, to))
                     .thenApply(stored ->
                             includesNow ? appendCurrentPoint(stored, ranking, to.isBefore(now) ? to : now) : stored)
                     .thenApply(points -> new EncodedJson(points).getResponse(request));
-        };
+        });
     }
 
     /** A key that has entered the ranking since the last stored answer is in the current view only. */

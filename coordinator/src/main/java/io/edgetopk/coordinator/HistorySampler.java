@@ -3,6 +3,8 @@ package io.edgetopk.coordinator;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.protocol.ranking.Window;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
@@ -13,12 +15,20 @@ import org.jspecify.annotations.Nullable;
 final class HistorySampler {
     static final long INTERVAL_MS = Duration.ofMinutes(1).toMillis();
 
+    /** Bounds the memory of {@link #untimed}. The time stays unknown for longer only while no site confirms it. */
+    private static final long MAX_UNTIMED_MS = 15_000;
+
     interface SampleConsumer {
         void acceptSample(PublishedRanking ranking, long timeMs, PublishedAnswer answer);
     }
 
-    /** The latest state whose time was known. */
-    private @Nullable AppliedState timed;
+    private record TimedState(AppliedState state, long timeMs) {}
+
+    /** The latest state whose time is known. */
+    private @Nullable TimedState timed;
+
+    /** The states after {@link #timed}, which get their times once that of a later one is known. */
+    private final List<AppliedState> untimed = new ArrayList<>();
 
     void sampleAnswers(AppliedState previous, AppliedState current, AnswerHistory history) {
         if (current.clusterId() != null && !current.isFromSnapshot()) {
@@ -44,33 +54,60 @@ final class HistorySampler {
      * without entries, are stored at their own times.
      */
     void forEachSample(AppliedState previous, AppliedState current, SampleConsumer consumer) {
-        AppliedState before = current.isFromSnapshot() ? null : timed;
+        if (current.isFromSnapshot()) {
+            timed = null;
+            untimed.clear();
+        }
         OptionalLong time = current.clock().findTimeMs();
-        timed = time.isPresent() ? current : before;
         if (current.featureLevel() < 3) {
             PreviousReleaseSampler.forEachSample(previous, current, consumer);
+            time.ifPresent(nowMs -> timed = new TimedState(current, nowMs));
+        } else if (time.isPresent()) {
+            for (AppliedState state : untimed) {
+                long timeMs = Math.min(current.clock().computeTimeMs(state.clock()), time.getAsLong());
+                advanceTo(new TimedState(state, timed == null ? timeMs : Math.max(timeMs, timed.timeMs())), consumer);
+            }
+            untimed.clear();
+            advanceTo(new TimedState(current, time.getAsLong()), consumer);
+        } else if (current.featureLevel() > 3 && !current.isFromSnapshot()) {
+            long leaderMs = current.clock().getLeaderTimeMs();
+            untimed.removeIf(state -> Math.abs(leaderMs - state.clock().getLeaderTimeMs()) > MAX_UNTIMED_MS);
+            untimed.add(current);
+        }
+    }
+
+    /** Returns the last time up to {@code timeMs} at which a minute or the ranking's period began. */
+    static long getBoundaryMs(PublishedRanking ranking, long timeMs) {
+        long minuteMs = timeMs - Math.floorMod(timeMs, INTERVAL_MS);
+        // An offset from UTC can have seconds.
+        return ranking.view().definition().window() instanceof Window.Calendar calendar
+                ? Math.max(minuteMs, calendar.getStartMs(timeMs))
+                : minuteMs;
+    }
+
+    private void advanceTo(TimedState next, SampleConsumer consumer) {
+        TimedState before = timed;
+        timed = next;
+        if (before == null) {
             return;
         }
-        if (before == null || time.isEmpty()) {
-            return;
-        }
-        long nowMs = time.getAsLong();
-        long beforeMs = before.clock().findTimeMs().orElseThrow();
-        long minuteMs = nowMs - Math.floorMod(nowMs, INTERVAL_MS);
-        for (PublishedRanking ranking : current.rankings().values()) {
-            PublishedAnswer earlier = Optional.ofNullable(before.rankings().get(ranking.name()))
+        for (PublishedRanking ranking : next.state().rankings().values()) {
+            PublishedAnswer earlier = Optional.ofNullable(
+                            before.state().rankings().get(ranking.name()))
                     .filter(old -> old.view().id() == ranking.view().id())
                     .map(PublishedRanking::currentAnswer)
                     .orElse(null);
-            // An offset from UTC can have seconds.
-            long boundaryMs = ranking.view().definition().window() instanceof Window.Calendar calendar
-                    ? Math.max(minuteMs, calendar.getStartMs(nowMs))
-                    : minuteMs;
-            if (earlier == null || nowMs - beforeMs > INTERVAL_MS) {
-                Optional.ofNullable(ranking.currentAnswer())
-                        .ifPresent(answer -> consumer.acceptSample(ranking, nowMs, answer));
-            } else if (beforeMs < boundaryMs) {
+            boolean isGap = next.timeMs() - before.timeMs() > INTERVAL_MS;
+            // The view before a gap stood at every boundary in it, so its first one serves them all.
+            long boundaryMs = getBoundaryMs(ranking, isGap ? before.timeMs() + INTERVAL_MS : next.timeMs());
+            if (earlier != null
+                    && before.timeMs() < boundaryMs
+                    && (!isGap || next.state().featureLevel() > 3)) {
                 consumer.acceptSample(ranking, boundaryMs, earlier);
+            }
+            if (earlier == null || isGap) {
+                Optional.ofNullable(ranking.currentAnswer())
+                        .ifPresent(answer -> consumer.acceptSample(ranking, next.timeMs(), answer));
             }
         }
     }

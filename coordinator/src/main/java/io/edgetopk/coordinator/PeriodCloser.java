@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  *   <caption>Transitions of the closing period</caption>
  *   <tr><th>from<th>when<th>to
  *   <tr><td>none<td>release 0.2 created the ranking<td>the next period, open
- *   <tr><td>open<td>a site of release 0.2 does not keep its counts, or it starts too late<td>the next period, open
+ *   <tr><td>open<td>a site last ran release 0.2, which keeps no counts of it, or it starts too late<td>the next period, open
  *   <tr><td>open<td>the grace ends<td>due: the sites report it
  *   <tr><td>due<td>the leader has stored its final answer<td>its successor, so the sites delete its counts
  *   <tr><td>due<td>it cannot be proved, or has waited for a day<td>the same, with an answer that is not final
@@ -100,7 +100,8 @@ final class PeriodCloser {
         long nextStartMs = calendar.getPaneEndMs(nowMs);
         ClosingPeriod closing = state.closings().get(ranking.name());
         boolean hasOldSite = state.sites().stream()
-                .anyMatch(site -> site.wireVersion() < 3
+                .anyMatch(site -> site.hasLog()
+                        && site.wireVersion() < 3
                         && site.state() != Answer.SiteState.RETIRED
                         && ranking.view().definition().selectsSite(site.labels()));
         if (closing == null

@@ -4,6 +4,7 @@ import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.ranking.Window;
 import java.time.Instant;
 import java.util.List;
@@ -64,7 +65,7 @@ final class PeriodHistory {
                                 && state.clock().estimateTimeMs()
                                         >= end.toEpochMilli()
                                                 + closing.window().calendar().graceMs())
-                        .orElseGet(() -> listActiveSites(ranking));
+                        .orElseGet(() -> listActiveSites(state, ranking));
         return findLastView(ranking, start, end)
                 .thenApply(view -> view.map(answer -> new PeriodAnswer(answer, start, end, false, awaitedIds)));
     }
@@ -100,11 +101,13 @@ final class PeriodHistory {
                 .equals(Optional.of(start));
     }
 
-    private static List<String> listActiveSites(PublishedRanking ranking) {
-        return Optional.ofNullable(ranking.view().prefixAnswer()).stream()
-                .flatMap(answer -> answer.sites().stream())
+    static List<String> listActiveSites(AppliedState state, PublishedRanking ranking) {
+        // A rebuilt cluster does not know the labels of a site that has not connected.
+        return state.sites().stream()
                 .filter(site -> site.state() != Answer.SiteState.RETIRED)
-                .map(Answer.Site::id)
+                .filter(site -> ranking.view().definition().selectsSite(site.labels())
+                        || (!site.hasLog() && !state.isCatalogKnown()))
+                .map(RegisteredSite::id)
                 .toList();
     }
 }

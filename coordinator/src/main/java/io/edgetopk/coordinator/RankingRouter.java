@@ -19,6 +19,11 @@ final class RankingRouter {
     /** Runs on the request's I/O thread, with the result of a linearizable read. */
     interface Responder {
         CompletableFuture<Response> createResponse(AppliedState state, PublishedRanking ranking);
+
+        /** Returns true if {@code state} is too old for the request, which then gets the state after a new entry. */
+        default boolean needsLaterEntry(AppliedState state) {
+            return false;
+        }
     }
 
     private final Router router;
@@ -46,7 +51,11 @@ final class RankingRouter {
 
     /** The read may complete on the thread that applies log entries, so the result continues on the request's thread. */
     CompletableFuture<AppliedState> readState(Request request) {
-        return HttpFailures.mapNotCurrent(reader.readState())
+        return continueRead(request, reader.readState());
+    }
+
+    private static CompletableFuture<AppliedState> continueRead(Request request, CompletableFuture<AppliedState> read) {
+        return HttpFailures.mapNotCurrent(read)
                 .thenApplyAsync(
                         state -> {
                             if (state.clusterId() == null) {
@@ -59,7 +68,11 @@ final class RankingRouter {
 
     private CompletableFuture<Response> serveRanking(Request request, String name, Resource resource) {
         Responder responder = resource.parseRequest(request);
-        return readState(request).thenCompose(state -> {
+        CompletableFuture<AppliedState> read = readState(request)
+                .thenCompose(state -> responder.needsLaterEntry(state)
+                        ? continueRead(request, reader.readStateAfterBarrier())
+                        : CompletableFuture.completedFuture(state));
+        return read.thenCompose(state -> {
             PublishedRanking ranking = state.rankings().get(name);
             if (ranking == null) {
                 throw createUnknownRankingError(state, name);

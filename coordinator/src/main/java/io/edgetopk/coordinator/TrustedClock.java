@@ -64,6 +64,21 @@ final class TrustedClock {
         return stamp.epochMs();
     }
 
+    /**
+     * Returns the time of an earlier entry, whose clock {@code earlier} did not know it. This clock's time must be known.
+     * Monotonic times of different terms do not compare, so an entry of an earlier term has only its leader's stamp.
+     */
+    long computeTimeMs(TrustedClock earlier) {
+        long nowMs = findTimeMs().orElseThrow();
+        if (earlier.stamp.term() != stamp.term()) {
+            return earlier.stamp.epochMs();
+        }
+        var monotonicEstimateMs = OptionalLong.of(nowMs - (stamp.monotonicMs() - earlier.stamp.monotonicMs()));
+        return isNear(earlier.stamp.epochMs(), monotonicEstimateMs, TOLERANCE_MS)
+                ? earlier.stamp.epochMs()
+                : monotonicEstimateMs.getAsLong();
+    }
+
     /** Returns the time by which stored answers may expire, which is 0 if none may. */
     long getExpiryTimeMs() {
         long nowMs = findTimeMs().orElse(0);

@@ -20,7 +20,43 @@ class HistorySamplerTest {
     void storesAtEachMinuteTheAnswerThatWasCurrentThen() {
         applyEntries(50_000, 59_500, 60_000, 61_000, 119_000, 120_500, 400_000);
 
-        assertThat(samples).containsExactly("59500 at 60000", "119000 at 120000", "400000 at 400000");
+        assertThat(samples)
+                .containsExactly("59500 at 60000", "119000 at 120000", "120500 at 180000", "400000 at 400000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 30_000})
+    void storesTheViewOfANewTermWhoseTimeWasUnknownAtTheMinute(long errorMs) {
+        applyEntries(50_000, 55_000);
+        states.term++;
+        states.leaderErrorMs = errorMs;
+        applyEntries(57_000, 59_000, 61_000);
+        assertThat(samples).isEmpty();
+
+        applyEntries(62_000);
+
+        assertThat(samples).containsExactly("59000 at 60000");
+    }
+
+    @Test
+    void storesTheViewOfATermThatEndedBeforeItsTimeWasKnown() {
+        applyEntries(50_000, 55_000);
+        states.term++;
+        applyEntries(57_000, 59_000);
+        states.term++;
+        applyEntries(61_000, 66_000);
+
+        assertThat(samples).containsExactly("59000 at 60000");
+    }
+
+    @Test
+    void level3StoresWhatRelease03Stores() {
+        states.featureLevel = 3;
+        applyEntries(50_000, 55_000);
+        states.term++;
+        applyEntries(57_000, 59_000, 62_000, 400_000);
+
+        assertThat(samples).containsExactly("55000 at 60000", "400000 at 400000");
     }
 
     @Test
@@ -33,7 +69,7 @@ class HistorySamplerTest {
     }
 
     @Test
-    void storesWhatThePreviousReleaseStoresUntilEveryReplicaIsUpgraded() {
+    void level2StoresWhatRelease02Stores() {
         states.featureLevel = 2;
         applyEntries(50_000, 59_500, 60_048, 119_000);
         states.featureLevel = 3;

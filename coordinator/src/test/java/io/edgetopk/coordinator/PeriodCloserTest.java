@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.ranking.Window;
 import java.io.IOException;
@@ -82,7 +83,72 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     }
 
     @Test
-    void retiredSiteIsNotAwaitedAndIsExcludedOnlyIfItMayHaveEvents() {
+    void retiredSiteIsExcludedUnlessItWasRetiredBeforeThePeriod() {
+        states.closing = createClosing(HOUR_MS, true);
+        states.sites = List.of(
+                createSite("cut-off", RETIRED, START_MS),
+                createSite("earlier", RETIRED, START_MS),
+                createSite("merged-earlier", RETIRED, START_MS + 2 * HOUR_MS),
+                createSite("s1", ACTIVE, START_MS + 2 * HOUR_MS));
+        states.retirementTimesMs = Map.of(
+                "cut-off", START_MS + HOUR_MS + 1, "earlier", START_MS + HOUR_MS - 1, "merged-earlier", START_MS + 1);
+        states.closingSites = List.of(createSite("s1", ACTIVE, START_MS + HOUR_MS));
+
+        applyEntry(HOUR_MS + GRACE_END_MS);
+
+        assertThat(stored).singleElement().satisfies(answer -> {
+            assertThat(answer.isFinal()).isTrue();
+            assertThat(answer.answer().scope()).isEqualTo(TopK.Scope.REACHABLE);
+            assertThat(answer.answer().excludedSites()).containsExactly("cut-off");
+        });
+    }
+
+    @Test
+    void proofOverEveryActiveSiteIsFinalAlthoughAnotherCoversAsManySites() {
+        states.closing = createClosing(0, true);
+        Answer.Site first = createSite("s1", ACTIVE, START_MS);
+        Answer.Site returned = createSite("s2", ACTIVE, START_MS);
+        Answer.Site retired = createSite("s3", RETIRED, START_MS);
+        states.sites = List.of(first, returned, retired);
+        states.retirementTimesMs = Map.of("s3", START_MS + GRACE_END_MS);
+        states.closingSites = List.of(first, createSite("s2", ACTIVE, 0), retired);
+        states.reachableClosingSites = List.of(first, returned);
+
+        applyEntry(GRACE_END_MS + 1000);
+
+        assertThat(stored).singleElement().satisfies(answer -> {
+            assertThat(answer.isFinal()).isTrue();
+            assertThat(answer.answer().excludedSites()).containsExactly("s3");
+        });
+    }
+
+    @Test
+    void siteThatIsResetInARebuildDoesNotSkipTheOpenPeriod() {
+        states.closing = createClosing(0, false);
+        states.wireVersion = 1;
+        states.hasLog = false;
+
+        applyEntry(1000);
+        assertThat(commands).isEmpty();
+
+        applyEntry(GRACE_END_MS);
+        checkProposed(0, true);
+    }
+
+    @Test
+    void openPeriodAwaitsEverySiteWhileARebuildIsIncomplete() {
+        states.isRosterComplete = false;
+        states.sites = List.of(createSite("retired", RETIRED, START_MS), createSite("s1", ACTIVE, START_MS));
+        applyEntry(1000);
+
+        assertThat(PeriodHistory.listActiveSites(
+                        states.current, states.current.rankings().get("r")))
+                .containsExactly("s1");
+    }
+
+    @Test
+    void level3ExcludesARetiredSiteByItsLastWindow() {
+        states.featureLevel = 3;
         states.closing = createClosing(0, true);
         states.sites = List.of(
                 createSite("earlier", RETIRED, START_MS - HOUR_MS),

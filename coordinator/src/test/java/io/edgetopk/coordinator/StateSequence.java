@@ -10,6 +10,7 @@ import io.edgetopk.protocol.ranking.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -23,12 +24,19 @@ final class StateSequence {
     RankingDefinition definition = RankingDefinition.fromFields(Map.of("window", "hour"));
     List<Answer.Site> sites = List.of(createSite("s1", Answer.SiteState.ACTIVE, START_MS));
     int wireVersion = 3;
-    int featureLevel = 3;
+    boolean hasLog = true;
+    boolean isRosterComplete = true;
+    int featureLevel = 4;
+    long term = 1;
+    Map<String, Long> retirementTimesMs = Map.of();
     long leaderErrorMs;
     Window.Closing closing;
 
     /** The sites of the closing period's proof. */
     List<Answer.Site> closingSites = List.of();
+
+    /** Those of its proof over the reachable sites, if that differs. */
+    List<Answer.Site> reachableClosingSites;
 
     static Answer.Site createSite(String id, Answer.SiteState state, long windowStartMs) {
         return new Answer.Site(id, 1, 1, false, true, state, 0, false, 0, 1, windowStartMs, null, 0);
@@ -38,19 +46,29 @@ final class StateSequence {
     void applyEntry(long elapsedMs) {
         List<RegisteredSite> registered = new ArrayList<>();
         sites.forEach(site -> registered.add(
-                new RegisteredSite(site.id(), site.state(), true, wireVersion, -leaderErrorMs, Map.of())));
+                new RegisteredSite(site.id(), site.state(), true, hasLog, wireVersion, -leaderErrorMs, Map.of())));
         Map<String, ClosingPeriod> closings = new TreeMap<>();
         if (closing != null) {
-            RankingStatus status = closing.isDue() ? createStatus(elapsedMs, closingSites) : null;
-            closings.put("r", new ClosingPeriod(closing.hashCode(), closing, status, Set.of()));
+            RankingStatus status = closing.isDue()
+                    ? createStatus(
+                            elapsedMs, closingSites, Objects.requireNonNullElse(reachableClosingSites, closingSites))
+                    : null;
+            closings.put(
+                    "r",
+                    new ClosingPeriod(
+                            closing.hashCode(),
+                            closing,
+                            status,
+                            Set.of(),
+                            featureLevel > 3 ? retirementTimesMs : null));
         }
-        var stamp = new Stamp(1, elapsedMs, START_MS + elapsedMs + leaderErrorMs);
+        var stamp = new Stamp(term, elapsedMs, START_MS + elapsedMs + leaderErrorMs);
         previous = current;
         current = new AppliedState(
                 previous.logIndex() + 1,
                 previous.clock().advance(stamp, previous.logIndex() < 0 ? List.of() : registered),
-                new TreeMap<>(Map.of("r", PublishedRanking.capture("r", createStatus(elapsedMs, sites), null))),
-                true,
+                new TreeMap<>(Map.of("r", PublishedRanking.capture("r", createStatus(elapsedMs, sites, sites), null))),
+                isRosterComplete,
                 "",
                 "1",
                 featureLevel,
@@ -61,8 +79,22 @@ final class StateSequence {
                 closings);
     }
 
-    private RankingStatus createStatus(long version, List<Answer.Site> listed) {
-        var answer = new Answer(
+    private RankingStatus createStatus(long version, List<Answer.Site> listed, List<Answer.Site> reachable) {
+        Answer answer = isRosterComplete ? createAnswer(version, listed) : null;
+        return new RankingStatus(
+                1,
+                definition,
+                START_MS,
+                answer,
+                createAnswer(version, reachable),
+                answer,
+                answer,
+                EventCounts.ZERO,
+                true);
+    }
+
+    private static Answer createAnswer(long version, List<Answer.Site> listed) {
+        return new Answer(
                 version,
                 1,
                 Answer.Status.LIVE,
@@ -74,6 +106,5 @@ final class StateSequence {
                 List.of(),
                 0,
                 null);
-        return new RankingStatus(1, definition, START_MS, answer, answer, answer, answer, EventCounts.ZERO, true);
     }
 }

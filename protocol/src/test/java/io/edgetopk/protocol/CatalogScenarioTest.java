@@ -76,6 +76,50 @@ class CatalogScenarioTest {
         assertThat(cluster.closeReasons).isEmpty();
     }
 
+    @Test
+    void calendarRankingKeepsTheTimeOfARetirementUntilTheSiteReturns() {
+        putRanking(Map.of("window", "hour"));
+        cluster.runFor(2000);
+        TestSite site = cluster.sites.get(1);
+        cluster.disconnect(site);
+        cluster.runFor(5000);
+        long earliestMs = TestCluster.START_EPOCH_MS + cluster.getNowMs();
+        assertThat(cluster.commit(Commands.retire("s1"))).isEmpty();
+        long latestMs = TestCluster.START_EPOCH_MS + cluster.getNowMs();
+        cluster.runFor(5000);
+        assertThat(cluster.commit(Commands.reset("s1"))).isEmpty();
+        cluster.failOver();
+
+        assertThat(cluster.coordinator.getRetirementTimesMs("r"))
+                .containsOnlyKeys("s1")
+                .hasEntrySatisfying("s1", timeMs -> assertThat(timeMs).isBetween(earliestMs, latestMs));
+
+        cluster.connect(site);
+        cluster.runFor(3000);
+        assertThat(cluster.coordinator.getRetirementTimesMs("r")).isEmpty();
+    }
+
+    @Test
+    void readNeedsAnEntryWhileAWindowHasEventsOfAClusterOfRetiredSites() {
+        putRanking(Map.of("window", "10s"));
+        cluster.runFor(2000);
+        cluster.sites.get(0).add("a", 5);
+        cluster.runFor(2000);
+        cluster.sites.forEach(cluster::disconnect);
+        cluster.runFor(5000);
+        cluster.sites.forEach(site -> cluster.commit(Commands.retire(site.id)));
+        assertThat(cluster.coordinator.getRankings().get("r").currentAnswer().total())
+                .isEqualTo(5);
+
+        cluster.runFor(10_000);
+        assertThat(cluster.coordinator.getAnswerExpiryMs()).isLessThan(cluster.getNowMs());
+        cluster.commit(Commands.createBarrier());
+
+        assertThat(cluster.coordinator.getRankings().get("r").currentAnswer().total())
+                .isZero();
+        assertThat(cluster.coordinator.getAnswerExpiryMs()).isEqualTo(Long.MAX_VALUE);
+    }
+
     private void putRanking(Map<String, ?> fields) {
         assertThat(cluster.commit(Commands.putRanking("r", RankingDefinition.fromFields(fields))))
                 .isEmpty();

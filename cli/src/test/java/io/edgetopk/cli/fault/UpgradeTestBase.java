@@ -2,14 +2,11 @@ package io.edgetopk.cli.fault;
 
 import static io.edgetopk.cli.process.ProgramRun.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.cluster.NodeSpec;
 import io.edgetopk.client.AdminClient;
-import io.edgetopk.client.ApiException;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.client.api.TopK;
@@ -34,7 +31,7 @@ abstract class UpgradeTestBase extends FaultTestBase {
     /** Each election has two candidates. This bound only ends a test in which one version never wins. */
     private static final int MAX_ELECTION_COUNT = 40;
 
-    /** The ranking over the labelled site s2, which only the current release knows. */
+    /** The ranking over the labelled site s2. It is created while the replicas have both releases. */
     private static final String REGIONAL_RANKING = "asia";
 
     /** The rankings over all sites, which must be live in every state. */
@@ -80,20 +77,23 @@ abstract class UpgradeTestBase extends FaultTestBase {
         upgradeCoordinators();
 
         createRankingForOldSites();
-        createRegionalRanking();
-        TopK regional = load.waitForRanking(REGIONAL_RANKING, "has an answer", any -> true);
-        assertThat(regional.status()).isNotEqualTo(TopK.Status.LIVE);
-        assertThat(regional.sites())
-                .extracting(TopK.Site::id, TopK.Site::stale, TopK.Site::watermark)
-                .containsExactly(tuple("s2", true, 0L));
+        waitUntilRegionalRankingAdvances();
         checkSteadyState();
 
         upgradeMirrorsAndSites();
+        waitUntilRegionalRankingAdvances();
+    }
+
+    private void waitUntilRegionalRankingAdvances() {
+        TopK before = load.waitForRanking(REGIONAL_RANKING, "has an answer", any -> true);
+        assertThat(before.sites()).extracting(TopK.Site::id).containsExactly("s2");
         load.waitForRanking(
                 REGIONAL_RANKING,
-                "counts s2",
-                answer ->
-                        answer.status() == TopK.Status.LIVE && !answer.ranking().isEmpty());
+                "counts more events of s2",
+                answer -> answer.status() == TopK.Status.LIVE
+                        && !answer.ranking().isEmpty()
+                        && answer.sites().get(0).watermark()
+                                > before.sites().get(0).watermark());
     }
 
     private void upgradeCoordinators() throws Exception {
@@ -123,10 +123,8 @@ abstract class UpgradeTestBase extends FaultTestBase {
             if (remaining.size() == 1) {
                 electLeader(upgraded);
                 createRanking("for-old-replica", "--k=10");
-                assertThatExceptionOfType(ApiException.class)
-                        .isThrownBy(this::createRegionalRanking)
-                        .withMessageContaining("once every coordinator replica is upgraded")
-                        .matches(refusal -> refusal.getStatusCode() == 409);
+                createRegionalRanking();
+                waitUntilRegionalRankingAdvances();
                 emptyReplicaDisk(remaining.get(0)); // The previous release replays what the current one has logged.
                 checkSteadyState();
             }

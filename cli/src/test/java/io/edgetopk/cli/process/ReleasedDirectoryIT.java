@@ -34,13 +34,15 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens whole cluster directories that earlier releases wrote. The archives lack {@code tls/}, which expires. */
 class ReleasedDirectoryIT {
     @TempDir
     private Path directory;
 
-    /** What release 0.2.0 served at {@code time}, just before it stopped. */
+    /** What a release served at {@code time}, just before it stopped. */
     record Served(Instant time, Map<String, ServedRanking> rankings) {}
 
     record ServedRanking(TopK answer, TopK stored, KeyHistory points) {}
@@ -72,13 +74,14 @@ class ReleasedDirectoryIT {
     }
 
     /**
-     * {@code generate-cluster-0.2.0.py} wrote the archive, with five rankings, dormant keys in a coordinator's snapshot,
+     * {@code generate-cluster.py} wrote each archive, with five rankings, dormant keys in a coordinator's snapshot,
      * history, mirrors and a shipper's state. The processes run with the clock of that day, so that nothing has expired.
      */
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
     @Tag("system")
-    void release02KeepsRankingsHistoryMirrorsAndShipperPositions() throws Exception {
-        extractArchive("/cluster-0.2.0.zip");
+    void releaseKeepsRankingsHistoryMirrorsAndShipperPositions(String version) throws Exception {
+        extractArchive("/cluster-" + version + ".zip");
         Served served = Json.MAPPER.readValue(directory.resolve("expected.json").toFile(), Served.class);
         relocateShipperStates();
         Files.move(directory.resolve("data/s2"), directory.resolve("lost-s2")); // Only its mirror has its events.

@@ -13,6 +13,7 @@ import io.edgetopk.protocol.coordinator.log.Command.Batch;
 import io.edgetopk.protocol.coordinator.log.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
+import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SnapshotCodec;
@@ -227,6 +228,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
                         site.id,
                         site.getState(),
                         site.isReachable(),
+                        site.getLogId() != 0,
                         site.getWireVersion(),
                         site.getStatus().clockOffsetMs(),
                         site.getLabels()))
@@ -239,11 +241,11 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     /**
-     * Returns when a stale flag of the answers is next due to change, on the clock that stamped the last committed
+     * Returns when a stale flag or a window of the answers is next due to change, on the clock that stamped the last committed
      * entry. Until then a barrier changes nothing, so a driver may prove in another way that the state is current.
      */
     public long getAnswerExpiryMs() {
-        return state.rankings.getNextExpiryMs();
+        return state.getNextExpiryMs();
     }
 
     /** Returns false while a rebuilt cluster waits for sites, from which it may learn of more rankings. */
@@ -265,6 +267,14 @@ public final class CoordinatorProtocol implements LinkProtocol {
     /** Returns the highest count that a registered site's certificate allows for {@code key}, which has no entry in it. */
     public long getUntrackedBound(String rankingName, String siteId, Key key) {
         return findRanking(rankingName).orElseThrow().getUntrackedBound(siteId, key);
+    }
+
+    /** Returns by site id when the retired sites left a calendar ranking. It is empty below feature level 4. */
+    public Map<String, Long> getRetirementTimesMs(String rankingName) {
+        return findRanking(rankingName).stream()
+                .flatMap(ranking -> ranking.sites.values().stream())
+                .filter(site -> site.getRetiredAtMs() != RankedSite.NOT_RETIRED)
+                .collect(Collectors.toMap(RankedSite::getId, RankedSite::getRetiredAtMs));
     }
 
     /** Returns the committed certificate of a registered site. */

@@ -3,10 +3,12 @@ package io.edgetopk.protocol.coordinator.state;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.message.Message.StreamId;
 
-/** The replicated state of one site in one ranking. Only {@link RankingState} and its snapshot codec write to it. */
+/** The replicated state of one site in one ranking. Only this package writes to it. */
 public final class RankedSite {
     /** A seal time from another leader's clock, or none at all. */
     public static final long UNKNOWN_TIME = Long.MIN_VALUE;
+
+    public static final long NOT_RETIRED = Long.MAX_VALUE;
 
     public final SiteRecord site;
     private final RankingState ranking;
@@ -15,6 +17,9 @@ public final class RankedSite {
     long sequence;
     Certificate certificate = Certificate.EMPTY;
     long sealedAtMs = UNKNOWN_TIME;
+
+    /** The wall time since which {@link #isRetired} holds. Only calendar rankings record it, from feature level 4 on. */
+    long retiredAtMs = NOT_RETIRED;
 
     RankedSite(SiteRecord site, RankingState ranking) {
         this.site = site;
@@ -40,6 +45,14 @@ public final class RankedSite {
     /** Returns false for a site that has lost the ranking's labels. Its last certificate stays, like a retired site's. */
     boolean isSelected() {
         return ranking.selectsSite(site);
+    }
+
+    public long getRetiredAtMs() {
+        return retiredAtMs;
+    }
+
+    boolean isRetired() {
+        return site.isRetired() || !isSelected();
     }
 
     /** A site with the labels whose wire version cannot express the ranking is listed, and is stale. */

@@ -180,7 +180,10 @@ public final class RankingState {
     /** Discards the site's certificate, or adds the site if it has the labels. A listed one stays, since a proof may count it. */
     void resetSite(SiteRecord site) {
         if (sites.containsKey(site.id) || selectsSite(site)) {
-            sites.put(site.id, new RankedSite(site, this));
+            RankedSite previous = sites.put(site.id, new RankedSite(site, this));
+            if (previous != null) {
+                getSite(site.id).retiredAtMs = previous.retiredAtMs;
+            }
         }
         dormantKeys.removeHolder(site.id);
     }
@@ -231,6 +234,12 @@ public final class RankingState {
                 .mapToLong(site -> site.certificate.coverage().windowStartMs())
                 .max()
                 .orElse(Coverage.NO_WINDOW);
+        expireLostSites(windowStartMs, featureLevel);
+    }
+
+    /** Returns true if the events of a lost site have expired, because they are all before {@code windowStartMs}. */
+    boolean expireLostSites(long windowStartMs, int featureLevel) {
+        boolean hasExpired = false;
         for (RankedSite site : sites.values()) {
             Coverage coverage = site.certificate.coverage();
             if (!site.isReachable()
@@ -242,8 +251,10 @@ public final class RankingState {
                 }
                 site.endStream();
                 dormantKeys.removeHolder(site.getId());
+                hasExpired = true;
             }
         }
+        return hasExpired;
     }
 
     /**

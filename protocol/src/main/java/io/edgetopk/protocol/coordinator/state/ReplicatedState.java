@@ -21,11 +21,13 @@ import io.edgetopk.protocol.coordinator.log.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,9 @@ public final class ReplicatedState {
      */
     public record Result(@Nullable String error, Map<String, String> rejectedSites, Set<String> outdatedSites) {}
 
+    /** No window moves more often. */
+    private static final long MIN_STEP_MS = 1000;
+
     /** The highest format version of any entry so far. */
     int featureLevel = FormatVersion.FIRST;
 
@@ -58,6 +63,7 @@ public final class ReplicatedState {
     long term;
     long monotonicMs;
     long batchNumber;
+    final ClusterClock clock = new ClusterClock();
 
     public final RankingRegistry rankings = new RankingRegistry();
     public final SiteRegistry sites = new SiteRegistry(rankings);
@@ -80,6 +86,17 @@ public final class ReplicatedState {
 
     public int getVersionEra() {
         return versionEra;
+    }
+
+    /** Returns when an answer may change by time alone. Once every site is retired, no report moves the windows. */
+    public long getNextExpiryMs() {
+        boolean hasUnreportedEvents = featureLevel > 3
+                && sites.getAll().stream().allMatch(SiteRecord::isRetired)
+                && rankings.getAll().stream()
+                        .flatMap(ranking -> ranking.sites.values().stream())
+                        .map(site -> site.certificate.coverage())
+                        .anyMatch(coverage -> coverage.windowStartMs() < coverage.windowEndMs());
+        return Math.min(rankings.getNextExpiryMs(), hasUnreportedEvents ? monotonicMs + MIN_STEP_MS : Long.MAX_VALUE);
     }
 
     public Result apply(Stamp stamp, Command command, int formatVersion, ParallelRunner runner) {
@@ -109,8 +126,48 @@ public final class ReplicatedState {
                 rankings.invalidateAll();
             }
         }
+        if (featureLevel > 3) {
+            clock.advance(stamp);
+            mayDefer &= !expireUnreportedWindows();
+            recordRetirements();
+        }
         publishRankings(mayDefer, scheduledIds, stamp.epochMs(), runner);
         return new Result(error, rejectedSites, outdatedSites);
+    }
+
+    /** Moves the windows that no site reports by the cluster's clock. Returns true if a site's events have expired. */
+    private boolean expireUnreportedWindows() {
+        boolean hasExpired = false;
+        for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
+            Window window = entry.definition().window();
+            RankingState ranking = rankings.get(entry.id());
+            boolean isMoving = window instanceof Window.Sliding
+                    || (window instanceof Window.Calendar calendar && calendar.zoneRules() != null);
+            if (isMoving && ranking.sites.values().stream().noneMatch(RankedSite::isReachable)) {
+                OptionalLong nowMs = clock.findPassedTimeMs(sites.getAll());
+                if (nowMs.isPresent() && ranking.expireLostSites(window.getStartMs(nowMs.getAsLong()), featureLevel)) {
+                    ranking.needsVerification = true;
+                    hasExpired = true;
+                }
+            }
+        }
+        return hasExpired;
+    }
+
+    /** A change of a site's state or labels always leaves its rankings in need of verification. */
+    private void recordRetirements() {
+        for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
+            RankingState ranking = rankings.get(entry.id());
+            if (ranking.needsVerification && entry.definition().window() instanceof Window.Calendar) {
+                for (RankedSite site : ranking.sites.values()) {
+                    if (!site.isRetired()) {
+                        site.retiredAtMs = RankedSite.NOT_RETIRED;
+                    } else if (site.retiredAtMs == RankedSite.NOT_RETIRED) {
+                        site.retiredAtMs = clock.getLatestTimeMs(sites.getAll());
+                    }
+                }
+            }
+        }
     }
 
     /**
@@ -168,6 +225,8 @@ public final class ReplicatedState {
     private void raiseFeatureLevel(int level) {
         if (featureLevel < 3 && level >= 3) {
             rankings.getAll().forEach(ranking -> ranking.level2Size = 0);
+        }
+        if (level > featureLevel && level >= 3) {
             rankings.invalidateAll();
         }
         featureLevel = Math.max(featureLevel, level);

@@ -71,6 +71,10 @@ public final class SiteRecord {
         return state;
     }
 
+    boolean isRetired() {
+        return state == Answer.SiteState.RETIRED;
+    }
+
     public Map<String, String> getLabels() {
         return Objects.requireNonNullElse(status.labels(), Map.of());
     }

@@ -37,6 +37,9 @@ public final class SnapshotCodec {
             header.writeList(state.sites.getAll(), site -> writeSite(header, version, site, ranking.getSite(site.id)));
             return RankingSnapshotCodec.startEncoding(header, ranking, version);
         }
+        if (version > 3) {
+            state.clock.write(header);
+        }
         header.writeUnsigned(state.versionEra);
         header.writeUnsigned(state.rankings.maxDeletedVersion);
         state.rankings.catalog.write(header, version);
@@ -52,6 +55,9 @@ public final class SnapshotCodec {
                 state.sites.getAll().forEach(site -> writer.writeBoolean(ranking.sites.containsKey(site.id)));
             }
             ranking.sites.values().forEach(site -> writeStreamPosition(writer, site));
+            if (version > 3) {
+                ranking.sites.values().forEach(site -> writeRetirement(writer, site));
+            }
             sections.add(RankingSnapshotCodec.startEncoding(writer, ranking, version));
         }
         if (version > 2) {
@@ -73,6 +79,9 @@ public final class SnapshotCodec {
         if (version == 1) {
             state.rankings.get(RankingCatalog.BUILT_IN_ID).needsVerification = reader.readBoolean();
         } else {
+            if (version > 3) {
+                state.clock.read(reader);
+            }
             state.versionEra = reader.readInt("versionEra");
             state.rankings.maxDeletedVersion = reader.readUnsigned();
             state.rankings.setCatalog(RankingCatalog.read(reader, version), List.of());
@@ -106,6 +115,12 @@ public final class SnapshotCodec {
                 }
             }
             ranking.sites.values().forEach(site -> readStreamPosition(reader, site));
+            if (version > 3) {
+                ranking.sites
+                        .values()
+                        .forEach(site ->
+                                site.retiredAtMs = reader.readBoolean() ? reader.readLong() : RankedSite.NOT_RETIRED);
+            }
         }
         RankingSnapshotCodec.readRanking(reader, ranking, version);
         if (version == 1) {
@@ -152,6 +167,13 @@ public final class SnapshotCodec {
         site.state = reader.readEnum(SiteState.class);
         site.reachable = reader.readBoolean();
         site.awaited = reader.readBoolean();
+    }
+
+    private static void writeRetirement(BitWriter writer, RankedSite site) {
+        writer.writeBoolean(site.retiredAtMs != RankedSite.NOT_RETIRED);
+        if (site.retiredAtMs != RankedSite.NOT_RETIRED) {
+            writer.writeLong(site.retiredAtMs);
+        }
     }
 
     private static void writeStreamPosition(BitWriter writer, RankedSite site) {

@@ -1,4 +1,4 @@
-"""Writes cluster-0.2.0.zip. Usage: generate-cluster-0.2.0.py JAR, the jar of release 0.2.0 (15f7ca6). Takes 3 minutes."""
+"""Writes cluster-VERSION.zip in 3 minutes. Usage: generate-cluster.py JAR VERSION, for 0.2.0 (15f7ca6) or 0.3.0 (5f2a227)."""
 
 import json
 import shutil
@@ -80,4 +80,4 @@ with tempfile.TemporaryDirectory() as directory:
     for path in (root / "data").iterdir():
         if path.name not in ["c1", "layout.json", *SITES, *(f"{site}.m1" for site in SITES)]:
             shutil.rmtree(path) if path.is_dir() else path.unlink()
-    shutil.make_archive(str(Path(__file__).with_name("cluster-0.2.0")), "zip", root)
+    shutil.make_archive(str(Path(__file__).with_name(f"cluster-{sys.argv[2]}")), "zip", root)
