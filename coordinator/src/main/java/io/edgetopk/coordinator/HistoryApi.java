@@ -23,7 +23,7 @@ final class HistoryApi {
     /** A range that ends this shortly before the latest entry was meant to end now. */
     private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(2);
 
-    /** A client's clock may be this far ahead, so a request for such a time can be repeated. */
+    /** A client's clock may be this far ahead. A later time asks for the latest stored answer. */
     private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(1);
 
     /** Answers about {@code time}. The log's time advances only with its entries, so it needs one after that. */
@@ -86,11 +86,9 @@ final class HistoryApi {
                     .thenApply(later -> later.orElseThrow(HistoryApi::createUnknownTimeError));
         }
         Instant now = Instant.ofEpochMilli(state.clock().findTimeMs().getAsLong());
-        if (boundary.isAfter(now)) {
-            String message = "at=" + time + " is in the future: the cluster's time is " + now;
-            throw boundary.isAfter(now.plus(MAX_CLOCK_LEAD))
-                    ? QueryParameters.createBadRequest(message)
-                    : new HttpException(503, "not_current", message);
+        if (boundary.isAfter(now) && !boundary.isAfter(now.plus(MAX_CLOCK_LEAD))) {
+            throw new HttpException(
+                    503, "not_current", "at=" + time + " is in the future: the cluster's time is " + now);
         }
         return history.awaitWrites();
     }

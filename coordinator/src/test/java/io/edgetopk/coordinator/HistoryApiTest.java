@@ -1,6 +1,7 @@
 package io.edgetopk.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.Json;
@@ -69,12 +70,19 @@ class HistoryApiTest {
     }
 
     @Test
-    void futureTimeHasNoAnswer() {
-        HttpResponse<String> response =
-                cluster.sendGet("c1", RANKING + "/history?at=" + boundary.plus(Duration.ofHours(1)));
+    void minuteThatHasNotBegunHasNoAnswerYet() throws Exception {
+        String path = RANKING + "/history?at=";
+        assertThat(cluster.sendGet("c1", path + "2100-01-01T00:00:00Z").statusCode())
+                .isEqualTo(200);
+        Instant nextMinute = Instant.now().truncatedTo(ChronoUnit.MINUTES).plusSeconds(60);
 
-        assertThat(response.statusCode()).isEqualTo(400);
-        assertThat(response.body()).contains("is in the future");
+        HttpResponse<String> response = TestCoordinators.HTTP.send(
+                cluster.createRequest("c1", path + nextMinute, TestCoordinators.READ_TOKEN)
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+
+        assumeThat(Instant.now()).isBefore(nextMinute);
+        assertThat(response.statusCode()).isEqualTo(503);
     }
 
     private void putRanking(int k) throws IOException {
