@@ -14,7 +14,9 @@ groups:
           summary: No coordinator leads, so no ranking can be read.
 
       - alert: EdgetopkNoAnswer
-        expr: count(edgetopk_answer_version == 0 and on (instance) instance:edgetopk_serving_leader)
+        expr: >
+          count(edgetopk_answer_version == 0 and on (instance) instance:edgetopk_serving_leader
+            unless on (instance) edgetopk_ranking_status == 1)
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -114,7 +116,8 @@ groups:
           summary: Replica {{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk, and stops serving at 64 MiB.
 
       - alert: EdgetopkFrequentElections
-        expr: max(delta(edgetopk_raft_term[15m])) > 5
+        # A replica with an empty or old disk jumps to the cluster's term without an election.
+        expr: max(edgetopk_raft_term) - min_over_time(max(edgetopk_raft_term > 0)[15m:]) > 5
         labels: {severity: warning}
         annotations:
           summary: There were more than 5 elections in 15 minutes.

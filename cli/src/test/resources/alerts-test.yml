@@ -51,6 +51,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="EdgetopkNoAnswer"}', value: 1}
 
+  - name: a cluster without the ranking default is healthy, also when a new replica learns the term
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgetopk-coordinator", instance="c1"}', values: 1x30}
+      - {series: 'edgetopk_raft_leader{instance="c1"}', values: 1x30}
+      - {series: 'edgetopk_raft_available{instance="c1"}', values: 1x30}
+      - {series: 'edgetopk_answer_version{instance="c1"}', values: 0x30}
+      - {series: 'edgetopk_ranking_status{instance="c1", ranking="hot", status="live"}', values: 1x30}
+      - {series: 'edgetopk_raft_term{instance="c1"}', values: 20x30}
+      - {series: 'edgetopk_raft_term{instance="c2"}', values: 0x5 20x24}
+    promql_expr_test:
+      - expr: count by (alertname, instance, site) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+
   - name: a lost site blocks the ranking, and only that site is named
     interval: 1m
     input_series:

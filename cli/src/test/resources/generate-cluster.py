@@ -63,6 +63,8 @@ def write_cluster(root: Path) -> None:
         }
         for name in ["default", *RANKINGS]
     }
+    for ranking in expected.values():  # Release 0.3.0 appends a point of the current view, which is not stored.
+        ranking["points"]["points"] = [point for point in ranking["points"]["points"] if point["time"] < f"{now[:16]}:01"]
     assert all(ranking["answer"]["status"] == "live" for ranking in expected.values())
     (root / "expected.json").write_text(json.dumps({"time": now, "rankings": expected}))
 

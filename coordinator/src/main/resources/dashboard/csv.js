@@ -15,6 +15,7 @@ const HEADER = "rank,key,count_min,count_max,version,ranking,period_start,period
 export function downloadCsv(name, answer) {
   // The API's times have one format, so they sort as text.
   const endTime = answer.period_end && answer.period_end < answer.as_of ? answer.period_end : answer.as_of;
+  const periodStart = answer.period_start && [answer.period_start, answer.created_at ?? ""].sort()[1];
   const status = answer.status === "live" && answer.sites.some(hasIncompleteInput) ? "incomplete" : answer.status;
   const incompleteIds = answer.sites
     .filter((site) => (site.stale || hasIncompleteInput(site)) && site.state !== "retired")
@@ -22,7 +23,7 @@ export function downloadCsv(name, answer) {
   const common = [
     answer.version,
     name,
-    ...[answer.period_start ?? getStartTime(answer), endTime].map((time) => time.replace(".000Z", "Z")),
+    ...[periodStart ?? getStartTime(answer), endTime].map((time) => time.replace(".000Z", "Z")),
     answer.scope ?? "all",
     answer.final ? "final" : status,
     answer.total ?? "",

@@ -33,12 +33,14 @@ public final class RankingCsv {
     /** The status of a period's final answer is {@code final}. Any other ends where its events end. */
     public static List<String> formatRows(String rankingName, PeriodAnswer period) {
         TopK answer = period.answer();
+        Instant createdAt = answer.createdAt();
+        Instant start = createdAt != null && createdAt.isAfter(period.periodStart()) ? createdAt : period.periodStart();
         Instant end = answer.asOf().isBefore(period.periodEnd()) ? answer.asOf() : period.periodEnd();
         return formatRows(
                 rankingName,
                 Objects.requireNonNullElse(answer.scope(), TopK.Scope.ALL),
                 answer,
-                period.periodStart() + "," + end,
+                start + "," + end,
                 period.isFinal() ? "final" : RankingText.getStatusName(answer));
     }
 

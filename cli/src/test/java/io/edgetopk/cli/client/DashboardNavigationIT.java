@@ -4,6 +4,10 @@ import static io.edgetopk.cli.client.BrowserTab.ARROW_UP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.edgetopk.cli.terminal.RankingCsv;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.PeriodAnswer;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -145,7 +149,7 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
     }
 
     @Test
-    void showsWhetherTheAnswerOfACalendarPeriodIsFinal() {
+    void showsWhetherTheAnswerOfACalendarPeriodIsFinal() throws IOException {
         setRankings(createSummary("default", Map.of("window", "hour")));
         ObjectNode period = createAnswer(2, "/closed")
                 .put("period_start", "2020-03-01T18:30:00.000Z")
@@ -161,6 +165,13 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
         tab.waitForTexts(
                 "#status, #banner-title", "final", "Final answer of the period from 1 Mar 18:30:00 to 1 Mar 19:30:00");
         tab.waitForSubstrings("#banner-text", "They start at the ranking's creation, 1 Mar 19:00:00.");
+        tab.clickElement("#ranking-export");
+        String expectedRow = "2020-03-01T19:00:00Z,2020-03-01T19:30:00Z,all,final";
+        assertThat(browser.waitForDownload("topk-2.csv")).contains(expectedRow);
+        assertThat(RankingCsv.formatRows("default", Json.MAPPER.convertValue(period, PeriodAnswer.class)))
+                .singleElement()
+                .asString()
+                .contains(expectedRow);
         coordinator.setResponse(HISTORY + "?period=2020-03-01T18:29:59.999Z", createAnswer(1, "/earlier"));
         tab.clickElement("#time-earlier");
         tab.waitForTexts(KEYS, "/earlier");
