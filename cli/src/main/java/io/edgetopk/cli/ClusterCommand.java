@@ -66,7 +66,7 @@ final class ClusterCommand implements Callable<Integer> {
     private @Nullable Integer basePort;
 
     @Option(names = "--exact-counts", description = "Start the coordinators with --exact-counts.")
-    private boolean exactCounts;
+    private @Nullable Boolean exactCounts;
 
     @Option(
             names = "--site-arg",
@@ -84,10 +84,6 @@ final class ClusterCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var allCoordinatorArguments = new ArrayList<>(coordinatorArguments);
-        if (exactCounts && !coordinatorArguments.contains("--exact-counts")) {
-            allCoordinatorArguments.add("--exact-counts");
-        }
         ClusterSettings settings = ClusterSettings.builder(dataDirectory)
                 .siteCount(siteCount)
                 .coordinatorCount(coordinatorCount)
@@ -95,7 +91,8 @@ final class ClusterCommand implements Callable<Integer> {
                 .k(k)
                 .basePort(basePort)
                 .siteArguments(siteArguments)
-                .coordinatorArguments(allCoordinatorArguments)
+                .exactCounts(exactCounts)
+                .coordinatorArguments(coordinatorArguments)
                 .build();
         if (siteCount != null && siteCount >= MIN_SITES_FOR_CLASS_ARCHIVES && ClassArchives.needsCreation()) {
             LoggerFactory.getLogger(ClusterCommand.class).info("Creating class-data sharing archives, once");

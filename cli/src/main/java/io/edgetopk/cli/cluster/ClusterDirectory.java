@@ -25,15 +25,13 @@ public final class ClusterDirectory implements AutoCloseable {
     /** Pacing new keys to a wide-area link would only delay the answer on loopback. */
     private static final String LOOPBACK_KILOBITS_PER_SECOND = "8000";
 
-    private final ClusterSettings settings;
     private final Path root;
     private final ClusterCertificates certificates;
     private final FileChannel lockChannel;
     private ClusterLayout layout;
 
-    private ClusterDirectory(ClusterSettings settings, FileChannel lockChannel, ClusterLayout layout) {
-        this.settings = settings;
-        this.root = settings.dataDirectory();
+    private ClusterDirectory(Path root, FileChannel lockChannel, ClusterLayout layout) {
+        this.root = root;
         this.certificates = new ClusterCertificates(root.resolve("tls"));
         this.lockChannel = lockChannel;
         this.layout = layout;
@@ -51,7 +49,7 @@ public final class ClusterDirectory implements AutoCloseable {
             }
             ClusterLayout layout = ClusterLayout.resolve(settings);
             Ports.checkAvailable(layout.getAllPorts());
-            var directory = new ClusterDirectory(settings, lockChannel, layout);
+            var directory = new ClusterDirectory(root, lockChannel, layout);
             Files.deleteIfExists(directory.getManifestFile());
             Files.createDirectories(root.resolve("logs"));
             directory.certificates.issueMissing(
@@ -76,7 +74,10 @@ public final class ClusterDirectory implements AutoCloseable {
         return listAll(layout.coordinatorCount(), index -> {
             var arguments = new ArrayList<>(List.of("--site-listen", toAddress(layout.getSiteLinkPort(index))));
             arguments.addAll(List.of("--peers", peers, "--k", Integer.toString(layout.k())));
-            arguments.addAll(settings.coordinatorArguments());
+            arguments.addAll(layout.coordinatorArguments());
+            if (layout.exactCounts() && !arguments.contains("--exact-counts")) {
+                arguments.add("--exact-counts");
+            }
             return createSpec(prefix, getCoordinatorId(index), layout.getCoordinatorPort(index), arguments);
         });
     }
@@ -89,10 +90,10 @@ public final class ClusterDirectory implements AutoCloseable {
             for (int mirrorIndex = 0; mirrorIndex < layout.mirrorCount(); mirrorIndex++) {
                 arguments.addAll(List.of("--mirror", toAddress(layout.getMirrorLinkPort(index, mirrorIndex))));
             }
-            if (settings.siteArguments().stream().noneMatch(argument -> argument.startsWith(LINK_OPTION))) {
+            if (layout.siteArguments().stream().noneMatch(argument -> argument.startsWith(LINK_OPTION))) {
                 arguments.addAll(List.of(LINK_OPTION, LOOPBACK_KILOBITS_PER_SECOND));
             }
-            arguments.addAll(settings.siteArguments());
+            arguments.addAll(layout.siteArguments());
             return createSpec(prefix, getSiteId(index), layout.getSitePort(index), arguments);
         });
     }

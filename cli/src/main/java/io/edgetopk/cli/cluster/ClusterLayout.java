@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The node counts and ports of a local cluster, kept in its data directory as {@code layout.json}. Node indexes start
+ * The node counts, options and ports of a local cluster, kept in its data directory as {@code layout.json}. Node indexes start
  * at 0. Coordinator i serves HTTP on {@code basePort + i}, site links on {@code basePort + 10 + i} and Raft on
  * {@code basePort + 20 + i}; site i serves HTTP on {@code basePort + 100 + i}. Two ports for each mirror follow the sites.
  *
@@ -23,10 +23,13 @@ record ClusterLayout(
         int mirrorCount,
         int k,
         int basePort,
-        boolean initialized) {
+        boolean initialized,
+        boolean exactCounts,
+        List<String> siteArguments,
+        List<String> coordinatorArguments) {
 
     private static final String FILE_NAME = "layout.json";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int SITE_LINK_OFFSET = 10;
     private static final int RAFT_OFFSET = 20;
     private static final int SITE_OFFSET = 100;
@@ -34,7 +37,14 @@ record ClusterLayout(
     private static final int MAX_SITE_COUNT = 5000;
     private static final int MAX_COORDINATOR_COUNT = 9;
     private static final int MAX_PORT = 65535;
-    private static final ClusterLayout DEFAULT = new ClusterLayout(FORMAT_VERSION, 5, 3, 0, 100, 7000, false);
+    private static final ClusterLayout DEFAULT =
+            new ClusterLayout(FORMAT_VERSION, 5, 3, 0, 100, 7000, false, false, List.of(), List.of());
+
+    /** Format version 1 has no arguments. */
+    ClusterLayout {
+        siteArguments = requireNonNullElse(siteArguments, List.of());
+        coordinatorArguments = requireNonNullElse(coordinatorArguments, List.of());
+    }
 
     /**
      * Combines {@code settings} with the layout stored in their data directory, if there is one.
@@ -45,8 +55,9 @@ record ClusterLayout(
         Path file = settings.dataDirectory().resolve(FILE_NAME);
         boolean exists = Files.exists(file);
         ClusterLayout stored = exists ? JsonFiles.readJson(file, ClusterLayout.class) : DEFAULT;
-        if (stored.formatVersion != FORMAT_VERSION) {
-            throw new IOException(file + " has format_version=" + stored.formatVersion + ", not " + FORMAT_VERSION);
+        if (stored.formatVersion < 1 || stored.formatVersion > FORMAT_VERSION) {
+            throw new IOException(
+                    file + " has format_version=" + stored.formatVersion + ", expected 1 to " + FORMAT_VERSION);
         }
         int siteCount = requireNonNullElse(settings.siteCount(), stored.siteCount);
         int coordinatorCount = requireNonNullElse(settings.coordinatorCount(), stored.coordinatorCount);
@@ -72,7 +83,18 @@ record ClusterLayout(
         }
         checkRange("--base-port", basePort, 1, MAX_PORT + 1 - portCount);
         return new ClusterLayout(
-                FORMAT_VERSION, siteCount, coordinatorCount, mirrorCount, k, basePort, stored.initialized);
+                FORMAT_VERSION,
+                siteCount,
+                coordinatorCount,
+                mirrorCount,
+                k,
+                basePort,
+                stored.initialized,
+                requireNonNullElse(settings.exactCounts(), stored.exactCounts),
+                settings.siteArguments().isEmpty() ? stored.siteArguments : settings.siteArguments(),
+                settings.coordinatorArguments().isEmpty()
+                        ? stored.coordinatorArguments
+                        : settings.coordinatorArguments());
     }
 
     void saveTo(Path dataDirectory) throws IOException {
@@ -80,7 +102,17 @@ record ClusterLayout(
     }
 
     ClusterLayout toInitialized() {
-        return new ClusterLayout(formatVersion, siteCount, coordinatorCount, mirrorCount, k, basePort, true);
+        return new ClusterLayout(
+                formatVersion,
+                siteCount,
+                coordinatorCount,
+                mirrorCount,
+                k,
+                basePort,
+                true,
+                exactCounts,
+                siteArguments,
+                coordinatorArguments);
     }
 
     int getCoordinatorPort(int index) {

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a caller asks of a {@link LocalCluster}. A null value keeps that of the cluster in {@code dataDirectory}, or
+ * What a caller asks of a {@link LocalCluster}. A null value or an empty list keeps that of the cluster in {@code dataDirectory}, or
  * is the default for a new cluster.
  *
  * @param mirrorCount the mirrors of each site
@@ -20,6 +20,7 @@ public record ClusterSettings(
         @Nullable Integer mirrorCount,
         @Nullable Integer k,
         @Nullable Integer basePort,
+        @Nullable Boolean exactCounts,
         List<String> siteArguments,
         List<String> coordinatorArguments) {
 
@@ -40,6 +41,7 @@ public record ClusterSettings(
         private @Nullable Integer mirrorCount;
         private @Nullable Integer k;
         private @Nullable Integer basePort;
+        private @Nullable Boolean exactCounts;
         private List<String> siteArguments = List.of();
         private List<String> coordinatorArguments = List.of();
 
@@ -72,6 +74,11 @@ public record ClusterSettings(
             return this;
         }
 
+        public Builder exactCounts(@Nullable Boolean exactCounts) {
+            this.exactCounts = exactCounts;
+            return this;
+        }
+
         public Builder siteArguments(List<String> siteArguments) {
             this.siteArguments = siteArguments;
             return this;
@@ -90,6 +97,7 @@ public record ClusterSettings(
                     mirrorCount,
                     k,
                     basePort,
+                    exactCounts,
                     siteArguments,
                     coordinatorArguments);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,24 @@ class ClusterLayoutTest {
         ClusterLayout stored = storeLayout();
 
         assertThat(ClusterLayout.resolve(createSettings().build())).isEqualTo(stored);
+    }
+
+    @Test
+    void reopeningKeepsTheArgumentsOfTheNodesUnlessOthersAreGiven() throws IOException {
+        ClusterLayout.resolve(createSettings()
+                        .exactCounts(true)
+                        .siteArguments(List.of("--label=region=eu"))
+                        .coordinatorArguments(List.of("--history-retention=365d"))
+                        .build())
+                .saveTo(directory);
+
+        ClusterLayout reopened = ClusterLayout.resolve(createSettings()
+                .coordinatorArguments(List.of("--history-retention=400d"))
+                .build());
+
+        assertThat(reopened.exactCounts()).isTrue();
+        assertThat(reopened.siteArguments()).containsExactly("--label=region=eu");
+        assertThat(reopened.coordinatorArguments()).containsExactly("--history-retention=400d");
     }
 
     @Test

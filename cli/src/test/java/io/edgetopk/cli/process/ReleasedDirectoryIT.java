@@ -59,7 +59,8 @@ class ReleasedDirectoryIT {
         try (LocalCluster cluster = LocalCluster.start(
                 ClusterSettings.builder(directory.resolve("data")).basePort(0).build())) {
             var urls = List.of(cluster.getManifest().coordinators().get(0).url());
-            checkContinuation(before, new TopKReader(urls, ClientOptions.createDefault()).getTopK());
+            checkContinuation(
+                    before, waitForLiveAnswer(new TopKReader(urls, ClientOptions.createDefault()), answer -> true));
 
             assertThat(runEdgetopk(
                             directory,
