@@ -147,6 +147,22 @@ class ClusterCommandIT {
         }
     }
 
+    @Test
+    void reopensWithoutTheRankingDefault() throws Exception {
+        try (ProgramRun cluster = startCluster("--sites", 1, "--coordinators", 1, "--base-port", 0)) {
+            String url =
+                    "--url=" + waitForManifest(cluster).coordinators().get(0).url();
+            ProgramRun.runEdgetopk(directory, "rankings", "delete", "default", "--yes", url);
+            cluster.getProcess().destroy();
+            cluster.waitForExit();
+        }
+        try (ProgramRun cluster = startCluster("--base-port", 0)) {
+            assertThat(sendKeys(waitForManifest(cluster).sites().get(0), 1, "a\n")
+                            .watermark())
+                    .isEqualTo(1);
+        }
+    }
+
     private ProgramRun startCluster(Object... options) throws IOException {
         return startEdgetopk(
                 directory,
