@@ -152,7 +152,7 @@ class ClusterCommandIT {
         try (ProgramRun cluster = startCluster("--sites", 1, "--coordinators", 1, "--base-port", 0)) {
             String url =
                     "--url=" + waitForManifest(cluster).coordinators().get(0).url();
-            ProgramRun.runEdgetopk(directory, "rankings", "delete", "default", "--yes", url);
+            ProgramRun.runEdgetopk(directory, "rankings", "delete", "default", url);
             cluster.getProcess().destroy();
             cluster.waitForExit();
         }
