@@ -89,6 +89,7 @@ public final class MemoryDisk implements Disk {
         capacityBytes = bytes;
     }
 
+    /** The writes of a file whose sync fails stay visible, and become durable only if they are repeated. */
     public synchronized void setSyncFailing(boolean failing) {
         syncFailing = failing;
     }
@@ -249,6 +250,9 @@ public final class MemoryDisk implements Disk {
         public void sync() throws IOException {
             synchronized (MemoryDisk.this) {
                 checkUsable();
+                if (syncFailing) {
+                    file.markWritesClean();
+                }
                 checkSync();
                 file.sync();
             }

@@ -64,6 +64,11 @@ final class MemoryFile {
         unsyncedChanges.clear();
     }
 
+    /** After a failed writeback Linux marks the pages clean: they stay visible, and no later sync saves them. */
+    void markWritesClean() {
+        unsyncedChanges.removeIf(change -> change.bytes().length > 0);
+    }
+
     MemoryFile copy() {
         return createSynced(visible);
     }

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.table.PageMemory;
 import static io.edgetopk.site.storage.StoreFixture.DEFAULT_SETTINGS;
 import static io.edgetopk.site.storage.StoreFixture.createRandomKeys;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -148,6 +149,42 @@ final class DiskFailureTest {
         assertThatThrownBy(fixture.store::apply).isInstanceOf(IllegalStateException.class);
         assertThat(results).isEmpty();
         assertThat(fixture.store.sealCut().getWatermark()).isZero();
+    }
+
+    @Test
+    void frameOfAFailedSyncSurvivesARestartAndALaterPowerLoss() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        fixture.commitKeys("a");
+        fixture.disk.setSyncFailing(true);
+        assertThatThrownBy(() -> fixture.commitKeys(createRandomKeys(1, 2000, 200)))
+                .isInstanceOf(UncheckedIOException.class);
+
+        fixture.open(fixture.disk.killProcess());
+        assertThat(fixture.commitKeys("b")).isEqualTo(new AppendResult.Saved(2002, 2002, false, 0, 0));
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.store.getWatermark()).isEqualTo(2002);
+        assertThat(fixture.getCount("b")).isEqualTo(1);
+    }
+
+    @Test
+    void mirrorKeepsTheFrameOfAFailedSyncThatItReportsAfterARestart() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        MemoryDisk disk = StoreFixture.copyFiles(fixture.store);
+        ReplicaStore mirror = openMirror(disk);
+        fixture.commitKeys("a");
+        byte[] frames = fixture.store.readFrames(mirror.getEnd().position(), 1).orElseThrow();
+        disk.setSyncFailing(true);
+        assertThatThrownBy(() -> mirror.appendFramesAndSync(frames, () -> {})).isInstanceOf(UncheckedIOException.class);
+
+        MemoryDisk restartedDisk = disk.killProcess();
+        assertThat(openMirror(restartedDisk).getEnd()).isEqualTo(fixture.store.getEnd());
+
+        assertThat(openMirror(restartedDisk.losePower(fixture.random)).getEnd()).isEqualTo(fixture.store.getEnd());
+    }
+
+    private static ReplicaStore openMirror(MemoryDisk disk) throws IOException {
+        return ReplicaStore.open(disk, DEFAULT_SETTINGS, new PageMemory(), Runnable::run);
     }
 
     private static AppendResult commitNewKeys(StoreFixture fixture, int batchIndex, long timeMs) {

@@ -21,7 +21,9 @@ public final class Blocks {
 
     public static final int FORMAT_VERSION = 3;
 
-    private static final int VERSION_OFFSET = 4;
+    /** The checksum covers the block from here on. */
+    static final int VERSION_OFFSET = 4;
+
     private static final int LENGTH_OFFSET = 8;
     private static final int TAG_OFFSET = 12;
     /** A longer block's checksum is verified before memory is allocated for it, because the length may be damaged. */
@@ -54,6 +56,16 @@ public final class Blocks {
         }
         long length = HEADER_BYTES + Integer.toUnsignedLong((int) ByteWriter.INT.get(bytes, start + LENGTH_OFFSET));
         return length > Math.min(maxLength, Integer.MAX_VALUE) ? -1 : (int) length;
+    }
+
+    /** Like {@link #getBlockLength} for the header at {@code offset}. It also returns -1 if that has another tag. */
+    public static int readBlockLength(DiskFile file, long offset, long endOffset, long tag) throws IOException {
+        if (endOffset - offset < HEADER_BYTES) {
+            return -1;
+        }
+        byte[] header = new byte[HEADER_BYTES];
+        file.read(offset, header, 0, HEADER_BYTES);
+        return getTag(header, 0) == tag ? getBlockLength(header, 0, endOffset - offset) : -1;
     }
 
     /**

@@ -82,7 +82,8 @@ public final class WriteAheadLog implements Closeable {
 
     /** Passes every saved frame to {@code handler}, and cuts off a torn last frame. */
     public void replay(FrameHandler handler) throws IOException {
-        lastSegment.sync(); // A killed process can leave a complete frame in the page cache only.
+        rewriteUnsyncedFrames();
+        lastSegment.sync();
         var buffer = new ByteWriter();
         for (long start : List.copyOf(segmentStarts.tailSet(findSegmentStart(endPosition)))) {
             try (DiskFile segment = disk.openFile(getSegmentName(start))) {
@@ -100,6 +101,7 @@ public final class WriteAheadLog implements Closeable {
         }
         truncateTornFrame();
         syncedPosition = endPosition;
+        commitMark.update(syncedPosition);
     }
 
     public long getEndPosition() {
@@ -275,6 +277,25 @@ public final class WriteAheadLog implements Closeable {
             disk.syncDirectory();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot sync the new log segment at position=" + endPosition, e);
+        }
+    }
+
+    /**
+     * Writes the frames above the commit mark again, because they may be in the page cache only. After a failed sync
+     * Linux keeps such pages and marks them clean, so another sync alone would succeed without saving them.
+     */
+    private void rewriteUnsyncedFrames() throws IOException {
+        long start = segmentStarts.last();
+        long position = Math.max(start, Math.max(endPosition, commitMark.read()));
+        long size = lastSegment.getSize();
+        if (Blocks.readBlockLength(lastSegment, position - start, size, getTag(position)) < 0) {
+            return;
+        }
+        byte[] chunk = new byte[SCAN_BYTES];
+        for (long offset = position - start; offset < size; offset += chunk.length) {
+            int length = (int) Math.min(chunk.length, size - offset);
+            lastSegment.read(offset, chunk, 0, length);
+            directory.writeFile(lastSegment, offset, chunk, length);
         }
     }
 
