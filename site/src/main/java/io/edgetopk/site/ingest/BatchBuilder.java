@@ -113,9 +113,6 @@ final class BatchBuilder implements RecordHandler {
     @Override
     public void handleRejection(int line, Rejection cause) {
         rejections.add(line, cause == Rejection.MISSING_FIELD ? missingKeyCause : cause.getDescription());
-        if (sourceOffsets != null) {
-            sourceOffsets.coverInvalidRecord(line, batch);
-        }
     }
 
     EventBatch getBatch() {

@@ -1,5 +1,7 @@
 package io.edgetopk.site.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.site.ingest.IngestOptions.SourceFields;
 import io.edgetopk.site.storage.EventBatch;
@@ -32,16 +34,13 @@ final class SourceOffsets {
     private long offset;
     private long length;
 
-    // The range of the last event, with the invalid records that follow it. The end is -1 after a change of source.
-    private long eventStart;
-    private long eventEnd = -1;
-
     SourceOffsets(SourceFields fields, ParsedRecord envelope) {
         this.envelope = envelope;
         sourceIndex = envelope.findIndex(fields.source());
         offsetIndex = envelope.findIndex(fields.offset());
         lengthIndex = fields.length() == null ? -1 : envelope.findIndex(fields.length());
-        sourceError = "field '" + fields.source() + "' must have 1 to " + MAX_SOURCE_CHARS + " characters";
+        sourceError =
+                "field '" + fields.source() + "' must have 1 to " + MAX_SOURCE_CHARS + " characters of valid UTF-8";
         offsetError = "field '" + fields.offset() + "' must be a non-negative integer of at most 18 digits";
         lengthError = "field '" + fields.length() + "' must be a positive integer";
     }
@@ -62,17 +61,7 @@ final class SourceOffsets {
 
     /** Gives the range that was read last to the batch's last event. */
     void assignRange(EventBatch batch) {
-        eventStart = offset;
-        eventEnd = offset + length;
-        batch.setLastEventSource(source, eventStart, eventEnd);
-    }
-
-    /** Lets the last event's range cover an adjacent invalid record, because the store must remember every gap. */
-    void coverInvalidRecord(int line, EventBatch batch) {
-        if (readRange(line) == null && offset == eventEnd) {
-            eventEnd += length;
-            batch.setLastEventSource(source, eventStart, eventEnd);
-        }
+        batch.setLastEventSource(source, offset, offset + length);
     }
 
     private boolean readSource(int line) {
@@ -83,7 +72,9 @@ final class SourceOffsets {
             return true;
         }
         String name = envelope.getText(sourceIndex);
-        if (name.isEmpty() || name.length() > MAX_SOURCE_CHARS) {
+        byte[] nameBytes = Arrays.copyOfRange(bytes, start, end);
+        // Decoding replaces invalid bytes, which would give distinct sources one name.
+        if (name.isEmpty() || name.length() > MAX_SOURCE_CHARS || !Arrays.equals(name.getBytes(UTF_8), nameBytes)) {
             return false;
         }
         source = knownSources.computeIfAbsent(name, unused -> name);
@@ -91,8 +82,7 @@ final class SourceOffsets {
             throw new HttpException(
                     400, "invalid_body", "line " + line + ": a body may name at most " + MAX_SOURCES + " sources");
         }
-        sourceBytes = Arrays.copyOfRange(bytes, start, end);
-        eventEnd = -1;
+        sourceBytes = nameBytes;
         return true;
     }
 }

@@ -9,9 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.ActiveProjections;
+import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.transport.http.HttpException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +26,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +142,41 @@ class BatchBuilderTest {
         assertThat(getKeys(parseBytes(options, largest.getBytes(UTF_8)))).hasSize(2048);
         assertThatThrownBy(() -> parseBytes(options, String.join("", records).getBytes(UTF_8)))
                 .hasMessageContaining("at most 1024 sources");
+    }
+
+    @Test
+    void rejectsSourceNamesThatAreNotUtf8() {
+        String body = Stream.of("müller", "m\\udcfcller", "m\\ufffdller", "m\\u00fcller")
+                .map(source -> "{\"key\":\"a\",\"s\":\"" + source + "\",\"o\":0}\n")
+                .collect(Collectors.joining());
+
+        BatchBuilder parsed =
+                parseBytes(createOptions(NDJSON, "source_field=s", "offset_field=o"), body.getBytes(ISO_8859_1));
+
+        String cause = "field 's' must have 1 to 341 characters of valid UTF-8";
+        assertThat(parsed.getRejections().getFirstErrors())
+                .containsExactly(new RecordError(1, cause), new RecordError(2, cause));
+        assertThat(getKeys(parsed)).hasSize(2);
+    }
+
+    @Test
+    void offsetOfARejectedRecordCountsWhenItIsSentAgain() throws IOException {
+        var options = createOptions(NDJSON, "source_field=s", "offset_field=o");
+        String valid = "{\"key\":\"a\",\"s\":\"f\",\"o\":0}\n";
+        String invalid = "{\"key\":\"\",\"s\":\"f\",\"o\":1}\n";
+        String corrected = "{\"key\":\"b\",\"s\":\"f\",\"o\":1}\n";
+        StoreSettings settings = StoreSettings.forMemoryLimit(StoreSettings.MIN_MEMORY_LIMIT_BYTES);
+        List<AppendResult> results = new ArrayList<>();
+
+        try (SiteStore store = SiteStore.open(new MemoryDisk(), settings, Runnable::run, new Random(1))) {
+            for (String body : List.of(valid + invalid, valid + corrected)) {
+                store.append(parseBytes(options, body.getBytes(UTF_8)).getBatch(), results::add);
+                store.commit();
+            }
+        }
+
+        assertThat(results)
+                .containsExactly(new AppendResult.Saved(1, 1, false, 0, 0), new AppendResult.Saved(2, 2, false, 1, 0));
     }
 
     @Test
