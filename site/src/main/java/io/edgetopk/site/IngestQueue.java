@@ -10,6 +10,7 @@ import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.transport.http.HttpException;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -143,12 +144,21 @@ final class IngestQueue implements BatchSink {
         return eventCount > 0;
     }
 
-    /** Refuses every waiting batch, on the writer thread. An appended one is still counted if its commit completes. */
-    void refuseWaiting(String reason) {
+    /** Refuses every waiting batch, on the writer thread. A written one is still counted if its commit completes. */
+    void refuseWaiting(SiteStore store, String reason) {
+        Iterator<AppendResult> pendingResults = store.getPendingResults().iterator();
         for (Entry entry : appendedEntries) {
-            entry.result()
-                    .completeExceptionally(new HttpException(
-                            503, "outcome_unknown", "the batch is written and may be counted later, but " + reason));
+            EventBatch batch = entry.batch();
+            if (pendingResults.next() instanceof AppendResult.Saved && (batch == null || !batch.isDryRun())) {
+                entry.result()
+                        .completeExceptionally(new HttpException(
+                                503,
+                                "outcome_unknown",
+                                "the batch is written and may be counted later, but " + reason));
+            } else {
+                // Not the store's own refusal, which can refer to an unconfirmed batch.
+                refuseEntry(entry, reason);
+            }
         }
         for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
             refuseEntry(entry, reason);
@@ -159,6 +169,9 @@ final class IngestQueue implements BatchSink {
         appendedEntries.remove();
         if (result instanceof AppendResult.Saved saved) {
             raiseWatermark(saved.watermark());
+        } else if (result instanceof AppendResult.Oversized oversized) {
+            entry.result().completeExceptionally(new HttpException(413, "body_too_large", oversized.message()));
+            return;
         }
         entry.result().complete(result);
     }

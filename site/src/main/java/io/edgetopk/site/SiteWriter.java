@@ -44,7 +44,7 @@ final class SiteWriter {
             driver.handlePendingEvents();
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
-            committer.getRefusal().ifPresent(queue::refuseWaiting);
+            committer.getRefusal().ifPresent(reason -> queue.refuseWaiting(store, reason));
             if (committer.canAppend() && queue.appendGroup(store, driver::getEventTimeMs)) {
                 committer.commitGroup();
             }

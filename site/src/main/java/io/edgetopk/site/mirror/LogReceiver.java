@@ -7,7 +7,7 @@ import io.edgetopk.site.mirror.MirrorMessage.Data;
 import io.edgetopk.site.mirror.MirrorMessage.FileChunk;
 import io.edgetopk.site.mirror.MirrorMessage.Frames;
 import io.edgetopk.site.storage.ReplicaStore;
-import java.io.ByteArrayOutputStream;
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +18,10 @@ import org.slf4j.LoggerFactory;
 final class LogReceiver implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogReceiver.class);
 
-    /** Above the largest frame, which holds the requests that a site can buffer at one time. */
-    private static final int MAX_FRAME_BYTES = 256 << 20;
-
     private final ReplicaDirectory replica;
     private final StagingArea staging;
     private final Connection connection;
-    private @Nullable ByteArrayOutputStream partialFrames;
+    private @Nullable FrameAssembler partialFrames;
     private boolean isCopying;
 
     LogReceiver(ReplicaDirectory replica, Connection connection) {
@@ -40,7 +37,7 @@ final class LogReceiver implements Closeable {
     void handleData(Data data) throws IOException, TransferException {
         if (data instanceof Frames frames && !isCopying) {
             handleFrames(frames);
-        } else if (data instanceof CopyStart start && !isCopying) {
+        } else if (data instanceof CopyStart start && !isCopying && partialFrames == null) {
             startCopy(start.totalBytes());
             sendAck();
         } else if (data instanceof FileChunk chunk && isCopying) {
@@ -72,26 +69,23 @@ final class LogReceiver implements Closeable {
         if (frames.bytes().length == 0) {
             throw new TransferException("received a message with no log bytes");
         }
+        ReplicaStore store =
+                replica.getStore().orElseThrow(() -> new TransferException("received frames before a copy of the log"));
         if (partialFrames == null && frames.isLast()) {
-            saveFrames(frames.bytes());
+            saveFrames(store, frames.bytes());
             return;
         }
-        ByteArrayOutputStream buffer = partialFrames == null ? new ByteArrayOutputStream() : partialFrames;
-        if (buffer.size() + frames.bytes().length > MAX_FRAME_BYTES) {
-            throw new TransferException("a log frame exceeds " + MAX_FRAME_BYTES + " bytes");
-        }
-        buffer.writeBytes(frames.bytes());
-        partialFrames = frames.isLast() ? null : buffer;
+        FrameAssembler assembler = partialFrames == null ? new FrameAssembler(store) : partialFrames;
+        assembler.addPart(frames.bytes());
+        partialFrames = frames.isLast() ? null : assembler;
         if (frames.isLast()) {
-            saveFrames(buffer.toByteArray());
+            saveFrames(store, assembler.getFrames());
         } else {
             sendAck();
         }
     }
 
-    private void saveFrames(byte[] frames) throws IOException, TransferException {
-        ReplicaStore store =
-                replica.getStore().orElseThrow(() -> new TransferException("received frames before a copy of the log"));
+    private void saveFrames(ReplicaStore store, byte[] frames) throws IOException, TransferException {
         try {
             if (!store.appendFramesAndSync(frames, this::sendAck)) {
                 throw new TransferException("the receiver cannot write to its data directory, whose disk may be full");
@@ -117,6 +111,8 @@ final class LogReceiver implements Closeable {
         }
         try {
             staging.appendChunk(chunk.name(), chunk.bytes());
+        } catch (CorruptDataException e) {
+            throw new TransferException("cannot open the copy, because a file of the sender is damaged", e);
         } catch (IOException e) {
             throw new TransferException("the receiver cannot write file " + chunk.name(), e);
         }

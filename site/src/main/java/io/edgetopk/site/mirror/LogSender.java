@@ -7,9 +7,9 @@ import io.edgetopk.site.mirror.MirrorMessage.Data;
 import io.edgetopk.site.mirror.MirrorMessage.Frames;
 import io.edgetopk.site.storage.MirroredLog;
 import io.edgetopk.site.storage.MirroredLog.Point;
+import io.edgetopk.site.storage.disk.BlockChunkReader;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class LogSender implements Closeable {
     private long nextPosition;
     private long syncedPosition;
     private int unacknowledgedCount;
-    private ByteBuffer unsentFrames = ByteBuffer.allocate(0);
+    private @Nullable BlockChunkReader unsentFrames;
     private @Nullable FileCopy copy;
 
     /** Where the latest copy ends, until the receiver has installed it. */
@@ -82,8 +82,9 @@ final class LogSender implements Closeable {
 
     @Override
     public void close() throws IOException {
-        if (copy != null) {
-            copy.close();
+        try (BlockChunkReader unusedFrames = unsentFrames;
+                FileCopy unusedCopy = copy) {
+            unsentFrames = null;
         }
     }
 
@@ -91,20 +92,23 @@ final class LogSender implements Closeable {
         if (copyEnd != null) {
             return readNextOfCopy(copyEnd);
         }
-        if (!unsentFrames.hasRemaining()) {
+        if (unsentFrames == null) {
             if (nextPosition == log.getEnd().position()) {
                 return null;
             }
-            Optional<byte[]> frames = log.readFrames(nextPosition, MAX_MESSAGE_BYTES / 2);
-            if (frames.isEmpty()) {
+            unsentFrames = log.openFrames(nextPosition, MAX_MESSAGE_BYTES / 2).orElse(null);
+            if (unsentFrames == null) {
                 return startCopy();
             }
-            unsentFrames = ByteBuffer.wrap(frames.get());
-            nextPosition += unsentFrames.remaining();
+            nextPosition += unsentFrames.getRemainingBytes();
         }
-        byte[] bytes = new byte[Math.min(MAX_MESSAGE_BYTES, unsentFrames.remaining())];
-        unsentFrames.get(bytes);
-        return new Frames(bytes, !unsentFrames.hasRemaining());
+        byte[] bytes = unsentFrames.readChunk(MAX_MESSAGE_BYTES);
+        boolean isLast = unsentFrames.getRemainingBytes() == 0;
+        if (isLast) {
+            unsentFrames.close();
+            unsentFrames = null;
+        }
+        return new Frames(bytes, isLast);
     }
 
     private CopyStart startCopy() throws IOException {

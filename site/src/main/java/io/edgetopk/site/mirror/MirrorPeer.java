@@ -54,6 +54,7 @@ final class MirrorPeer {
 
     private long epochCheckSequence;
     private boolean hasConfirmedEpoch;
+    private long failedRestoreCount;
 
     MirrorPeer(String address) {
         this.address = address;
@@ -95,6 +96,11 @@ final class MirrorPeer {
     /** Returns true if the log that the mirror reported is shorter than one that it had confirmed. */
     boolean hasLostFrames() {
         return Ack.toPosition(reportedEnd) < maxSyncedPosition;
+    }
+
+    /** Returns how often the connection has ended while the mirror was restoring the site. */
+    long getFailedRestoreCount() {
+        return failedRestoreCount;
     }
 
     boolean isVerified() {
@@ -223,6 +229,7 @@ final class MirrorPeer {
             return;
         }
         LOG.warn("Lost mirror {}: {}", id, reason);
+        failedRestoreCount += state == State.RESTORING_SITE ? 1 : 0;
         state = State.DISCONNECTED;
         problem = reason;
         connection = null;

@@ -16,6 +16,11 @@ import java.util.Optional;
  * has confirmed the epoch after the last mirror has answered, because it can lose the epoch with its disk in between.
  */
 final class SiteRecovery {
+    /** After a failure the other mirror goes first, so that one with a damaged file need send only its later frames. */
+    private static final Comparator<MirrorPeer> SOURCE_ORDER = Comparator.comparingLong(
+                    MirrorPeer::getFailedRestoreCount)
+            .thenComparingLong(peer -> -Ack.toPosition(peer.getReportedEnd()));
+
     private final ReplicaDirectory replica;
     private final List<MirrorPeer> peers;
     private final List<MirrorPeer> skippedPeers = new ArrayList<>();
@@ -41,7 +46,7 @@ final class SiteRecovery {
         Optional<MirrorPeer> source = peers.stream()
                 .filter(peer ->
                         peer.getState() == State.HANDSHAKE_COMPLETE && !replica.containsLog(peer.getReportedEnd()))
-                .max(Comparator.comparingLong(peer -> Ack.toPosition(peer.getReportedEnd())));
+                .min(SOURCE_ORDER);
         source.ifPresent(peer -> peer.startRestore(replica));
         if (source.isEmpty()) {
             peers.stream().filter(MirrorPeer::hasConfirmedEpoch).forEach(MirrorPeer::markVerified);

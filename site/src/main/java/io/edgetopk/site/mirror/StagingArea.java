@@ -1,6 +1,8 @@
 package io.edgetopk.site.mirror;
 
 import io.edgetopk.site.storage.ReplicaStore;
+import io.edgetopk.site.storage.disk.BlockVerifier;
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.Closeable;
@@ -25,6 +27,7 @@ final class StagingArea implements Closeable {
     private StagedDisk stagedDisk;
     private @Nullable DiskFile file;
     private String fileName = "";
+    private BlockVerifier verifier = ReplicaStore.createVerifier(fileName);
     private long fileSize;
 
     StagingArea(Disk disk) {
@@ -56,7 +59,11 @@ final class StagingArea implements Closeable {
         return disk.getUsableBytes();
     }
 
-    /** Appends to the file {@code name} of the copy. The chunks of one file must be consecutive. */
+    /**
+     * Appends to the file {@code name} of the copy. The chunks of one file must be consecutive.
+     *
+     * @throws CorruptDataException if a block is damaged. Opening the copy would not read the data blocks of its runs.
+     */
     void appendChunk(String name, byte[] bytes) throws IOException {
         DiskFile target = file;
         if (target == null || !name.equals(fileName)) {
@@ -65,7 +72,9 @@ final class StagingArea implements Closeable {
             file = target;
             fileName = name;
             fileSize = 0;
+            verifier = ReplicaStore.createVerifier(name);
         }
+        verifier.verifyChunk(bytes);
         target.write(fileSize, bytes, 0, bytes.length);
         if ((fileSize + bytes.length) / SYNC_INTERVAL_BYTES > fileSize / SYNC_INTERVAL_BYTES) {
             target.sync();
@@ -106,6 +115,7 @@ final class StagingArea implements Closeable {
 
     private void syncAndCloseFile() throws IOException {
         if (file != null) {
+            verifier.verifyEnd();
             file.sync();
         }
         close();

@@ -16,6 +16,9 @@ public sealed interface AppendResult {
     /** Nothing of the batch is saved. */
     record Refused(Reason reason, String message) implements AppendResult {}
 
+    /** Nothing of the batch is saved, because it exceeds the {@link BatchLimits}. Its parts can be sent. */
+    record Oversized(String message) implements AppendResult {}
+
     enum Reason {
         /** The sequence was saved with another body. */
         SEQUENCE_CONFLICT,

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,10 @@ final class CommitGroup implements SenderStates {
 
     ByteWriter getRecords() {
         return records;
+    }
+
+    List<AppendResult> getResults() {
+        return completions.stream().map(Completion::result).toList();
     }
 
     /** Returns the watermark after this group. */
@@ -170,7 +175,10 @@ final class CommitGroup implements SenderStates {
                 return STALE_PROJECTIONS;
             }
         }
-        if (batch.hasSourceRanges()) {
+        Optional<String> excess = BatchLimits.findExcess(batch, state.getCounts(), BatchLimits.MAX_EVENT_BYTES);
+        if (excess.isPresent()) {
+            return new AppendResult.Oversized(excess.get());
+        } else if (batch.hasSourceRanges()) {
             return writeNewOffsets(batch);
         }
         int[] allRecords = new int[batch.getEventCount()];

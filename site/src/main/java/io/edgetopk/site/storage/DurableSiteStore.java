@@ -6,11 +6,13 @@ import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.log.WriteAheadLog;
 import io.edgetopk.site.storage.run.Run;
+import io.edgetopk.site.storage.table.KeyArena;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +31,9 @@ final class DurableSiteStore implements SiteStore {
 
     /** A block of the file system, and one of its directory. */
     private static final int EMPTY_RUN_BYTES = 8192;
+
+    /** More new keys take several frames, so that no node needs a second copy of them in its heap. */
+    private static final int KEY_BYTES_PER_FRAME = 2 << 20;
 
     private enum Phase {
         APPENDING,
@@ -50,7 +55,6 @@ final class DurableSiteStore implements SiteStore {
     /** The ids from this one on have no {@code KEYS} record yet. */
     private int loggedKeyCount;
 
-    private long loggedKeyBytes;
     private boolean writeFailed;
 
     /** What earlier processes have left for the first agreement of the clocks to judge. */
@@ -144,6 +148,11 @@ final class DurableSiteStore implements SiteStore {
             group.refuseAll(DISK_FULL);
         }
         phase = Phase.WRITTEN;
+    }
+
+    @Override
+    public List<AppendResult> getPendingResults() {
+        return group.getResults();
     }
 
     @Override
@@ -274,8 +283,8 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public Optional<byte[]> readFrames(long position, int maxBytes) throws IOException {
-        return logged.readFrames(position, maxBytes);
+    public Optional<BlockChunkReader> openFrames(long position, int maxBytes) throws IOException {
+        return logged.openFrames(position, maxBytes);
     }
 
     @Override
@@ -389,28 +398,27 @@ final class DurableSiteStore implements SiteStore {
         }
     }
 
-    /** Writes the keys that are not logged yet, and {@code records}, as one frame. */
+    /** Writes the keys that are not logged yet, and then {@code records}, all of which are in the last frame. */
     private boolean tryWriteFrame(ByteWriter records) {
         KeyDictionary keys = counts.getDictionary();
-        int keyCount = keys.getKeyCount();
-        boolean written = tryAppendFrame(output -> {
-            // Growing by steps would leave twice the size of a large frame as garbage.
-            output.ensureCapacity(Math.toIntExact(
-                    LogRecords.getMaxKeysBytes(keyCount - loggedKeyCount, keys.getKeyBytes() - loggedKeyBytes)
-                            + records.getSize()));
-            LogRecords.writeKeys(output, keys.openCursor(loggedKeyCount), keyBuffer);
-            output.writeBytes(records.getBytes(), 0, records.getSize());
-        });
-        if (written) {
-            markKeysLogged();
-        }
-        writeFailed = !written;
-        return written;
+        KeyArena.Cursor unloggedKeys = keys.openCursor(loggedKeyCount);
+        do {
+            writeFailed = !tryAppendFrame(output -> {
+                LogRecords.writeKeys(output, unloggedKeys, KEY_BYTES_PER_FRAME, keyBuffer);
+                if (unloggedKeys.getRemainingCount() == 0) {
+                    output.writeBytes(records.getBytes(), 0, records.getSize());
+                }
+            });
+            if (writeFailed) {
+                return false;
+            }
+            loggedKeyCount = keys.getKeyCount() - unloggedKeys.getRemainingCount();
+        } while (unloggedKeys.getRemainingCount() > 0);
+        return true;
     }
 
     private void markKeysLogged() {
         loggedKeyCount = counts.getDictionary().getKeyCount();
-        loggedKeyBytes = counts.getDictionary().getKeyBytes();
     }
 
     /** Writes, syncs and applies records in a frame of their own. */
@@ -432,7 +440,7 @@ final class DurableSiteStore implements SiteStore {
         int start = Blocks.beginBlock(frame);
         payloadWriter.accept(frame);
         Blocks.endBlock(frame, start, log.getTag(log.getEndPosition()), Blocks.FORMAT_VERSION);
-        boolean written = log.tryAppend(frame.getBytes(), frame.getSize());
+        boolean written = log.tryAppend(frame.getBytes(), 0, frame.getSize());
         frame.clear();
         return written;
     }

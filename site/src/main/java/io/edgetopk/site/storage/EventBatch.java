@@ -169,7 +169,7 @@ public final class EventBatch {
         outcomes = newOutcomes;
     }
 
-    boolean isDryRun() {
+    public boolean isDryRun() {
         return isDryRun;
     }
 

@@ -91,9 +91,12 @@ final class LogRecords {
         this.state = state;
     }
 
-    /** Defines the next ids as the keys of {@code keys}. {@code buffer} is empty before and after. */
-    static void writeKeys(ByteWriter output, KeyArena.Cursor keys, ByteWriter buffer) {
-        while (keys.getRemainingCount() > 0) {
+    /**
+     * Defines the next ids as the keys of {@code keys}, until {@code output} has {@code maxBytes}. {@code buffer} is
+     * empty before and after.
+     */
+    static void writeKeys(ByteWriter output, KeyArena.Cursor keys, int maxBytes, ByteWriter buffer) {
+        while (keys.getRemainingCount() > 0 && output.getSize() < maxBytes) {
             int count = 0;
             for (; keys.getRemainingCount() > 0 && buffer.getSize() < KEYS_BYTES; count++) {
                 keys.writeNextKey(buffer);
@@ -103,11 +106,6 @@ final class LogRecords {
             Sections.writeSection(output, buffer);
             buffer.clear();
         }
-    }
-
-    /** Returns about the most that {@link #writeKeys} writes. A key's length takes at most 2 bytes. */
-    static long getMaxKeysBytes(int keyCount, long keyBytes) {
-        return (keyBytes / KEYS_BYTES + 2) * 2 * ByteWriter.MAX_VARINT_BYTES + 2L * keyCount + keyBytes;
     }
 
     /** Starts a batch, which takes the next {@code recordCount} positions. */

@@ -3,6 +3,7 @@ package io.edgetopk.site.storage;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.SharedRunFiles;
+import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.BlockFileWriter;
 import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteReader;
@@ -15,7 +16,6 @@ import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -142,14 +142,23 @@ final class LoggedState implements ReplicaStore {
     }
 
     @Override
+    public int getFrameLength(byte[] bytes, int offset, long position) {
+        return Blocks.getTag(bytes, offset) == log.getTag(position)
+                ? Blocks.getBlockLength(bytes, offset, Integer.MAX_VALUE)
+                : -1;
+    }
+
+    @Override
     public boolean appendFramesAndSync(byte[] frames, Runnable syncListener) throws IOException {
         List<Frame> parsed = parseFrames(frames);
         for (int index = 0; index < parsed.size(); ) {
             List<Frame> unit = selectWriteUnit(parsed.subList(index, parsed.size()));
-            byte[] bytes = Arrays.copyOfRange(
-                    frames, unit.get(0).start(), unit.get(unit.size() - 1).end());
+            int start = unit.get(0).start();
+            int length = unit.get(unit.size() - 1).end() - start;
             if ((unit.get(0).isSpill() && !snapshotter.finishPending())
-                    || !(unit.size() == 1 ? log.tryAppend(bytes, bytes.length) : log.tryAppendSegment(bytes))) {
+                    || !(unit.size() == 1
+                            ? log.tryAppend(frames, start, length)
+                            : log.tryAppendSegment(frames, start, length))) {
                 return false;
             }
             log.sync();
@@ -192,8 +201,8 @@ final class LoggedState implements ReplicaStore {
     }
 
     @Override
-    public Optional<byte[]> readFrames(long position, int maxBytes) throws IOException {
-        return log.readFrames(position, maxBytes);
+    public Optional<BlockChunkReader> openFrames(long position, int maxBytes) throws IOException {
+        return log.openFrames(position, maxBytes);
     }
 
     @Override

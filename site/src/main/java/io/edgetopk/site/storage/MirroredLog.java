@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,11 +32,11 @@ public interface MirroredLog {
     boolean containsPoint(Point point);
 
     /**
-     * Returns whole frames from {@code position}, and stops after the frame that reaches {@code maxBytes}.
+     * Opens whole frames from {@code position}, up to the one that reaches {@code maxBytes}. The caller closes them.
      *
      * @return no bytes at the end of the log, and nothing if a snapshot has replaced {@code position}
      */
-    Optional<byte[]> readFrames(long position, int maxBytes) throws IOException;
+    Optional<BlockChunkReader> openFrames(long position, int maxBytes) throws IOException;
 
     /**
      * Returns the files of the state up to {@link #getEnd()}. The caller closes them.

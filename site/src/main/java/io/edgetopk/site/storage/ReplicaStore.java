@@ -1,8 +1,10 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.disk.BlockVerifier;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.CommitMark;
+import io.edgetopk.site.storage.log.WriteAheadLog;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,8 +33,19 @@ public sealed interface ReplicaStore extends MirroredLog, Closeable permits Logg
         return LoggedState.isDataFile(name) || name.equals(CommitMark.FILE_NAME);
     }
 
+    /** Returns a verifier for a whole exported file. The tags of the log's frames are checked when it is opened. */
+    static BlockVerifier createVerifier(String name) {
+        return new BlockVerifier(name, 0, /* checksTags= */ !name.startsWith(WriteAheadLog.PREFIX));
+    }
+
     /**
-     * Saves and applies frames that {@link #readFrames} returned for the position of {@link #getEnd()}.
+     * Returns the length of the frame whose header is at {@code offset} of {@code bytes}, or -1 unless that is the header
+     * of this log's frame at {@code position}.
+     */
+    int getFrameLength(byte[] bytes, int offset, long position);
+
+    /**
+     * Saves and applies frames that {@link #openFrames} returned for the position of {@link #getEnd()}.
      *
      * @param syncListener called when the last frame is synced. It is not applied yet, so its sender need not wait for that.
      * @return false if the disk is full. {@code getEnd} then tells which frames were saved.

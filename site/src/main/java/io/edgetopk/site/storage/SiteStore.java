@@ -9,6 +9,7 @@ import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -74,6 +75,9 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
 
     /** Writes the group to the log. If the disk is full, every batch of the group will be refused. */
     void write();
+
+    /** Returns the results that {@link #apply()} will give the written group, in the order of the appends. */
+    List<AppendResult> getPendingResults();
 
     /** Makes the written group durable. */
     void sync();

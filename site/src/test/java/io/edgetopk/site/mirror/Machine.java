@@ -2,6 +2,7 @@ package io.edgetopk.site.mirror;
 
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.StoreSettings;
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +29,12 @@ final class Machine<P> {
 
     MemoryDisk disk = new MemoryDisk();
     UnaryOperator<Disk> diskDecorator = UnaryOperator.identity();
+
+    /** Set by a test that has damaged the disk. The process may then exit with a corrupt file. */
+    boolean isDiskDamaged;
+
+    /** The message of the latest such exit. */
+    String corruptionMessage;
 
     /** Null while the process is down. */
     P protocol;
@@ -95,14 +102,16 @@ final class Machine<P> {
         disk.setCapacityBytes(Long.MAX_VALUE);
     }
 
-    /** A process may exit only if it crashes, or if its disk is full. */
+    /** A process may exit only if it crashes, or if its disk is full or damaged. */
     private void runOrExit(Action<P> action) {
         try {
             action.run(protocol);
         } catch (MemoryDisk.CrashException e) {
             killProcess();
         } catch (IOException | UncheckedIOException e) {
-            if (!isDiskLimited) {
+            if (isDiskDamaged && e instanceof CorruptDataException) {
+                corruptionMessage = e.getMessage();
+            } else if (!isDiskLimited) {
                 throw new AssertionError("the process failed", e);
             }
             killProcess();

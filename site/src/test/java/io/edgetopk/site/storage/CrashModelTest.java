@@ -338,7 +338,7 @@ final class CrashModelTest {
             SiteStore store = fixture.store;
             while (replica == null || !replica.getEnd().equals(store.getEnd())) {
                 Optional<byte[]> frames = replica != null && store.containsPoint(replica.getEnd())
-                        ? store.readFrames(replica.getEnd().position(), 1 + random.nextInt(1000))
+                        ? StoreFixture.readFrames(store, replica.getEnd().position(), 1 + random.nextInt(1000))
                         : Optional.empty();
                 if (frames.isPresent()) {
                     assertThat(replica.appendFramesAndSync(frames.get(), () -> {}))

@@ -1,6 +1,5 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.site.storage.table.PageMemory;
 import static io.edgetopk.site.storage.StoreFixture.DEFAULT_SETTINGS;
 import static io.edgetopk.site.storage.StoreFixture.createRandomKeys;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.disk.BlockFileWriter;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -173,7 +173,8 @@ final class DiskFailureTest {
         MemoryDisk disk = StoreFixture.copyFiles(fixture.store);
         ReplicaStore mirror = openMirror(disk);
         fixture.commitKeys("a");
-        byte[] frames = fixture.store.readFrames(mirror.getEnd().position(), 1).orElseThrow();
+        byte[] frames = StoreFixture.readFrames(fixture.store, mirror.getEnd().position(), 1)
+                .orElseThrow();
         disk.setSyncFailing(true);
         assertThatThrownBy(() -> mirror.appendFramesAndSync(frames, () -> {})).isInstanceOf(UncheckedIOException.class);
 

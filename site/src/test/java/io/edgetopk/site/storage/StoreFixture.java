@@ -14,6 +14,7 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -106,6 +108,13 @@ public final class StoreFixture {
             }
         }
         return text.toString();
+    }
+
+    /** Returns the bytes of {@link MirroredLog#openFrames}. */
+    static Optional<byte[]> readFrames(MirroredLog log, long position, int maxBytes) throws IOException {
+        try (BlockChunkReader frames = log.openFrames(position, maxBytes).orElse(null)) {
+            return frames == null ? Optional.empty() : Optional.of(frames.readChunk(Integer.MAX_VALUE));
+        }
     }
 
     static MemoryDisk copyFiles(MirroredLog source) throws IOException {

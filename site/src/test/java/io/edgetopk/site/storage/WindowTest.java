@@ -61,8 +61,7 @@ final class WindowTest {
         fixture.store.sealCut(1, START_MS + 2000);
         while (!mirror.getEnd().equals(fixture.store.getEnd())) {
             mirror.appendFramesAndSync(
-                    fixture.store
-                            .readFrames(mirror.getEnd().position(), 1 << 20)
+                    StoreFixture.readFrames(fixture.store, mirror.getEnd().position(), 1 << 20)
                             .orElseThrow(),
                     () -> {});
         }
@@ -72,7 +71,9 @@ final class WindowTest {
         fixture.tasks.remove().run();
         fixture.store.maintain();
         mirror.appendFramesAndSync(
-                fixture.store.readFrames(mirror.getEnd().position(), 1 << 20).orElseThrow(), () -> {});
+                StoreFixture.readFrames(fixture.store, mirror.getEnd().position(), 1 << 20)
+                        .orElseThrow(),
+                () -> {});
         mirror.maintain();
         fixture.store.retainFrames(Long.MAX_VALUE);
         fixture.finishTasks();
@@ -95,7 +96,7 @@ final class WindowTest {
         fixture.store.sealCut(1, START_MS + 10_000);
         fixture.store.sealCut(2, START_MS + 20_000);
 
-        assertThat(fixture.store.readFrames(startPosition, 1).orElseThrow())
+        assertThat(StoreFixture.readFrames(fixture.store, startPosition, 1).orElseThrow())
                 .hasSize((int) (fixture.store.getEnd().position() - startPosition));
         fixture.restartAfterPowerLoss();
         assertThat(List.of(0, 1, 2))

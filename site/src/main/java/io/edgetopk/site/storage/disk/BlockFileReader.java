@@ -42,7 +42,7 @@ public final class BlockFileReader {
         while (!input.hasRemaining()) {
             ByteReader payload = offset < 0 ? null : Blocks.readBlock(file, offset, endOffset, offset, buffer);
             if (payload == null) {
-                throw new CorruptDataException("file " + name + " has no valid block at offset=" + offset);
+                throw CorruptDataException.forInvalidBlock(name, offset);
             }
             input = payload;
             offset += buffer.getSize();

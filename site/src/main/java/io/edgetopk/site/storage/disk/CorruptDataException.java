@@ -10,4 +10,8 @@ public final class CorruptDataException extends IOException {
         super("saved data is corrupt: " + cause
                 + ". Restore the data directory from a mirror, or empty it and run `edgetopk sites reset`");
     }
+
+    static CorruptDataException forInvalidBlock(String fileName, long offset) {
+        return new CorruptDataException("file " + fileName + " has no valid block at offset=" + offset);
+    }
 }

@@ -58,7 +58,11 @@ public final class StoreDirectory implements Closeable {
     }
 
     public void writeFile(DiskFile file, long position, byte[] bytes, int length) throws IOException {
-        file.write(position, bytes, 0, length);
+        writeFile(file, position, bytes, 0, length);
+    }
+
+    public void writeFile(DiskFile file, long position, byte[] bytes, int offset, int length) throws IOException {
+        file.write(position, bytes, offset, length);
         writtenBytes.addAndGet(length);
     }
 

@@ -1,6 +1,8 @@
 package io.edgetopk.site.storage.log;
 
+import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.BlockFileWriter;
+import io.edgetopk.site.storage.disk.BlockVerifier;
 import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
@@ -114,13 +116,13 @@ public final class WriteAheadLog implements Closeable {
     }
 
     /** Appends one frame. Returns false, with the log unchanged, if the write fails. */
-    public boolean tryAppend(byte[] frame, int length) {
+    public boolean tryAppend(byte[] frame, int offset, int length) {
         sync();
         try {
             if (endPosition - segmentStarts.last() >= segmentBytes) {
                 switchToSegment(disk.createFile(getSegmentName(endPosition)));
             }
-            directory.writeFile(lastSegment, endPosition - segmentStarts.last(), frame, length);
+            directory.writeFile(lastSegment, endPosition - segmentStarts.last(), frame, offset, length);
             endPosition += length;
             if (endPosition > preallocatedPosition && length <= MAX_PREALLOCATED_FRAME_BYTES) {
                 preallocateZeros();
@@ -142,12 +144,12 @@ public final class WriteAheadLog implements Closeable {
      * Appends many frames as a new segment, which gets its name only when it is synced, so none of them can be torn.
      * Returns false, with the log unchanged, if the write fails.
      */
-    public boolean tryAppendSegment(byte[] frames) throws IOException {
+    public boolean tryAppendSegment(byte[] frames, int offset, int length) throws IOException {
         sync();
         String name = getSegmentName(endPosition);
         String temporaryName = name + BlockFileWriter.TEMPORARY_SUFFIX;
         try (DiskFile segment = disk.createFile(temporaryName)) {
-            directory.writeFile(segment, 0, frames, frames.length);
+            directory.writeFile(segment, 0, frames, offset, length);
             segment.sync();
         } catch (IOException e) {
             reportWriteResult(e);
@@ -156,7 +158,7 @@ public final class WriteAheadLog implements Closeable {
         }
         disk.renameFile(temporaryName, name);
         switchToSegment(disk.openFile(name));
-        endPosition += frames.length;
+        endPosition += length;
         syncedPosition = endPosition;
         commitMark.update(syncedPosition);
         reportWriteResult(null);
@@ -187,24 +189,30 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
-    /** Returns whole frames from {@code position} up to the one that reaches {@code maxBytes}, if the log has them. */
-    public Optional<byte[]> readFrames(long position, int maxBytes) throws IOException {
+    /** Opens whole frames from {@code position} up to the one that reaches {@code maxBytes}, if the log has them. */
+    public Optional<BlockChunkReader> openFrames(long position, int maxBytes) throws IOException {
         if (position < segmentStarts.first() || position > endPosition) {
             return Optional.empty();
         }
         long start = findSegmentStart(position);
         long end = getSegmentEnd(start);
-        var frames = new ByteWriter();
-        var buffer = new ByteWriter();
-        try (DiskFile segment = disk.openFile(getSegmentName(start))) {
-            for (long next = position; next < end && frames.getSize() < maxBytes; next += buffer.getSize()) {
-                if (Blocks.readBlock(segment, next - start, end - start, getTag(next), buffer) == null) {
+        String name = getSegmentName(start);
+        DiskFile segment = disk.openFile(name);
+        long next = position;
+        try {
+            while (next < end && next - position < maxBytes) {
+                int length = Blocks.readBlockLength(segment, next - start, end - start, getTag(next));
+                if (length < 0) {
                     throw new CorruptDataException("the log has no valid frame at position=" + next);
                 }
-                frames.writeBytes(buffer.getBytes(), 0, buffer.getSize());
+                next += length;
             }
+        } catch (IOException e) {
+            segment.close();
+            throw e;
         }
-        return Optional.of(frames.toByteArray());
+        var verifier = new BlockVerifier(name, position - start, /* checksTags= */ false);
+        return Optional.of(new BlockChunkReader(segment, position - start, next - start, verifier));
     }
 
     /** Returns the file names of the segment that holds {@code position}, and of all later ones. */

@@ -13,18 +13,20 @@ public final class KeyColumn {
     private int[] slices = new int[2 * INITIAL_CAPACITY];
 
     private int size;
+    private long keyBytes;
     private boolean hasAbsentKey;
 
     /** Removes all keys, and sets the array that later slices refer to. */
-    public void reset(byte[] keyBytes) {
-        bytes = keyBytes;
+    public void reset(byte[] newBytes) {
+        bytes = newBytes;
         size = 0;
+        keyBytes = 0;
         hasAbsentKey = false;
     }
 
     /** Replaces the array with one that has the same keys at the same offsets. */
-    public void setBytes(byte[] keyBytes) {
-        bytes = keyBytes;
+    public void setBytes(byte[] newBytes) {
+        bytes = newBytes;
     }
 
     /** Adds the key of the next record. Storage does not check that it is UTF-8. */
@@ -49,6 +51,11 @@ public final class KeyColumn {
         return size;
     }
 
+    /** Returns the sum of the key lengths. */
+    public long getKeyBytes() {
+        return keyBytes;
+    }
+
     public byte[] getBytes() {
         return bytes;
     }
@@ -69,5 +76,6 @@ public final class KeyColumn {
         slices[2 * size] = offset;
         slices[2 * size + 1] = length;
         size++;
+        keyBytes += length;
     }
 }

@@ -63,6 +63,10 @@ public final class KeyDictionary {
         return arena.getKeyBytes();
     }
 
+    public KeyHasher getHasher() {
+        return hasher;
+    }
+
     /** Returns the id of {@code key}, or {@link #NO_ID}. */
     public synchronized int findId(int hash, byte[] key) {
         long slot = memory.getLong(findSlotAddress(hash, key, 0, key.length));

@@ -1,0 +1,84 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.table.KeyColumn;
+import io.edgetopk.site.storage.table.KeyDictionary;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** Bounds what one batch adds to the count table and to a log frame. The rankings multiply the size of its body. */
+final class BatchLimits {
+    /** The events of a batch are in one frame, which takes up to three times its length while it is written. */
+    static final long MAX_EVENT_BYTES = Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
+
+    /** The memory limit is checked between batches. One column of the largest body takes 56 MB. */
+    private static final long MAX_NEW_KEY_BYTES = 64_000_000;
+
+    /** What a key takes in the table besides its bytes. */
+    private static final int KEY_OVERHEAD_BYTES = 22;
+
+    // What an event takes in the log, for estimates.
+    private static final int ID_BYTES = 4;
+    private static final int WEIGHT_BYTES = 6;
+    private static final int PANE_BYTES = 3;
+
+    private BatchLimits() {}
+
+    /** Returns a message for the sender if {@code batch}, which supplies every ranking, exceeds a limit. */
+    static Optional<String> findExcess(EventBatch batch, Counts counts, long maxEventBytes) {
+        if (batch.getEventCount() == 0) {
+            return Optional.empty();
+        }
+        Set<KeyColumn> keyColumns = new HashSet<>();
+        Set<EventSelection> selections = new HashSet<>();
+        Set<EventSelection> windowSelections = new HashSet<>();
+        long bytesPerEvent = 0;
+        for (RankingCounts ranking : counts.getRankings()) {
+            EventSelection selection = EventSelection.of(batch, ranking);
+            EventBatch.Column column = batch.getColumn(selection.projection());
+            boolean hasPanes = batch.getStatedTimesMs() != null
+                    && !ranking.getDefinition().window().isAllTime();
+            bytesPerEvent += keyColumns.add(column.keys()) ? ID_BYTES : 0;
+            bytesPerEvent +=
+                    selection.projection().weightField() != null && selections.add(selection) ? WEIGHT_BYTES : 0;
+            bytesPerEvent += hasPanes && windowSelections.add(selection) ? PANE_BYTES : 0;
+        }
+        if (bytesPerEvent * batch.getEventCount() > maxEventBytes) {
+            return Optional.of("the batch can take " + bytesPerEvent * batch.getEventCount()
+                    + " bytes in the log, for all rankings together, and the site's heap allows " + maxEventBytes
+                    + "; send smaller batches, or raise -Xmx");
+        } else if (sumKeyBytes(keyColumns) > MAX_NEW_KEY_BYTES
+                && exceedsNewKeyLimit(keyColumns, counts.getDictionary())) {
+            return Optional.of("the new keys of the batch take more than " + MAX_NEW_KEY_BYTES
+                    + " bytes, for all rankings together; send smaller batches");
+        }
+        return Optional.empty();
+    }
+
+    private static long sumKeyBytes(Set<KeyColumn> keyColumns) {
+        return keyColumns.stream()
+                .mapToLong(keys -> keys.getKeyBytes() + (long) KEY_OVERHEAD_BYTES * keys.getSize())
+                .sum();
+    }
+
+    /** New keys are told apart by their hashes, whose rare collisions do not matter to a limit. */
+    private static boolean exceedsNewKeyLimit(Set<KeyColumn> keyColumns, KeyDictionary dictionary) {
+        var newHashes = new IntOpenHashSet();
+        long newKeyBytes = 0;
+        for (KeyColumn keys : keyColumns) {
+            for (int index = 0; index < keys.getSize() && newKeyBytes <= MAX_NEW_KEY_BYTES; index++) {
+                int offset = keys.getOffset(index);
+                byte[] key = Arrays.copyOfRange(keys.getBytes(), offset, offset + keys.getLength(index));
+                int hash = dictionary.getHasher().computeHash(key);
+                if (key.length > 0 && dictionary.findId(hash, key) == KeyDictionary.NO_ID && newHashes.add(hash)) {
+                    newKeyBytes += key.length + KEY_OVERHEAD_BYTES;
+                }
+            }
+        }
+        return newKeyBytes > MAX_NEW_KEY_BYTES;
+    }
+}
