@@ -7,13 +7,14 @@ import io.edgetopk.records.RecordHandler;
 import io.edgetopk.records.RecordReader;
 import io.edgetopk.records.Rejection;
 import io.edgetopk.site.ingest.IngestOptions.SourceFields;
+import io.edgetopk.site.ingest.otlp.OtlpLogs;
 import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.transport.http.HttpException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the valid records of one request in an {@link EventBatch}, and the causes of its invalid records. */
@@ -28,6 +29,9 @@ final class BatchBuilder implements RecordHandler {
     /** An event's source range object and the reference to it. */
     private static final int BYTES_PER_SOURCE_RANGE = 40;
 
+    /** Without its last 6 digits, such a time is in milliseconds. */
+    private static final Pattern UNSIGNED_NANOS = Pattern.compile("[0-9]{1,20}");
+
     private final EventBatch batch = new EventBatch();
     private final RejectedRecords rejections = new RejectedRecords();
     private final KeyBuffer keyBuffer;
@@ -40,6 +44,9 @@ final class BatchBuilder implements RecordHandler {
     /** Null if the records have no times, or nothing needs them. */
     private final @Nullable LongArrayList timesMs;
 
+    /** The index of a log record's time in the envelope, or -1 if the body is not OTLP. */
+    private final int otlpTimeIndex;
+
     private int untimedCount;
     private int lastLine;
 
@@ -51,7 +58,7 @@ final class BatchBuilder implements RecordHandler {
         reader = new RecordReader(
                 format,
                 RecordProjector.listFieldNames(active),
-                sourceFields == null ? List.of() : sourceFields.getNames(),
+                options.listEnvelopeFieldNames(),
                 active.needsEventTimes());
         sourceOffsets = sourceFields == null ? null : new SourceOffsets(sourceFields, reader.getEnvelope());
         missingKeyCause = "field '" + String.join("' or '", format.getKeyFields())
@@ -59,8 +66,10 @@ final class BatchBuilder implements RecordHandler {
         batch.reset(body);
         keyBuffer = new KeyBuffer(bodyLength, memoryReserver);
         projector = new RecordProjector(active, reader.getRecord(), batch, keyBuffer, !format.isPlainKeys());
-        timesMs = format.hasEventTimes() && active.needsEventTimes() ? new LongArrayList() : null;
-        if (format.hasEventTimes() && timesMs == null) {
+        otlpTimeIndex = options.isOtlp() ? reader.getEnvelope().findIndex(OtlpLogs.TIME_FIELD) : -1;
+        boolean hasEventTimes = format.hasEventTimes() || options.isOtlp();
+        timesMs = hasEventTimes && active.needsEventTimes() ? new LongArrayList() : null;
+        if (hasEventTimes && timesMs == null) {
             batch.markEventTimesOmitted();
         }
     }
@@ -101,8 +110,9 @@ final class BatchBuilder implements RecordHandler {
         } else {
             checkLimits();
             if (timesMs != null) {
-                timesMs.add(record.getTimeMs());
-                untimedCount += record.getTimeMs() == ParsedRecord.NO_TIME ? 1 : 0;
+                long timeMs = record.getTimeMs() == ParsedRecord.NO_TIME ? readOtlpTimeMs() : record.getTimeMs();
+                timesMs.add(timeMs);
+                untimedCount += timeMs == ParsedRecord.NO_TIME ? 1 : 0;
             }
             if (sourceOffsets != null) {
                 sourceOffsets.assignRange(batch);
@@ -131,6 +141,17 @@ final class BatchBuilder implements RecordHandler {
     /** Call it only when the store no longer reads the batch. */
     void releaseKeys() {
         keyBuffer.release();
+    }
+
+    private long readOtlpTimeMs() {
+        ParsedRecord envelope = reader.getEnvelope();
+        if (otlpTimeIndex < 0 || !envelope.has(otlpTimeIndex)) {
+            return ParsedRecord.NO_TIME;
+        }
+        String nanos = envelope.getText(otlpTimeIndex);
+        return UNSIGNED_NANOS.matcher(nanos).matches()
+                ? Long.parseUnsignedLong("0" + nanos.substring(0, Math.max(0, nanos.length() - 6)))
+                : ParsedRecord.UNREADABLE_TIME;
     }
 
     private @Nullable String readRange(SourceOffsets offsets, int line) {

@@ -7,6 +7,7 @@ import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * @param isDocument true if the body is a JSON document, and false if it has one record a line
  * @param sourceFields null if records carry no source offsets
  * @param isDryRun true if the reply says what the batch would do, and nothing is saved
+ * @param isOtlp true if a record without a time of its own has {@link OtlpLogs#TIME_FIELD} in its envelope
  */
 record IngestOptions(
-        LogFormat format, boolean isDocument, @Nullable SourceFields sourceFields, boolean isDryRun) {
+        LogFormat format, boolean isDocument, @Nullable SourceFields sourceFields, boolean isDryRun, boolean isOtlp) {
     static final List<String> PARAMETER_NAMES = Stream.concat(
                     LogFormat.PARAMETER_NAMES.stream(),
                     Stream.of("source_field", "offset_field", "length_field", "dry_run"))
@@ -65,7 +67,11 @@ record IngestOptions(
 
     /** Returns the options for the NDJSON form of OTLP logs. A line of another format is the log record's body. */
     static IngestOptions fromOtlpRequest(Request request) {
-        Map<String, String> parameters = readParameters(request);
+        return fromOtlpParameters(readParameters(request));
+    }
+
+    static IngestOptions fromOtlpParameters(Map<String, String> queryParameters) {
+        Map<String, String> parameters = new HashMap<>(queryParameters);
         // The Collector appends the path to its setting `endpoint` as text, and so to the last parameter's value.
         parameters.replaceAll((name, value) -> value.replaceFirst("/v1/logs$", ""));
         if (parameters.containsKey("format") || parameters.containsKey("log_format")) {
@@ -73,7 +79,8 @@ record IngestOptions(
         } else {
             parameters.putIfAbsent("time_field", OtlpLogs.TIME_FIELD);
         }
-        return fromParameters("application/x-ndjson", parameters);
+        IngestOptions options = fromParameters("application/x-ndjson", parameters);
+        return new IngestOptions(options.format, options.isDocument, options.sourceFields, options.isDryRun, true);
     }
 
     /** Returns the type without its parameters, in lowercase. Throws 415 if the body has another charset than UTF-8. */
@@ -111,14 +118,22 @@ record IngestOptions(
         } else if (isDocument && parameters.containsKey("wrapper") && !parameters.containsKey("line_field")) {
             throw createError("wrapper needs line_field, or a body with one record a line");
         }
-        return new IngestOptions(format, isDocument, sourceFields, Boolean.parseBoolean(dryRun));
+        return new IngestOptions(format, isDocument, sourceFields, Boolean.parseBoolean(dryRun), false);
     }
 
     /** Returns every name that is looked up in a record or its envelope while {@code active} is ranked. */
     Set<String> listFieldNames(ActiveProjections active) {
         Set<String> names = new HashSet<>(format.listFieldNames());
         names.addAll(RecordProjector.listFieldNames(active));
-        names.addAll(sourceFields == null ? List.of() : sourceFields.getNames());
+        names.addAll(listEnvelopeFieldNames());
+        return names;
+    }
+
+    List<String> listEnvelopeFieldNames() {
+        List<String> names = new ArrayList<>(sourceFields == null ? List.of() : sourceFields.getNames());
+        if (isOtlp) {
+            names.add(OtlpLogs.TIME_FIELD);
+        }
         return names;
     }
 

@@ -12,9 +12,13 @@ interface OtlpCursor {
     @Nullable
     OtlpField nextField(OtlpField... candidates) throws IOException;
 
+    /** Returns the name or number of a field that the latest {@link #nextField} has skipped as no candidate, if any. */
+    @Nullable
+    String getUnknownField();
+
     /** Returns the bytes of a string, which may be invalid UTF-8. */
     byte[] readString() throws IOException;
 
-    /** Returns a number or a boolean as text. */
+    /** Returns a number or a boolean as text, which is the same in both encodings. */
     String readScalar(OtlpField field) throws IOException;
 }

@@ -4,12 +4,16 @@ import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
+import java.util.Locale;
+
 /** The fields of OpenTelemetry's logs.proto and common.proto that a site reads. */
 enum OtlpField {
     RESOURCE_LOGS(1, "resourceLogs", Type.MESSAGE),
     RESOURCE(1, "resource", Type.MESSAGE),
     RESOURCE_ATTRIBUTES(1, "attributes", Type.MESSAGE),
     SCOPE_LOGS(2, "scopeLogs", Type.MESSAGE),
+    SCOPE(1, "scope", Type.IGNORED),
+    SCHEMA_URL(3, "schemaUrl", Type.IGNORED),
     LOG_RECORDS(2, "logRecords", Type.MESSAGE),
     TIME(1, "timeUnixNano", Type.FIXED_INTEGER),
     SEVERITY_TEXT(3, "severityText", Type.STRING),
@@ -31,21 +35,28 @@ enum OtlpField {
         BOOLEAN,
         INTEGER,
         FIXED_INTEGER,
-        DOUBLE
+        DOUBLE,
+        /** A message or a string that a cursor skips, although it is not unknown. */
+        IGNORED
     }
 
     final int protobufTag;
     final String jsonName;
+
+    /** Protobuf's JSON mapping also allows this name, and its libraries write it on request. */
+    final String protobufName;
+
     final Type type;
 
     OtlpField(int number, String jsonName, Type type) {
         int wireType = switch (type) {
-            case MESSAGE, STRING -> WIRETYPE_LENGTH_DELIMITED;
+            case MESSAGE, STRING, IGNORED -> WIRETYPE_LENGTH_DELIMITED;
             case BOOLEAN, INTEGER -> WIRETYPE_VARINT;
             case FIXED_INTEGER, DOUBLE -> WIRETYPE_FIXED64;
         };
         this.protobufTag = number << 3 | wireType;
         this.jsonName = jsonName;
+        this.protobufName = jsonName.replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT);
         this.type = type;
     }
 }

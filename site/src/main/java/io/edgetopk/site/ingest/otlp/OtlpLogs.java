@@ -13,6 +13,8 @@ import static io.edgetopk.site.ingest.otlp.OtlpField.OBSERVED_TIME;
 import static io.edgetopk.site.ingest.otlp.OtlpField.RESOURCE;
 import static io.edgetopk.site.ingest.otlp.OtlpField.RESOURCE_ATTRIBUTES;
 import static io.edgetopk.site.ingest.otlp.OtlpField.RESOURCE_LOGS;
+import static io.edgetopk.site.ingest.otlp.OtlpField.SCHEMA_URL;
+import static io.edgetopk.site.ingest.otlp.OtlpField.SCOPE;
 import static io.edgetopk.site.ingest.otlp.OtlpField.SCOPE_LOGS;
 import static io.edgetopk.site.ingest.otlp.OtlpField.SEVERITY_TEXT;
 import static io.edgetopk.site.ingest.otlp.OtlpField.STRING_VALUE;
@@ -36,11 +38,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts an {@code ExportLogsServiceRequest} to NDJSON, for the record parser. A log record becomes an object with the
  * attributes of its resource, then its own attributes, {@code body}, {@code severity_text} and {@link #TIME_FIELD}. The
- * entries of a map get dotted names. Arrays and bytes are left out, and so is every field that is not requested: a
+ * entries of a map get dotted names. Arrays, bytes and maps that are nested too deeply are left out, and so is every field that is not requested: a
  * resource can be far larger than its records. The fields of a message may come in any order.
  */
 public final class OtlpLogs {
@@ -89,8 +92,7 @@ public final class OtlpLogs {
             if (!isJson) {
                 return new OtlpLogs(new ProtobufCursor(body), fieldNames, sizeListener).convertRequest();
             }
-            try (JsonParser parser =
-                    FACTORY.createParser(body.array(), body.arrayOffset() + body.position(), body.remaining())) {
+            try (JsonParser parser = FACTORY.createParser(JsonCursor.openReader(body))) {
                 return new OtlpLogs(new JsonCursor(parser), fieldNames, sizeListener).convertRequest();
             }
         } catch (IOException e) {
@@ -100,33 +102,60 @@ public final class OtlpLogs {
     }
 
     private ByteBuffer convertRequest() throws IOException {
+        boolean hasResourceLogs = false;
         while (cursor.nextField(RESOURCE_LOGS) != null) {
+            hasResourceLogs = true;
             convertResourceLogs();
         }
+        checkHasContent(hasResourceLogs, RESOURCE_LOGS, cursor.getUnknownField());
         json.close();
         return ByteBuffer.wrap(output.array, 0, output.length);
     }
 
     private void convertResourceLogs() throws IOException {
         Map<String, byte[]> resource = null;
-        for (OtlpField field; (field = cursor.nextField(RESOURCE, SCOPE_LOGS)) != null; ) {
+        boolean hasScopeLogs = false;
+        String unknownField = null;
+        OtlpField field;
+        do {
+            field = cursor.nextField(RESOURCE, SCOPE_LOGS, SCHEMA_URL);
+            unknownField = unknownField == null ? cursor.getUnknownField() : unknownField;
             if (field == RESOURCE) {
                 resource = resource == null ? new LinkedHashMap<>() : resource;
                 while (cursor.nextField(RESOURCE_ATTRIBUTES) != null) {
                     readKeyValue(resource, 0);
                 }
+            } else if (field == SCOPE_LOGS) {
+                hasScopeLogs = true;
+                convertScopeLogs(resource);
             }
-            while (field == SCOPE_LOGS && cursor.nextField(LOG_RECORDS) != null) {
-                Map<String, byte[]> record = readRecord();
-                if (resource == null) {
-                    holdRecord(record);
-                } else {
-                    writeHeldRecords(resource);
-                    writeRecord(resource, record);
-                }
+        } while (field != null);
+        checkHasContent(hasScopeLogs, SCOPE_LOGS, unknownField);
+        writeHeldRecords(resource == null ? Map.of() : resource);
+    }
+
+    /** {@code resource} is null if it has not been read yet. */
+    private void convertScopeLogs(@Nullable Map<String, byte[]> resource) throws IOException {
+        boolean hasRecords = false;
+        while (cursor.nextField(LOG_RECORDS, SCOPE, SCHEMA_URL) != null) {
+            hasRecords = true;
+            Map<String, byte[]> record = readRecord();
+            if (resource == null) {
+                holdRecord(record);
+            } else {
+                writeHeldRecords(resource);
+                writeRecord(resource, record);
             }
         }
-        writeHeldRecords(resource == null ? Map.of() : resource);
+        checkHasContent(hasRecords, LOG_RECORDS, cursor.getUnknownField());
+    }
+
+    /** OTLP has receivers ignore unknown fields. One in the place of the records would lose them without a sign. */
+    private static void checkHasContent(boolean hasContent, OtlpField expected, @Nullable String unknownField)
+            throws IOException {
+        if (!hasContent && unknownField != null) {
+            throw new IOException("a message has no " + expected.jsonName + ", but the unknown field " + unknownField);
+        }
     }
 
     private void holdRecord(Map<String, byte[]> record) {
@@ -181,7 +210,8 @@ public final class OtlpLogs {
     /** Returns a scalar under the empty name, or a map's entries. */
     private Map<String, byte[]> readValue(int depth) throws IOException {
         if (depth > MAX_NESTING_DEPTH) {
-            throw new IOException("maps are nested more than " + MAX_NESTING_DEPTH + " levels deep");
+            cursor.nextField(); // Without candidates it skips the whole value.
+            return Map.of();
         }
         Map<String, byte[]> entries = Map.of();
         for (OtlpField field;

@@ -1,6 +1,7 @@
 package io.edgetopk.site.ingest.otlp;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ProtobufCursor implements OtlpCursor {
     private final CodedInputStream input;
     private final IntArrayList outerLimits = new IntArrayList();
+    private int unknownTag;
 
     ProtobufCursor(ByteBuffer body) {
         input = CodedInputStream.newInstance(body);
@@ -17,21 +19,27 @@ final class ProtobufCursor implements OtlpCursor {
 
     @Override
     public @Nullable OtlpField nextField(OtlpField... candidates) throws IOException {
+        unknownTag = 0;
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-            for (OtlpField field : candidates) {
-                if (field.protobufTag == tag) {
-                    if (field.type == OtlpField.Type.MESSAGE) {
-                        outerLimits.push(input.pushLimit(input.readRawVarint32()));
-                    }
-                    return field;
+            OtlpField field = findField(tag, candidates);
+            if (field != null && field.type != OtlpField.Type.IGNORED) {
+                if (field.type == OtlpField.Type.MESSAGE) {
+                    outerLimits.push(input.pushLimit(input.readRawVarint32()));
                 }
+                return field;
             }
+            unknownTag = field == null ? tag : unknownTag;
             input.skipField(tag);
         }
         if (!outerLimits.isEmpty()) {
             input.popLimit(outerLimits.popInt());
         }
         return null;
+    }
+
+    @Override
+    public @Nullable String getUnknownField() {
+        return unknownTag == 0 ? null : "number " + WireFormat.getTagFieldNumber(unknownTag);
     }
 
     @Override
@@ -45,8 +53,17 @@ final class ProtobufCursor implements OtlpCursor {
             case BOOLEAN -> Boolean.toString(input.readBool());
             case INTEGER -> Long.toString(input.readInt64());
             case FIXED_INTEGER -> Long.toUnsignedString(input.readFixed64());
-            case DOUBLE -> Double.toString(input.readDouble());
-            case MESSAGE, STRING -> throw new IllegalArgumentException("field=" + field + " is not a scalar");
+            case DOUBLE -> OtlpNumbers.formatDouble(input.readDouble());
+            case MESSAGE, STRING, IGNORED -> throw new IllegalArgumentException("field=" + field + " is not a scalar");
         };
+    }
+
+    private static @Nullable OtlpField findField(int tag, OtlpField... candidates) {
+        for (OtlpField field : candidates) {
+            if (field.protobufTag == tag) {
+                return field;
+            }
+        }
+        return null;
     }
 }

@@ -2,13 +2,17 @@ package io.edgetopk.site.ingest.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.transport.http.HttpException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OtlpLogsTest {
@@ -26,6 +30,84 @@ class OtlpLogsTest {
         ByteBuffer lines =
                 OtlpLogs.convertToJsonLines(ByteBuffer.wrap(isJson ? JSON : PROTOBUF), isJson, FIELD_NAMES, size -> {});
         assertThat(UTF_8.decode(lines).toString()).isEqualTo("{\"body\":\"x\",\"n\":\"5\",\"time_unix_nano\":\"1\"}\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "404,404",
+        "404.0,404",
+        "-0.0,0",
+        "12345678,12345678",
+        "1.2345678E7,12345678",
+        "0.00025,0.00025",
+        "2.50e-1,0.25",
+        "1e20,100000000000000000000",
+        "1e23,1.0E23",
+        "1e-300,1.0E-300",
+        "NaN,NaN",
+        "-Infinity,-Infinity"
+    })
+    void doubleHasOneSpellingInBothEncodings(String written, String expected) {
+        ByteBuffer protobuf = ByteBuffer.allocate(17).order(ByteOrder.LITTLE_ENDIAN);
+        protobuf.put(HexFormat.of().parseHex("0a0f" + "120d" + "120b" + "2a09"));
+        protobuf.put((byte) 0x21).putDouble(Double.parseDouble(written));
+        String value = Double.isFinite(Double.parseDouble(written)) ? written : '"' + written + '"';
+        String expectedLine = "{\"body\":\"" + expected + "\"}\n";
+
+        assertThat(convertBody(protobuf.array(), false)).isEqualTo(expectedLine);
+        assertThat(convertRecord("{\"body\":{\"doubleValue\":" + value + "}}")).isEqualTo(expectedLine);
+    }
+
+    @Test
+    void integerMayHaveAnExponent() {
+        assertThat(convertRecord("{\"body\":{\"intValue\":404.0},\"timeUnixNano\":1.8e18}"))
+                .isEqualTo("{\"body\":\"404\",\"time_unix_nano\":\"1800000000000000000\"}\n");
+    }
+
+    @Test
+    void readsProtobufFieldNamesAndAByteOrderMark() {
+        String json = """
+                \uFEFF{"resource_logs":[{"scope_logs":[{"log_records":[{},
+                {"body":{"string_value":"x"},"time_unix_nano":"1"}]}]}]}""";
+
+        assertThat(convertBody(json.getBytes(UTF_8), true))
+                .isEqualTo("{}\n{\"body\":\"x\",\"time_unix_nano\":\"1\"}\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "{\"key\":\"a\"}|key",
+                "{\"resourceSpans\":[{}]}|resourceSpans",
+                "{\"resourceLogs\":[{\"instrumentationLibraryLogs\":[{}],\"resource\":{}}]}|instrumentationLibraryLogs",
+                "{\"resourceLogs\":[{\"scopeLogs\":[{\"logRecords\":[{}]},{\"logs\":[{}],\"scope\":{}}]}]}|logs"
+            })
+    void refusesAnUnknownFieldInThePlaceOfRecords(String json, String name) {
+        assertThatThrownBy(() -> convertBody(json.getBytes(UTF_8), true))
+                .hasMessageContaining("the unknown field '" + name + "'");
+    }
+
+    @Test
+    void acceptsEmptyMessagesAndUnknownFieldsBesideRecords() {
+        String json = """
+                {"new":1,"resourceLogs":[{"resource":{},"schemaUrl":"u"},
+                {"new":1,"scopeLogs":[{"scope":{"name":"n"},"schemaUrl":"u"},{"logRecords":[{"new":1}],"new":1}]}]}""";
+
+        assertThat(convertBody(json.getBytes(UTF_8), true)).isEqualTo("{}\n");
+        assertThat(convertBody("{}".getBytes(UTF_8), true)).isEmpty();
+        assertThat(convertBody(HexFormat.of().parseHex("0a0a" + "1a0175" + "1205" + "0a00" + "1a0175"), false))
+                .isEmpty();
+        assertThatThrownBy(() -> convertBody(HexFormat.of().parseHex("0a03" + "c23e00"), false))
+                .hasMessageContaining("the unknown field number 1000");
+    }
+
+    @Test
+    void leavesOutAMapThatIsNestedTooDeeply() {
+        String map = "{\"kvlistValue\":{\"values\":[{\"key\":\"k\",\"value\":".repeat(100) + "{}" + "}]}}".repeat(100);
+
+        assertThat(convertRecord("{\"attributes\":[{\"key\":\"k\",\"value\":" + map + "}],\"body\":{\"intValue\":1}}"))
+                .isEqualTo("{\"body\":\"1\"}\n");
     }
 
     @ParameterizedTest
@@ -47,5 +129,15 @@ class OtlpLogsTest {
             }
         }
         assertThat(refusedCount).isBetween(1, 9999);
+    }
+
+    private static String convertRecord(String record) {
+        String json = "{\"resourceLogs\":[{\"scopeLogs\":[{\"logRecords\":[" + record + "]}]}]}";
+        return convertBody(json.getBytes(UTF_8), true);
+    }
+
+    private static String convertBody(byte[] body, boolean isJson) {
+        return UTF_8.decode(OtlpLogs.convertToJsonLines(ByteBuffer.wrap(body), isJson, FIELD_NAMES, size -> {}))
+                .toString();
     }
 }
