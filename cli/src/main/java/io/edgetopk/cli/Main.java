@@ -108,6 +108,8 @@ public final class Main {
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter)
                 .setExecutionStrategy(parseResult -> {
+                    ArgumentChecks.checkArgumentEncoding(commandLine, parseResult.originalArgs());
+                    parseResult.asCommandLineList().forEach(ArgumentChecks::checkMapKeys);
                     defaults.checkConfigNames(parseResult.asCommandLineList());
                     OptionDefaults.enableGivenSwitches(parseResult);
                     Logging.setThreshold(main.logLevel);

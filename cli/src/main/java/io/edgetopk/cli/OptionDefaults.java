@@ -1,15 +1,14 @@
 package io.edgetopk.cli;
 
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -26,8 +25,9 @@ final class OptionDefaults implements IDefaultValueProvider {
     static final String CONFIG_OPTION = "--config";
     static final String VARIABLE_PREFIX = "EDGETOPK_";
 
-    private static final Pattern COMMENTED_OR_QUOTED_VALUE =
-            Pattern.compile("[\\w-]++\\s*+[=:]?+\\s*+(.+\\s[#;].*|\"[^\"]*\"|'[^']*')");
+    /** The options in whose values whitespace at either end counts. */
+    private static final Set<String> FREE_TEXT_OPTIONS =
+            Set.of("--key-separator", "--separator", "--where", "--log-format", "--header");
 
     private final Map<String, String> environment;
     private final Supplier<@Nullable Path> configFlag;
@@ -44,12 +44,18 @@ final class OptionDefaults implements IDefaultValueProvider {
         if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
             return null;
         }
-        String value = getVariable(option.longestName());
+        CommandLine command = option.command().commandLine();
+        String value = getVariable(command, option.longestName());
         if (value == null) {
-            value = loadConfig(option.command().commandLine())
-                    .getProperty(option.longestName().replaceFirst("^-+", ""));
+            value = loadConfig(command).getProperty(option.longestName().replaceFirst("^-+", ""));
         }
-        return value == null ? null : value.strip();
+        if (value == null) {
+            return null;
+        }
+        String text = FREE_TEXT_OPTIONS.contains(option.longestName())
+                ? value.replaceFirst("[\\r\\n]+\\z", "")
+                : value.strip();
+        return text.replace("$", "$$"); // picocli replaces ${name} in a default value, and $$ with $.
     }
 
     /** picocli sets a switch to the negation of its default, so a default of true would turn the switch off. */
@@ -74,41 +80,29 @@ final class OptionDefaults implements IDefaultValueProvider {
         }
     }
 
-    private @Nullable String getVariable(String optionName) {
+    private @Nullable String getVariable(CommandLine command, String optionName) {
         String suffix = optionName.replaceFirst("^-+", "").replace('-', '_').toUpperCase(Locale.ROOT);
         String value = environment.get(VARIABLE_PREFIX + suffix);
+        if (value != null) {
+            ArgumentChecks.checkVariableEncoding(command, VARIABLE_PREFIX + suffix, value);
+        }
         return value == null || value.isEmpty() ? null : value;
     }
 
     private Properties loadConfig(CommandLine command) {
         Path file = configFlag.get();
-        String variable = getVariable(CONFIG_OPTION);
+        String variable = getVariable(command, CONFIG_OPTION);
         if (file == null && variable != null) {
             file = Path.of(variable);
         }
         if (file != null && !file.equals(loadedFile)) {
-            var properties = new Properties();
             try {
-                String text = TextFiles.readText(file);
-                checkLiteralValues(file, text.lines().toList());
-                properties.load(new StringReader(text));
-            } catch (IOException | IllegalArgumentException e) {
+                loadedProperties = ConfigFiles.readProperties(file);
+            } catch (IOException e) {
                 throw new ParameterException(command, "Invalid --config: " + ErrorReporter.describeFailure(e), e);
             }
-            loadedProperties = properties;
             loadedFile = file;
         }
         return loadedProperties;
-    }
-
-    /** A properties file has neither trailing comments nor quoting, so both would silently change a value. */
-    private static void checkLiteralValues(Path file, List<String> lines) throws IOException {
-        for (int index = 0; index < lines.size(); index++) {
-            if (COMMENTED_OR_QUOTED_VALUE.matcher(lines.get(index).strip()).matches()) {
-                throw new IOException(
-                        file + ":" + (index + 1) + ": a trailing comment or enclosing quotes would be part"
-                                + " of the value; remove them, or put a backslash before a literal #, ; or quote");
-            }
-        }
     }
 }

@@ -40,6 +40,15 @@ class MainTest {
         @Option(names = "--peers", split = ",")
         List<String> peers;
 
+        @Option(names = "--key-separator")
+        String separator;
+
+        @Option(names = "--log-format")
+        String logFormat;
+
+        @Option(names = "--label", split = ",")
+        Map<String, String> labels;
+
         @Option(names = "--verbose")
         boolean verbose;
 
@@ -122,6 +131,82 @@ class MainTest {
     }
 
     @Test
+    void refusesRepeatedNameInConfigFileUnlessItHasOneValue() throws IOException {
+        String config = writeConfig("node-id=s1\nlabel=region=eu\nlabel : tier=edge\n");
+        assertThat(execute(Map.of(), "sample", "--config", config)).isEqualTo(2);
+        assertThat(err.toString()).hasLineCount(1).contains(config, "'label' is set more than once");
+
+        assertThat(execute(Map.of(), "sample", "--config", writeConfig("node-id=s1\nnode-id = s1 \n")))
+                .isZero();
+    }
+
+    @Test
+    void refusesTwoValuesOfOneLabel() {
+        assertThat(execute(Map.of(), "sample", "--node-id=s1", "--label=a=1", "--label=b=1,a=2"))
+                .isEqualTo(2);
+        assertThat(execute(Map.of("EDGETOPK_LABEL", "a=1,a=2"), "sample", "--node-id=s1"))
+                .isEqualTo(2);
+        assertThat(err.toString().lines())
+                .hasSize(2)
+                .allMatch(line -> line.contains("--label sets 'a' more than once"));
+
+        assertThat(execute(Map.of("EDGETOPK_LABEL", "a=2"), "sample", "--node-id=s1", "--label=a=1,b=1,a=1"))
+                .isZero();
+        assertThat(sample.labels).isEqualTo(Map.of("a", "1", "b", "1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"\\u0020;' '", "\\t;'\t'", "'\\ ';' '", "'\\ |\\ ';' | '", "' ,';','"})
+    void keepsEscapedWhitespaceOfASeparatorInConfigFile(String written, String expected) throws IOException {
+        String config = writeConfig("key-separator=" + written + "\r\nlog-format=$a \t\r\nnode-id=s1");
+
+        assertThat(execute(Map.of(), "sample", "--config", config)).isZero();
+
+        assertThat(sample.separator).isEqualTo(expected);
+        assertThat(sample.logFormat).isEqualTo("$a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"key-separator= ", "key-separator=, ", "key-separator = | \r", "key-separator=\t"})
+    void refusesUnescapedWhitespaceAfterASeparator(String line) throws IOException {
+        assertThat(execute(Map.of(), "sample", "--config", writeConfig("node-id=s1\n" + line)))
+                .isEqualTo(2);
+
+        assertThat(err.toString()).hasLineCount(1).contains("edgetopk.conf:2", "\\u0020");
+    }
+
+    @Test
+    void keepsWhitespaceOfASeparatorInTheEnvironment() {
+        assertThat(execute(Map.of("EDGETOPK_KEY_SEPARATOR", " | \r", "EDGETOPK_NODE_ID", " s1 "), "sample"))
+                .isZero();
+
+        assertThat(sample.separator).isEqualTo(" | ");
+        assertThat(sample.nodeId).isEqualTo("s1");
+    }
+
+    @Test
+    void keepsVariablesOfALogFormat() throws IOException {
+        String format = "${request_time}s $a $$ $${b} ${sys:java.version} 100%";
+
+        assertThat(execute(Map.of("EDGETOPK_LOG_FORMAT", format), "sample", "--node-id=s1"))
+                .isZero();
+        assertThat(sample.logFormat).isEqualTo(format);
+        assertThat(execute(Map.of(), "sample", "--config", writeConfig("node-id=s1\nlog-format=" + format + ".")))
+                .isZero();
+        assertThat(sample.logFormat).isEqualTo(format + ".");
+    }
+
+    @Test
+    void refusesTextThatTheLocaleCouldNotDecode() {
+        assertThat(execute(Map.of(), "sample", "--node-id", "vid\uFFFDo")).isEqualTo(2);
+        assertThat(execute(Map.of("EDGETOPK_NODE_ID", "vid\uFFFDo"), "sample")).isEqualTo(2);
+
+        assertThat(err.toString().lines()).hasSize(2).allMatch(line -> line.contains("LC_ALL=C.UTF-8"));
+    }
+
+    @Test
     void refusesMissingConfigFile() {
         String config = directory.resolve("absent.conf").toString();
 
@@ -163,7 +248,7 @@ class MainTest {
     void everyCommandHasHelp(String command) {
         assertThat(execute(Map.of(), (command + " --help").split(" "))).isZero();
 
-        assertThat(out.toString()).startsWith("Usage: edgetopk " + command);
+        assertThat(out.toString()).startsWith("Usage: edgetopk " + command).doesNotContain("${");
         assertThat(err.toString()).isEmpty();
     }
 

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs bin/edgetopk in a minimal checkout, with an {@code mvn} that counts its calls and copies the real jar. */
 class LauncherScriptIT {
@@ -96,6 +98,25 @@ class LauncherScriptIT {
         assertThat(countBuilds()).isEqualTo(2);
     }
 
+    /** The shell writes the argument's bytes, which this JVM's locale could change. */
+    @ParameterizedTest
+    @CsvSource({
+        "LANG=C,vid\\303\\251o,format='vidéo'",
+        "LANG=xx_XX.UTF-8,vid\\303\\251o,format='vidéo'",
+        "LC_ALL=POSIX,vid\\357\\277\\275o,format='vid\uFFFDo'",
+        "LANG=C.UTF-8,vid\\351o,is not valid text"
+    })
+    void argumentArrivesAsUtf8InAnyLocaleOrIsRefused(String locale, String escapedArgument, String expected)
+            throws Exception {
+        String command =
+                "exec env -u LANG -u LC_ALL -u LC_CTYPE \"$1\" \"$0\" ship --format=\"$(printf \"$2\")\" --dry-run -";
+        var builder = new ProcessBuilder("sh", "-c", command, script.toString(), locale, escapedArgument);
+
+        try (ProgramRun run = startWithMaven(builder)) {
+            assertThat(run.waitForError()).contains(expected);
+        }
+    }
+
     private void runScript() throws IOException, InterruptedException {
         try (ProgramRun run = startScript(script)) {
             run.waitForSuccess();
@@ -103,7 +124,10 @@ class LauncherScriptIT {
     }
 
     private ProgramRun startScript(Path path) throws IOException {
-        var builder = new ProcessBuilder(List.of(path.toString(), "--version"));
+        return startWithMaven(new ProcessBuilder(List.of(path.toString(), "--version")));
+    }
+
+    private ProgramRun startWithMaven(ProcessBuilder builder) throws IOException {
         builder.environment().merge("PATH", directory.toString(), (searchPath, first) -> first + ":" + searchPath);
         return new ProgramRun(builder, directory);
     }
