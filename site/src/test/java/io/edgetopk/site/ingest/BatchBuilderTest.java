@@ -193,6 +193,16 @@ class BatchBuilderTest {
     }
 
     @Test
+    void limitsKeyBytesToOneArray() {
+        var keys = new KeyBuffer(0, byteCount -> {});
+        keys.allocate(1);
+        assertThatThrownBy(() -> keys.allocate(1 << 30))
+                .isInstanceOfSatisfying(
+                        HttpException.class,
+                        error -> assertThat(error.getStatus()).isEqualTo(413));
+    }
+
+    @Test
     void limitsSyntaxErrors() {
         assertThatThrownBy(() -> parseText(NDJSON, "{x}\n".repeat(1_000_000)))
                 .hasMessageContaining("more than 50000 objects have syntax errors");
