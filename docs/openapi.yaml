@@ -92,7 +92,9 @@ paths:
           description: "`other_log`, `sequence_gap`, `sequence_conflict`, `sequence_too_old` or `offset_too_old`. Nothing is saved."
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "413":
-          description: The body has more than 32 MiB, or more than 1,000,000 events (250,000 with source offsets).
+          description: >-
+            The body has more than 32 MiB, 1,000,000 events (250,000 with source offsets) or 64 MB of new keys in all
+            rankings, or is too large for the site's heap.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "415":
           description: Another Content-Type, charset or Content-Encoding.

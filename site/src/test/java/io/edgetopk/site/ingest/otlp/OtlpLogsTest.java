@@ -51,11 +51,13 @@ class OtlpLogsTest {
         ByteBuffer protobuf = ByteBuffer.allocate(17).order(ByteOrder.LITTLE_ENDIAN);
         protobuf.put(HexFormat.of().parseHex("0a0f" + "120d" + "120b" + "2a09"));
         protobuf.put((byte) 0x21).putDouble(Double.parseDouble(written));
-        String value = Double.isFinite(Double.parseDouble(written)) ? written : '"' + written + '"';
         String expectedLine = "{\"body\":\"" + expected + "\"}\n";
 
         assertThat(convertBody(protobuf.array(), false)).isEqualTo(expectedLine);
-        assertThat(convertRecord("{\"body\":{\"doubleValue\":" + value + "}}")).isEqualTo(expectedLine);
+        assertThat(convertRecord("{\"body\":{\"doubleValue\":" + written + "}}"))
+                .isEqualTo(expectedLine);
+        assertThat(convertRecord("{\"body\":{\"doubleValue\":\"" + written + "\"}}"))
+                .isEqualTo(expectedLine);
     }
 
     @Test
