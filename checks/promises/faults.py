@@ -14,7 +14,7 @@ from random import Random
 from api import call_node, get_json
 from clients import Clients, Producer
 from cluster import Cluster, Node, wait_until
-from history import Batch, Finding, History, Interval, Rule, Severity
+from history import Batch, Finding, History, Interval, Rule
 from streams import StreamReader
 
 FaultTable = dict[str, Callable[[], None]]
@@ -344,8 +344,7 @@ class Faults:
         send_probes(10)
         if probes:
             evidence = f"{site.id} acknowledged {len(probes)} events on a lost log, {early_count} before its detection"
-            severity: Severity = "safety" if len(probes) > early_count else "limit"
-            self.history.fault_findings.append(Finding(severity, "lost-log-ack", evidence))
+            self.report_violation("lost-log-ack", evidence)
         return probes
 
 

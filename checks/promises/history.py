@@ -11,7 +11,7 @@ Json = dict[str, Any]
 Resource = Literal[
     "topk", "stream", "slow-stream", "reachable", "prefix", "current", "current-stream", "changes", "count", "history", "period"
 ]
-Severity = Literal["safety", "liveness", "timing", "limit"]
+Severity = Literal["safety", "liveness", "timing"]
 Rule = Literal[
     "availability", "batch-boundary", "changes", "client-error", "count-bounds", "created-at", "definition", "entry-limit",
     "event-time", "failover", "fencing", "final-answer", "final-watermark", "first", "fork", "freshness", "generation",

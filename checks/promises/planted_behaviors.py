@@ -65,6 +65,13 @@ def acknowledge_on_lost_log(faults: Any) -> None:
     faults.probe_lost_log(faults.cluster.sites[0], [])
 
 
+def acknowledge_before_log_check(faults: Any) -> None:
+    faults.cluster.get_site_entry.return_value = {"state": "log_lost"}
+    replies = itertools.chain([(200, b"{}")] * 2, itertools.repeat((503, b"")))  # /healthz, and the first probe.
+    with patch("faults.call_node", lambda *_: next(replies)):
+        faults.probe_lost_log(faults.cluster.sites[0], faults.cluster.coordinators)
+
+
 def flag_full_site_as_unreachable(faults: Any) -> None:
     faults.history.reads.append(MagicMock(series="topk", answer={"version": 2, "sites": [{"id": "s1", "reachable": False}]}))
     faults.observe_state_limit("a burst")
@@ -95,6 +102,7 @@ PLANTED_BEHAVIORS: list[tuple[type[Faults], Callable[[Any], object], Rule]] = [
     (Faults, lambda faults: faults.reset_site_after_rebuild(True), "rebuild"),
     (Faults, lambda faults: faults.reset_site_after_rebuild(True), "generation"),
     (Faults, acknowledge_on_lost_log, "lost-log-ack"),
+    (Faults, acknowledge_before_log_check, "lost-log-ack"),
     (Faults, send_wrong_event_id, "stream-id"),
     (Faults, send_invalid_json, "client-error"),
     (Faults, never_become_ready, "recovery"),
@@ -115,6 +123,6 @@ def find_missed_behaviors() -> list[Rule]:
         faults = create_mock_faults(fault_type)
         with mock_network_and_clock(), contextlib.suppress(TimeoutError):  # A mock does not recover after the finding.
             run_fault(faults)
-        if not any(finding.rule == rule and finding.severity != "limit" for finding in faults.history.fault_findings):
+        if not any(finding.rule == rule for finding in faults.history.fault_findings):
             missed.append(rule)
     return missed

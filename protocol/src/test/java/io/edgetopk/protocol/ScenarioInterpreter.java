@@ -68,6 +68,8 @@ final class ScenarioInterpreter {
             case "total-limit" -> site.isAtTotalLimit = arguments.get(0).equals("reached");
             case "failover" -> cluster.failOver();
             case "rebuild" -> rebuildCluster();
+            case "initialize" -> initializeEmptyCluster(Long.parseLong(subject), parseOptions(arguments));
+            case "merge" -> processes.get(arguments.get(0)).mergedSites.add(site);
             case "replicas-support" ->
                 cluster.coordinator.handleGroupFeatureLevel(Integer.parseInt(subject), cluster.getNowMs());
             case "retire" -> cluster.commit(Commands.retire(subject)).ifPresent(output::add);
@@ -101,8 +103,7 @@ final class ScenarioInterpreter {
     }
 
     private void startCluster(int siteCount, Map<String, Object> options) {
-        int featureLevel = (Integer) options.getOrDefault("level", FormatVersion.LATEST);
-        cluster = new TestCluster(siteCount, new CoordinatorSettings(2, false, 100_000), featureLevel);
+        cluster = new TestCluster(siteCount, new CoordinatorSettings(2, false, 100_000), getFeatureLevel(options));
         cluster.sites.forEach(site -> processes.put(site.id, site));
     }
 
@@ -132,6 +133,16 @@ final class ScenarioInterpreter {
     private void rebuildCluster() {
         cluster.startEmptyCoordinator();
         cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, List.copyOf(processes.keySet())));
+    }
+
+    /** Like {@link #rebuildCluster}, with any cluster id and without a roster. */
+    private void initializeEmptyCluster(long clusterId, Map<String, Object> options) {
+        cluster.startEmptyCoordinator();
+        cluster.commit(Commands.initialize(clusterId, List.of(), getFeatureLevel(options)));
+    }
+
+    private static int getFeatureLevel(Map<String, Object> options) {
+        return (Integer) options.getOrDefault("level", FormatVersion.LATEST);
     }
 
     private List<String> traceMessages(long durationMs) {

@@ -9,6 +9,8 @@ import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.SiteStatus;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.ReplicaStore;
 import io.edgetopk.site.storage.SiteStore;
@@ -18,6 +20,7 @@ import io.edgetopk.site.storage.disk.FileDisk;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -184,14 +187,40 @@ class SiteServerTest extends SiteFixture {
     }
 
     @Test
-    void registeredSiteAcknowledgesWithoutCoordinator() throws Exception {
+    void runningSiteAcknowledgesWithoutCoordinator() throws Exception {
+        startReadySite();
+        leader.close();
+        await().atMost(TIMEOUT).until(() -> !getStatus().has("leader"));
+        assertThat(postEvents("", "a").status()).isEqualTo(200);
+    }
+
+    @Test
+    void restartedSiteRefusesEventsUntilALeaderConfirmsIt() throws Exception {
         startReadySite();
         stopSite();
-        TestCoordinator follower = startCoordinator("c2", Optional.of(leader.getAddress()));
-        leader.close();
-        startSite(createSettings("data", follower.getAddress()));
-        waitUntilReady();
-        assertThat(postEvents("", "a").status()).isEqualTo(200);
+        startSiteWithoutLeader();
+        await().during(Duration.ofSeconds(4))
+                .atMost(TIMEOUT)
+                .until(() -> postEvents("", "a").getCode().equals("503 not_ready"));
+        assertThat(getStatus().get("not_ready_reason").asText()).contains("has not confirmed its log");
+
+        stopSite();
+        startReadySite();
+        assertThat(toAck(postEvents("", "a")).first()).isEqualTo(1);
+    }
+
+    /** Senders drop a batch after 400, and these bodies are valid only for the ranking that the site has yet to learn. */
+    @Test
+    void siteRejectsNoBodyBeforeItKnowsItsRankings() throws Exception {
+        leader.submitCommand(Commands.putRanking("paths", RankingDefinition.fromFields(Map.of("key", "path"))));
+        startSiteWithoutLeader();
+        assertThat(postEvents("", "{\"path\":\"/a\"}", NDJSON).getCode()).isEqualTo("503 not_ready");
+        assertThat(postEvents("?format=csv", "path\n/a\n").getCode()).isEqualTo("503 not_ready");
+
+        stopSite();
+        startReadySite();
+        assertThat(postEvents("", "{\"path\":\"/a\"}", NDJSON).status()).isEqualTo(200);
+        assertThat(postEvents("?format=csv", "path\n/a\n").status()).isEqualTo(200);
     }
 
     @Test
@@ -271,6 +300,12 @@ class SiteServerTest extends SiteFixture {
         assertThatThrownBy(() -> new SiteServer(createSettings("data", leader.getAddress())).run(address -> {}))
                 .hasMessageContaining("is locked");
         assertThat(postEvents("", "a").status()).isEqualTo(200);
+    }
+
+    private void startSiteWithoutLeader() throws Exception {
+        TestCoordinator stopped = startCoordinator("c3", Optional.empty());
+        stopped.close();
+        startSite(createSettings("data", stopped.getAddress()));
     }
 
     private Reply postSequence(String sequence, String body) throws Exception {

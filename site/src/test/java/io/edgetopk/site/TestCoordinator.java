@@ -59,6 +59,10 @@ final class TestCoordinator implements LinkListener, AutoCloseable {
                 .toList();
     }
 
+    void submitCommand(byte[] command) {
+        loops.getNextLoop().submit(() -> commitCommand(command)).syncUninterruptibly();
+    }
+
     void closeLinks() {
         loops.getNextLoop()
                 .submit(() -> List.copyOf(links.values()).forEach(link -> link.close("test")))

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -89,7 +90,23 @@ class MergeIT {
                             answer.ranking().get(2).countMax());
             assertThat(answer.sites().get(0).mergedInto()).isEqualTo("s2");
             assertThat(answer.sites().get(0).watermark()).isEqualTo(6000 + COLD_KEY_COUNT);
+
+            checkMergedSiteCannotReturnFromItsMirror();
         }
+    }
+
+    private void checkMergedSiteCannotReturnFromItsMirror() throws IOException {
+        cluster.removeData("s1");
+        cluster.restartNodes(List.of("s1"));
+        await().atMost(ProgramRun.TIMEOUT)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .untilAsserted(() -> assertThat(
+                                cluster.fetchResource("s1", "/v1/status", Map.class).get("not_ready_reason"))
+                        .asString()
+                        .contains("is merged into another site"));
+        sendKeys("s2", "b\n");
+        waitForAnswer(latest ->
+                latest.status() == TopK.Status.LIVE && latest.sites().get(1).watermark() == 10_002);
     }
 
     /** The log is preallocated by at most 256 KiB. */

@@ -33,7 +33,7 @@ class SecondProcessIT extends FaultTestBase {
     }
 
     @Test
-    void copyAcknowledgesNothingUnlessItIsCutOffAndThenTheAnswerSaysSo() throws Exception {
+    void copyAcknowledgesNothingAndTheAnswerShowsAFork() throws Exception {
         cluster.killNodes(List.of("s1"));
         Path directory = cluster.backUpData("s1");
         cluster.restartNodes(List.of("s1"));
@@ -54,9 +54,14 @@ class SecondProcessIT extends FaultTestBase {
         cluster.stopNode("copy");
         cluster.startNode(copy.withCommand(
                 replaceOption(command, "--coordinators", Ports.HOST + ":" + Ports.reserveFreeRange(1))));
-        sendBatch(copy, ClientOptions.createDefault());
+        await("the start of the copy")
+                .atMost(ProgramRun.TIMEOUT)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> cluster.fetchResource("copy", "/v1/status", Map.class) != null);
+        assertThatThrownBy(() -> sendBatch(copy, SHORT_RETRY)).hasMessageContaining("has not confirmed its log");
         cluster.stopNode("copy");
-        cluster.startNode(copy);
+
+        cluster.startNode(copy.withCommand(replaceOption(command, "--data-dir", createFork().toString())));
         TopK forked = load.waitForAnswer(
                 "forked",
                 answer -> Boolean.TRUE.equals(CheckedLoad.getSite(answer, "s1").forked()));
@@ -66,6 +71,29 @@ class SecondProcessIT extends FaultTestBase {
         restartLoad(
                 () -> cluster.runAdminCommand(cluster.waitForLeader(), "sites", "reset", "s1", "--yes"),
                 cluster.getSiteIds());
+    }
+
+    /** Returns a directory with an event that s1 has acknowledged during an outage, and lacks afterwards. */
+    private Path createFork() throws Exception {
+        List<String> siteIds = cluster.getSiteIds();
+        restartLoad(() -> {}, siteIds.subList(1, siteIds.size()));
+        cluster.killNodes(cluster.getCoordinatorIds());
+        cluster.pauseNode("s1");
+        Path backup = cluster.backUpData("s1");
+        cluster.resumeNode("s1");
+        sendBatch(cluster.getSpec("s1"), ClientOptions.createDefault());
+        cluster.killNodes(List.of("s1"));
+        Path fork = cluster.restoreData("s1", backup);
+        cluster.restartNodes(cluster.getCoordinatorIds());
+        cluster.restartNodes(List.of("s1"));
+        await("the session of s1")
+                .atMost(ProgramRun.TIMEOUT)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> cluster.fetchResource("s1", "/v1/status", Map.class)
+                        .get("ready")
+                        .equals(true));
+        load.waitUntilLive();
+        return fork;
     }
 
     private void waitForRefusal() {

@@ -106,7 +106,9 @@ public sealed interface Message {
             /** Another process of the site is reporting. */
             OTHER_PROCESS,
             /** The site needs a feature level that not every replica supports yet. */
-            OLD_REPLICAS
+            OLD_REPLICAS,
+            /** Another site counts the log's events since a merge. From version 4 on. */
+            MERGED_LOG
         }
     }
 
@@ -218,8 +220,8 @@ public sealed interface Message {
     record CountReply(long queryId, long count, long watermark, int mergedLogCount, long total) implements Message {}
 
     /**
-     * From a process that is refused as {@link Refusal.Reason#OTHER_PROCESS} and has events: the last of
-     * them. The leader forwards it to the process that has the session.
+     * From a process that is refused as {@link Refusal.Reason#OTHER_PROCESS} or {@link Refusal.Reason#MERGED_LOG} and has
+     * events: the last of them. The leader forwards it to the process that has the session, or compares it with the merge.
      */
     record ForkCheck(long incarnationId, long watermark) implements Message {}
 

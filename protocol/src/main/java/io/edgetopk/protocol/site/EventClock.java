@@ -50,6 +50,11 @@ final class EventClock {
         return differenceMs;
     }
 
+    /** Returns true once the site's wall clock has agreed with the leader's. Until then, either can be the wrong one. */
+    boolean hasAgreed() {
+        return hasAgreed;
+    }
+
     /** Returns what the log must learn before the next cut: the first agreement, and each that found wrong times. */
     Optional<ClockCorrection> takeCorrection() {
         Optional<ClockCorrection> taken = Optional.ofNullable(correction);

@@ -4,36 +4,36 @@ import io.edgetopk.protocol.message.Message.Refusal;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a site may acknowledge events, from what the coordinator has said about its log. */
+/**
+ * Decides whether a site may acknowledge events. Only a session opens the gate, because only the leader can tell that the
+ * log is the site's current one. The gate then stays open through any outage, until a leader refuses the log or the process.
+ */
 final class IngestGate {
-    /** How long a restarted site lets the coordinator check its log before it acknowledges without that check. */
-    private static final long LOG_CHECK_TIMEOUT_MS = 2500;
-
     private final String siteId;
     private final LogMetadata log;
-    private long logCheckDeadlineMs;
+    private boolean isConfirmed;
     private Refusal.@Nullable Reason refusal;
 
-    IngestGate(String siteId, LogMetadata log, long nowMs) {
+    IngestGate(String siteId, LogMetadata log) {
         this.siteId = siteId;
         this.log = log;
-        logCheckDeadlineMs = nowMs + LOG_CHECK_TIMEOUT_MS;
     }
 
-    /** Records the leader's answer to a hello: a refusal, or null for a session. */
-    void handleAnswer(Refusal.@Nullable Reason reason) {
+    /** Call it when the registration of a session is saved, which fixes the rankings that the log counts. */
+    void handleSession() {
+        refusal = null;
+        isConfirmed = true;
+    }
+
+    /** Closes the gate at once, since a full disk can prevent saving a {@link Registration#diverged()} registration. */
+    void handleDivergence() {
+        isConfirmed = false;
+    }
+
+    void handleRefusal(Refusal.Reason reason) {
         refusal = reason;
-        logCheckDeadlineMs = Long.MAX_VALUE;
-    }
-
-    void handleTimer(long nowMs) {
-        if (nowMs >= logCheckDeadlineMs) {
-            logCheckDeadlineMs = Long.MAX_VALUE;
-        }
-    }
-
-    long getNextDeadlineMs() {
-        return logCheckDeadlineMs;
+        // OLD_REPLICAS states nothing about the log or the process, so it neither gives nor ends a confirmation.
+        isConfirmed &= reason == Refusal.Reason.OLD_REPLICAS;
     }
 
     boolean isRefusedAs(Refusal.Reason reason) {
@@ -42,19 +42,18 @@ final class IngestGate {
 
     Optional<String> getIngestRefusal() {
         Optional<Registration> registration = log.getRegistration();
-        if (refusal == Refusal.Reason.OTHER_PROCESS || refusal == Refusal.Reason.LOG_OF_OTHER_SITE) {
-            return getCoordinatorRefusal();
-        } else if (refusal == Refusal.Reason.OTHER_LOG
-                || registration.filter(Registration::diverged).isPresent()) {
+        boolean isDiverged = registration.filter(Registration::diverged).isPresent();
+        if (isConfirmed && !isDiverged) {
+            return Optional.empty();
+        } else if (refusal == Refusal.Reason.OTHER_LOG || (refusal == null && isDiverged)) {
             return Optional.of("the log of site " + siteId + " lacks events that the site has reported:"
                     + " restore its data directory, or give those events up with 'edgetopk sites reset'");
-        } else if (registration.isEmpty()) {
-            return getCoordinatorRefusal()
-                    .or(() -> Optional.of("site " + siteId + " has not registered with the coordinator yet"));
-        } else if (logCheckDeadlineMs != Long.MAX_VALUE) {
-            return Optional.of("site " + siteId + " is starting: the coordinator is checking its log");
         }
-        return Optional.empty();
+        return getCoordinatorRefusal()
+                .or(() -> Optional.of(
+                        registration.isEmpty()
+                                ? "site " + siteId + " has not registered with the coordinator yet"
+                                : "site " + siteId + " is starting: the coordinator has not confirmed its log yet"));
     }
 
     Optional<String> getCoordinatorRefusal() {
@@ -68,6 +67,8 @@ final class IngestGate {
             case OTHER_PROCESS -> "another process of site " + siteId + " is running: stop one of the two";
             case OLD_REPLICAS ->
                 "site " + siteId + " is newer than a coordinator replica: upgrade and start all replicas";
+            case MERGED_LOG ->
+                "the log of site " + siteId + " is merged into another site: stop this site and its mirrors";
         });
     }
 }

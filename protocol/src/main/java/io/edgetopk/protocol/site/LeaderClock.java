@@ -11,6 +11,16 @@ final class LeaderClock {
     /** A tick that runs at most this late reports its nominal time, which is cheaper and still a lower bound. */
     private static final long TICK_TOLERANCE_MS = 50;
 
+    /** A delayed first schedule looks like a wrong clock. The leader's next one, a few ticks later, corrects it. */
+    private static final long AGREEMENT_TIMEOUT_MS = 15_000;
+
+    /** Whether the site's wall clock has agreed with the leader's since the process started. */
+    enum Agreement {
+        CONFIRMED,
+        PENDING,
+        TIMED_OUT
+    }
+
     /**
      * One tick.
      *
@@ -18,10 +28,22 @@ final class LeaderClock {
      * @param epochMs the same time on the leader's wall clock
      * @param clockOffsetMs the site's wall clock minus the leader's, or 0 if they agree
      */
-    record Tick(long timeMs, int lengthMs, long epochMs, long clockOffsetMs) {
+    record Tick(long timeMs, int lengthMs, long epochMs, long clockOffsetMs, Agreement agreement) {
         /** Events expire only when both wall clocks say so, so that one wrong clock deletes nothing. */
         long getWindowStartMs(Window window) {
-            return window.getStartMs(epochMs + Math.min(0, clockOffsetMs));
+            // A final answer is permanent, so a period waits until it is known whether its times are confirmed.
+            return window instanceof Window.Closing && agreement == Agreement.PENDING
+                    ? 0
+                    : window.getStartMs(epochMs + Math.min(0, clockOffsetMs));
+        }
+
+        /** Returns {@code cut}, marked as mistimed if it reports a closing period and the times are unconfirmed. */
+        Cut markUnconfirmedPeriod(Cut cut, Window window) {
+            return agreement != Agreement.CONFIRMED
+                            && window instanceof Window.Closing period
+                            && cut.getCoverage().windowStartMs() == period.startMs()
+                    ? new MistimedPeriodCut(cut, period)
+                    : cut;
         }
 
         /** Returns true if a cut of this tick with that start covers the times that it should. On a full disk the start cannot move. */
@@ -34,6 +56,7 @@ final class LeaderClock {
     }
 
     private final EventClock eventClock;
+    private final long agreementDeadlineMs;
 
     /** The leader's monotonic clock minus the site's. */
     private long offsetMs;
@@ -44,6 +67,7 @@ final class LeaderClock {
     LeaderClock(Schedule schedule, EventClock eventClock, long nowMs) {
         this.schedule = schedule;
         this.eventClock = eventClock;
+        agreementDeadlineMs = nowMs + AGREEMENT_TIMEOUT_MS;
         offsetMs = schedule.leaderTimeMs() - nowMs;
         nextTickMs = schedule.nextTickMs();
         compareWallClocks(nowMs); // The site accepts events before its first tick.
@@ -76,7 +100,16 @@ final class LeaderClock {
     }
 
     private Tick createTick(long timeMs, long nowMs) {
-        return new Tick(timeMs, schedule.tickMs(), timeMs + schedule.epochOffsetMs(), compareWallClocks(nowMs));
+        long clockOffsetMs = compareWallClocks(nowMs);
+        return new Tick(
+                timeMs, schedule.tickMs(), timeMs + schedule.epochOffsetMs(), clockOffsetMs, getAgreement(nowMs));
+    }
+
+    private Agreement getAgreement(long nowMs) {
+        if (eventClock.hasAgreed()) {
+            return Agreement.CONFIRMED;
+        }
+        return nowMs < agreementDeadlineMs ? Agreement.PENDING : Agreement.TIMED_OUT;
     }
 
     private long compareWallClocks(long nowMs) {

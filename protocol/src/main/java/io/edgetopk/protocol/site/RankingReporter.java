@@ -187,9 +187,9 @@ final class RankingReporter {
             return false;
         }
         CutKind kind = cut == null ? CutKind.FIRST : CutKind.NEW;
-        double elapsedTicks = (double) (startedAtMs - sealedAtMs)
-                / Objects.requireNonNull(request.sealTick()).lengthMs();
-        cut = sealed;
+        Tick tick = Objects.requireNonNull(request.sealTick());
+        double elapsedTicks = (double) (startedAtMs - sealedAtMs) / tick.lengthMs();
+        cut = tick.markUnconfirmedPeriod(sealed, ranking.definition().window());
         sealedAtMs = startedAtMs;
         startBuild(kind, elapsedTicks, request, output);
         return true;

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The driver keeps one link to every replica. The site follows the link that brought the newest {@link Resume}, and
  * ignores plans on the others. After each call the driver handles the output, tasks first, and arms a timer for {@link
- * #getNextDeadlineMs()}. {@link LeaderLocator} tracks the links, {@link IngestGate} the coordinator's refusals, and a
+ * #getNextDeadlineMs()}. {@link LeaderLocator} tracks the links, {@link IngestGate} the leader's confirmation, and a
  * {@link Reporter} each session.
  */
 public final class SiteProtocol implements LinkProtocol {
@@ -72,7 +72,7 @@ public final class SiteProtocol implements LinkProtocol {
         eventClock = new EventClock(epochMs, nowMs);
 
         locator = new LeaderLocator(nowMs);
-        gate = new IngestGate(settings.siteId(), log, nowMs);
+        gate = new IngestGate(settings.siteId(), log);
     }
 
     /** Reads the certificates that the previous process left in {@code store}, and adds to it from now on. Call it first. */
@@ -122,7 +122,6 @@ public final class SiteProtocol implements LinkProtocol {
     @Override
     public Output handleTimer(long nowMs) {
         return runStep(nowMs, output -> {
-            gate.handleTimer(nowMs);
             for (long linkId : locator.takeDueProbes(nowMs)) {
                 send(linkId, new Probe(), Delivery.PROBE, output);
                 sendForkCheck(linkId, output);
@@ -148,7 +147,7 @@ public final class SiteProtocol implements LinkProtocol {
     @Override
     public long getNextDeadlineMs() {
         return Math.min(
-                Math.min(gate.getNextDeadlineMs(), locator.getNextDeadlineMs()),
+                locator.getNextDeadlineMs(),
                 reporter == null ? Long.MAX_VALUE : reporter.getNextDeadlineMs());
     }
 
@@ -278,11 +277,14 @@ public final class SiteProtocol implements LinkProtocol {
         Registration received = new Registration(
                 resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog(), settings.labels());
         closeReporter();
+        if (diverged) {
+            gate.handleDivergence();
+        }
         if (!received.equals(saved)) {
             output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume));
             return;
         }
-        gate.handleAnswer(null);
+        gate.handleSession();
         dropDeletedStreams(counted, output);
         boolean offersDirectLinks = locator.isRelayed(linkId) && locator.isNewLeader(linkId, resume.term());
         Reporter started = diverged ? null : new Reporter(settings, resume, eventClock, laggingSenders, nowMs);
@@ -379,7 +381,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void handleRefusal(long linkId, Refusal refusal, long nowMs, Output output) {
         if (!locator.isSuperseded(linkId, refusal)) {
-            gate.handleAnswer(refusal.reason());
+            gate.handleRefusal(refusal.reason());
             locator.followLeader(linkId, 0, 0, false, nowMs);
             sendForkCheck(linkId, output);
         }
@@ -387,7 +389,8 @@ public final class SiteProtocol implements LinkProtocol {
 
     /** A refused process may have saved events while it could not reach the leader. */
     private void sendForkCheck(long linkId, Output output) {
-        if (gate.isRefusedAs(Refusal.Reason.OTHER_PROCESS) && locator.isLeaderLink(linkId) && log.getWatermark() > 0) {
+        boolean mayBeFork = gate.isRefusedAs(Refusal.Reason.OTHER_PROCESS) || gate.isRefusedAs(Refusal.Reason.MERGED_LOG);
+        if (mayBeFork && locator.isLeaderLink(linkId) && log.getWatermark() > 0) {
             send(linkId, new ForkCheck(log.getLastEventIncarnationId(), log.getWatermark()), Delivery.STREAM, output);
         }
     }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a body on the calling thread, hands its batch to the writer, and counts the outcome. Thread-safe. */
@@ -59,11 +60,19 @@ final class BatchSubmitter {
         long startNanos = System.nanoTime();
         Optional<ProducerStamp> producer = ProducerStamp.fromRequest(request);
         ActiveProjections active = sink.getProjections();
-        BatchBuilder parsed = BatchBuilder.parseBody(options, active, bodyReader.apply(active), request::reserveMemory);
+        Supplier<CompletableFuture<Outcome>> retry = () -> submitBody(request, options, bodyReader);
+        BatchBuilder parsed;
+        try {
+            parsed = BatchBuilder.parseBody(options, active, bodyReader.apply(active), request::reserveMemory);
+        } catch (HttpException error) {
+            if (error.getStatus() != 400) {
+                throw error;
+            }
+            return confirmRejection(request, active, () -> CompletableFuture.failedFuture(error), retry);
+        }
         EventBatch batch = parsed.getBatch();
         if (batch.getEventCount() == 0 && parsed.getRejections().getCount() > 0) {
-            rejectedRecords.add(options.isDryRun() ? 0 : parsed.getRejections().getCount());
-            return CompletableFuture.completedFuture(new Outcome(null, parsed.getRejections(), 0, Map.of()));
+            return confirmRejection(request, active, () -> recordRejection(parsed.getRejections(), options), retry);
         } else if (options.isDryRun()) {
             batch.markDryRun();
         }
@@ -78,11 +87,33 @@ final class BatchSubmitter {
                             if (result instanceof AppendResult.Refused refused
                                     && refused.reason() == AppendResult.Reason.STALE_PROJECTIONS) {
                                 // A ranking was created while the batch waited.
-                                return submitBody(request, options, bodyReader);
+                                return retry.get();
                             }
                             return CompletableFuture.completedFuture(recordResult(result, parsed, options, startNanos));
                         },
                         request.getExecutor());
+    }
+
+    /**
+     * Senders drop a rejected batch, and what is valid depends on the rankings. So {@code rejection} applies only if the
+     * writer accepts events and has the projections {@code active}. An empty dry run asks it, and fails as a batch would.
+     */
+    private CompletableFuture<Outcome> confirmRejection(
+            Request request,
+            ActiveProjections active,
+            Supplier<CompletableFuture<Outcome>> rejection,
+            Supplier<CompletableFuture<Outcome>> retry) {
+        var probe = new EventBatch();
+        probe.markDryRun();
+        return sink.submitBatch(probe)
+                .thenComposeAsync(
+                        result -> (sink.getProjections().equals(active) ? rejection : retry).get(),
+                        request.getExecutor());
+    }
+
+    private CompletableFuture<Outcome> recordRejection(RejectedRecords rejections, IngestOptions options) {
+        rejectedRecords.add(options.isDryRun() ? 0 : rejections.getCount());
+        return CompletableFuture.completedFuture(new Outcome(null, rejections, 0, Map.of()));
     }
 
     /** Senders repeat a request after 503, and a batch whose outcome is unknown would then count twice. */

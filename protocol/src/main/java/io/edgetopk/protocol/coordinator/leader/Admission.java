@@ -1,9 +1,12 @@
 package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.certificate.Coverage.MergedLog;
+import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.log.Command.Open;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SiteRecord;
+import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +62,9 @@ final class Admission {
     private final Deque<SiteLink> openingLinks = new ArrayDeque<>();
 
     private final Map<ProcessId, Integer> openingCounts = new HashMap<>();
+
+    /** The watermark of each merged log, by log id. Null until it is needed after a commit. */
+    private @Nullable Map<Long, Long> mergedWatermarks;
 
     /** The processes that reported to the previous leader have until {@code aliveUntilMs} to reach this one. */
     Admission(ReplicatedState state, Batcher batcher, long aliveUntilMs) {
@@ -120,6 +127,22 @@ final class Admission {
         return Optional.empty();
     }
 
+    void handleStateChanged() {
+        mergedWatermarks = null;
+    }
+
+    /** Marks a merged site as forked if the log of {@code link} has events that the merge lacks. */
+    void compareWithMerge(SiteLink link, ForkCheck check, long dueMs) {
+        SiteRecord site = state.sites.find(link.siteId());
+        Long mergedWatermark = getMergedWatermarks().get(link.hello().logId());
+        if (site != null
+                && site.getLogId() == link.hello().logId()
+                && mergedWatermark != null
+                && check.watermark() > mergedWatermark) {
+            batcher.add(new MarkForked(site.id, site.getGeneration()), dueMs);
+        }
+    }
+
     /** Records that the process of {@code link} has the session, and is presumed alive until {@code aliveUntilMs}. */
     void renewHolder(SiteLink link, long aliveUntilMs) {
         holders.put(link.siteId(), new Holder(link.hello().incarnationId(), aliveUntilMs, HolderState.CONNECTED));
@@ -149,6 +172,9 @@ final class Admission {
             reason = hasInheritedHolder(link) ? null : Refusal.Reason.OTHER_PROCESS;
         } else if (state.sites.isLogOfOtherSite(link.siteId(), link.hello().logId())) {
             reason = Refusal.Reason.LOG_OF_OTHER_SITE;
+        } else if (getMergedWatermarks().containsKey(link.hello().logId())) {
+            // OTHER_PROCESS has the same effect on an older site: it stops its ingest, and sends a ForkCheck.
+            reason = link.getWireVersion() < 4 ? Refusal.Reason.OTHER_PROCESS : Refusal.Reason.MERGED_LOG;
         } else {
             return false;
         }
@@ -169,6 +195,16 @@ final class Admission {
                 && holder.incarnationId() != link.hello().incarnationId()
                 && nowMs < holder.aliveUntilMs()
                 && (wasWaiting || holder.state() != HolderState.DISCONNECTED);
+    }
+
+    private Map<Long, Long> getMergedWatermarks() {
+        if (mergedWatermarks == null) {
+            mergedWatermarks = state.rankings.getAll().stream()
+                    .flatMap(ranking -> ranking.sites.values().stream())
+                    .flatMap(site -> site.getCertificate().coverage().mergedLogs().stream())
+                    .collect(Collectors.toMap(MergedLog::logId, MergedLog::watermark, Math::max));
+        }
+        return mergedWatermarks;
     }
 
     private boolean hasInheritedHolder(SiteLink link) {

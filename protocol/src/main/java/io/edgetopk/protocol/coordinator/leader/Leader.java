@@ -135,7 +135,9 @@ public final class Leader {
     public void handleMessage(SiteLink link, Message message, long nowMs, Output output) {
         Session session = sessions.get(link.siteId());
         if (session == null) {
-            return;
+            if (message instanceof ForkCheck check) {
+                admission.compareWithMerge(link, check, getLateTimeMs(nowMs));
+            }
         } else if (session.getLink().id() != link.id()) {
             if (message instanceof ForkCheck) {
                 session.getLink().send(message, output);
@@ -185,6 +187,7 @@ public final class Leader {
     /** Planners do not run here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
     public void handleCommitted(
             Stamp stamp, Command command, ReplicatedState.Result result, long nowMs, Output output) {
+        admission.handleStateChanged();
         if (stamp.term() == batcher.getTerm()) {
             schedule.handleStamp(stamp);
         }

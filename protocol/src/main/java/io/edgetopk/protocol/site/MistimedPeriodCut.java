@@ -1,0 +1,65 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The cut of a closing period at a site whose event times are unconfirmed. Its coverage ends after the period, which tells
+ * the coordinator that events may belong to another one.
+ */
+record MistimedPeriodCut(Cut source, Window.Closing period) implements Cut {
+    @Override
+    public Coverage getCoverage() {
+        Coverage coverage = source.getCoverage();
+        return new Coverage(
+                coverage.first(),
+                coverage.watermark(),
+                coverage.progress(),
+                coverage.total(),
+                coverage.weighted(),
+                coverage.stopped(),
+                coverage.windowStartMs(),
+                period.getPaneEndMs(period.getEndMs()),
+                coverage.mergedLogs());
+    }
+
+    @Override
+    public boolean isMistimed() {
+        return true;
+    }
+
+    @Override
+    public long getWatermark() {
+        return source.getWatermark();
+    }
+
+    @Override
+    public EventCounts getEventCounts() {
+        return source.getEventCounts();
+    }
+
+    @Override
+    public long getCount(Key key) {
+        return source.getCount(key);
+    }
+
+    @Override
+    public long[] getCounts(List<Key> keys) {
+        return source.getCounts(keys);
+    }
+
+    @Override
+    public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
+        return source.findLargest(threshold, limit, maxKeyBytes);
+    }
+
+    @Override
+    public Optional<List<KeyCount>> findGrown(long previousProgress, long threshold, int limit) {
+        return source.findGrown(previousProgress, threshold, limit);
+    }
+}

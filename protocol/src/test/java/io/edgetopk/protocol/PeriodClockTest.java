@@ -1,0 +1,89 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.message.Message.Resume;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A site's certificate of a closing period ends after that period if a wrong clock may have moved its events. */
+class PeriodClockTest {
+    private final TestCluster cluster = new TestCluster(1, new CoordinatorSettings(2, false, 1000));
+    private final TestSite site = cluster.sites.get(0);
+    private Window.Closing period;
+
+    /** Makes the hour due that has ended before the cluster's start. */
+    @BeforeEach
+    void createDuePeriod() {
+        cluster.commit(Commands.putRanking("r", RankingDefinition.fromFields(Map.of("window", "hour", "grace", "5s"))));
+        cluster.runFor(70_000);
+        Window.Calendar calendar =
+                cluster.coordinator.getCatalog().findClosing("r").orElseThrow().calendar();
+        period = new Window.Closing(calendar, 0, TestCluster.START_EPOCH_MS - 3_600_000, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30000, 0", "-30000, 0", "600000, 0", "0, 30000", "0, -30000"})
+    void periodIsMistimedIfTheClocksHaveNeverAgreed(long siteErrorMs, long leaderErrorMs) {
+        site.epochOffsetMs = siteErrorMs;
+        cluster.leaderEpochOffsetMs = leaderErrorMs;
+        cluster.runFor(3000);
+        cluster.restart(site);
+        closePeriod();
+        cluster.runFor(20_000);
+
+        assertThat(getCoverage().windowStartMs()).isEqualTo(period.startMs());
+        assertThat(getCoverage().windowEndMs()).isGreaterThan(period.getEndMs());
+    }
+
+    @Test
+    void clockStepOfARunningSiteMovesNoEvent() {
+        site.epochOffsetMs = 30_000;
+        closePeriod();
+        cluster.runFor(20_000);
+
+        assertThat(getCoverage().windowStartMs()).isEqualTo(period.startMs());
+        assertThat(getCoverage().windowEndMs()).isLessThanOrEqualTo(period.getEndMs());
+    }
+
+    @Test
+    void delayedFirstScheduleIsNoWrongClock() {
+        cluster.disconnect(site);
+        closePeriod();
+        cluster.extraDelayMs = (receiver, message) -> message instanceof Resume ? 4000 : 0;
+        cluster.restart(site);
+        for (int elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 100) {
+            cluster.runFor(100);
+            assertThat(getCoverage().windowEndMs())
+                    .as("at elapsedMs=%d", elapsedMs)
+                    .isLessThanOrEqualTo(period.getEndMs());
+        }
+
+        assertThat(getCoverage().windowStartMs()).isEqualTo(period.startMs());
+    }
+
+    private void closePeriod() {
+        int version = cluster.coordinator.getCatalog().version();
+        assertThat(cluster.commit(Commands.setClosings(version, new TreeMap<>(Map.of("r", period)))))
+                .isEmpty();
+    }
+
+    private Coverage getCoverage() {
+        RankingCatalog.Entry entry =
+                cluster.coordinator.getCatalog().findClosingEntry("r").orElseThrow();
+        return cluster.coordinator
+                .getCertificate(entry.name(), site.id)
+                .orElseThrow()
+                .coverage();
+    }
+}
