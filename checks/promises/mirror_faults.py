@@ -88,7 +88,10 @@ class MirrorFaults(Faults):
         self.cluster.start_nodes(mirrors[1:])
 
     def replace_paused_site(self, paused_nodes: list[Node]) -> None:
-        """A second process saves a batch and stops. The first resumes, and reaches only a mirror that was emptied since."""
+        """A second process saves a batch and stops. The first resumes, and reaches only a mirror that was emptied since.
+
+        `paused_nodes` run only from the second process's confirmation to its end, so they cannot refuse the first.
+        """
         site, mirrors = self.select_site_and_mirrors()
         producers = self.get_producers(site)
         drain_producers(producers)
@@ -97,6 +100,10 @@ class MirrorFaults(Faults):
         replacement = self.create_replacement(site)
         self.cluster.start_nodes([replacement])
         try:
+            if paused_nodes:
+                self.check_unconfirmed(replacement)
+            for node in paused_nodes:
+                node.resume_process()
             wait_until(lambda: call_node(replacement.url, "/readyz")[0] == 200, f"/readyz of the replacement of {site.id}")
             send_time = time.monotonic()
             status, body = call_node(replacement.url, "/v1/events", b"/replacement")
@@ -106,8 +113,8 @@ class MirrorFaults(Faults):
             self.history.batches.append(batch)
         finally:
             self.cluster.kill_nodes([replacement])
-        for mirror in mirrors[1:]:
-            mirror.pause_process()
+        for node in [*mirrors[1:], *paused_nodes]:
+            node.pause_process()
         self.restore_node(mirrors[0], None)
         wait_until(lambda: call_node(mirrors[0].url, "/healthz")[0] == 200, f"/healthz of {mirrors[0].id}")
         site.resume_process()
@@ -117,6 +124,12 @@ class MirrorFaults(Faults):
         self.restore_node(site, replacement.data_directory)
         for node in [*mirrors[1:], *paused_nodes]:
             node.resume_process()
+
+    def check_unconfirmed(self, site: Node) -> None:
+        wait_until(lambda: call_node(site.url, "/v1/status")[0] == 200, f"{site.id} to recover its log")
+        time.sleep(2 * REFUSAL_SECONDS)
+        if call_node(site.url, "/v1/events", b"/unconfirmed")[0] == 200:
+            self.report_violation("fork", f"a second process of {site.id} acknowledged an event without a leader")
 
     def check_fencing(self, site: Node, replacement_time: float) -> None:
         time.sleep(2 * REFUSAL_SECONDS)

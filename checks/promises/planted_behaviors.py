@@ -108,6 +108,7 @@ PLANTED_BEHAVIORS: list[tuple[type[Faults], Callable[[Any], object], Rule]] = [
     (Faults, never_become_ready, "recovery"),
     (MirrorFaults, lambda faults: faults.check_unverified(faults.cluster.sites[0], 0, 1), "unverified"),
     (MirrorFaults, lambda faults: faults.check_fencing(faults.cluster.sites[0], 0.0), "fencing"),
+    (MirrorFaults, lambda faults: faults.check_unconfirmed(faults.cluster.sites[0]), "fork"),
     (MembershipFaults, lambda faults: faults.check_membership([MagicMock(id="c4")]), "membership"),
     (IdentityFaults, lambda faults: faults.probe_copy(MagicMock(), lambda: None), "fork"),
     (ClockFaults, lambda faults: faults.step_clock("site", "+1h", False), "history"),

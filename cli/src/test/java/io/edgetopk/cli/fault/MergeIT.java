@@ -100,8 +100,8 @@ class MergeIT {
         cluster.restartNodes(List.of("s1"));
         await().atMost(ProgramRun.TIMEOUT)
                 .ignoreExceptionsInstanceOf(IOException.class)
-                .untilAsserted(() -> assertThat(
-                                cluster.fetchResource("s1", "/v1/status", Map.class).get("not_ready_reason"))
+                .untilAsserted(() -> assertThat(cluster.fetchResource("s1", "/v1/status", Map.class)
+                                .get("not_ready_reason"))
                         .asString()
                         .contains("is merged into another site"));
         sendKeys("s2", "b\n");

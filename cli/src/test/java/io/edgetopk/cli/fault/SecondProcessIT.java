@@ -61,7 +61,8 @@ class SecondProcessIT extends FaultTestBase {
         assertThatThrownBy(() -> sendBatch(copy, SHORT_RETRY)).hasMessageContaining("has not confirmed its log");
         cluster.stopNode("copy");
 
-        cluster.startNode(copy.withCommand(replaceOption(command, "--data-dir", createFork().toString())));
+        cluster.startNode(copy.withCommand(
+                replaceOption(command, "--data-dir", createFork().toString())));
         TopK forked = load.waitForAnswer(
                 "forked",
                 answer -> Boolean.TRUE.equals(CheckedLoad.getSite(answer, "s1").forked()));

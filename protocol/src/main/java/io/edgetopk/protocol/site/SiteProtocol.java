@@ -146,9 +146,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     @Override
     public long getNextDeadlineMs() {
-        return Math.min(
-                locator.getNextDeadlineMs(),
-                reporter == null ? Long.MAX_VALUE : reporter.getNextDeadlineMs());
+        return Math.min(locator.getNextDeadlineMs(), reporter == null ? Long.MAX_VALUE : reporter.getNextDeadlineMs());
     }
 
     /** Returns the time of a batch that is saved now. Call it for no other purpose: see {@link EventClock}. */
@@ -389,7 +387,8 @@ public final class SiteProtocol implements LinkProtocol {
 
     /** A refused process may have saved events while it could not reach the leader. */
     private void sendForkCheck(long linkId, Output output) {
-        boolean mayBeFork = gate.isRefusedAs(Refusal.Reason.OTHER_PROCESS) || gate.isRefusedAs(Refusal.Reason.MERGED_LOG);
+        boolean mayBeFork =
+                gate.isRefusedAs(Refusal.Reason.OTHER_PROCESS) || gate.isRefusedAs(Refusal.Reason.MERGED_LOG);
         if (mayBeFork && locator.isLeaderLink(linkId) && log.getWatermark() > 0) {
             send(linkId, new ForkCheck(log.getLastEventIncarnationId(), log.getWatermark()), Delivery.STREAM, output);
         }
