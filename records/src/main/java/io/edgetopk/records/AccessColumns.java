@@ -1,8 +1,10 @@
 package io.edgetopk.records;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +37,17 @@ final class AccessColumns {
     private final double durationUnitMs;
     private final int forwardedForColumn;
     private final int uriWithArgsColumn;
+    private final boolean hasDashForNoArgs;
+    private final boolean isPathDecoded;
     private final boolean isHaproxy;
+    private final boolean isSquid;
+
+    /** The columns whose values give other fields than their own. */
+    private final BitSet interpretedColumns = new BitSet();
 
     AccessColumns(List<String> names, FormatType type, ParsedRecord record, boolean needsTime) {
         isHaproxy = type == FormatType.HAPROXY;
+        isSquid = type == FormatType.SQUID;
         this.record = record;
         fields = new RequestFields(record);
         lowercaseNames =
@@ -56,20 +65,21 @@ final class AccessColumns {
         addCopy(findColumn("http_user_agent", "cs(user-agent)"), fields.userAgentIndex);
         clientAddressColumn = fields.clientIndex == ABSENT ? ABSENT : findColumn("client_address");
         requestColumn = findColumn("request");
-        uriWithArgsColumn = findColumn(LinePattern.URI_WITH_ARGS_OR_DASH);
+        uriWithArgsColumn = findColumn(LinePattern.URI_WITH_ARGS, LinePattern.URI_WITH_ARGS_OR_DASH);
+        hasDashForNoArgs = findColumn(LinePattern.URI_WITH_ARGS) == ABSENT;
         targetColumn =
                 findColumn("request_uri", "cs-uri", LinePattern.URI_WITH_ARGS, LinePattern.URI_WITH_ARGS_OR_DASH);
         forwardedForColumn =
                 fields.clientIndex == ABSENT ? ABSENT : findColumn("http_x_forwarded_for", "proxy_add_x_forwarded_for");
         pathColumn = findColumn("uri", "document_uri", "cs-uri-stem");
+        isPathDecoded = findColumn("uri", "document_uri") != ABSENT;
         queryColumn = findColumn("args", "query_string", "cs-uri-query");
         // In CloudFront's logs, cs(Host) is the distribution's name, and x-host-header is what the client asked for.
         hostColumn = findColumn("host", "http_host", "server_name", "x-host-header", "cs-host", "cs(host)");
         bytesColumn = findColumn("body_bytes_sent", "bytes_sent", "sc-bytes");
-        timeColumn = needsTime
-                ? findColumn(
-                        "msec", "time_iso8601", "time_local", "timestamp", "timestamp(ms)", "datetime", "time", "date")
-                : ABSENT;
+        int timestampColumn = findColumn(
+                "msec", "time_iso8601", "time_local", "timestamp", "timestamp(ms)", "datetime", "time", "date");
+        timeColumn = needsTime ? timestampColumn : ABSENT;
         dateColumn = timeColumn == findColumn("time") ? findColumn("date") : ABSENT;
         durationColumn = findColumn("duration_ms", "duration_us", "duration_s");
         durationUnitMs = switch (durationColumn == ABSENT ? "" : lowercaseNames.get(durationColumn)) {
@@ -77,6 +87,22 @@ final class AccessColumns {
             case "duration_s" -> 1000;
             default -> 1;
         };
+        // No column of this list may depend on the requested fields, because it decides whether a line is valid.
+        IntStream.of(
+                        requestColumn,
+                        targetColumn,
+                        pathColumn,
+                        queryColumn,
+                        statusColumn,
+                        hostColumn,
+                        bytesColumn,
+                        timestampColumn,
+                        durationColumn,
+                        findColumn("date"),
+                        findColumn("client_address"),
+                        findColumn("http_x_forwarded_for", "proxy_add_x_forwarded_for"))
+                .filter(column -> column != ABSENT)
+                .forEach(interpretedColumns::set);
     }
 
     int getColumnCount() {
@@ -88,16 +114,17 @@ final class AccessColumns {
         ends[column] = end;
     }
 
-    int getEnd(int column) {
-        return ends[column];
+    boolean isInterpreted(int column) {
+        return interpretedColumns.get(column);
     }
 
-    int getStart(int column) {
-        return starts[column];
+    /** Makes the field of a column absent. The column must not be {@link #isInterpreted interpreted}. */
+    void removeValue(int column) {
+        ends[column] = ABSENT;
     }
 
     /** Returns false if the format has a status, and the line has something else in its column. */
-    boolean hasValidStatus(byte[] line) {
+    private boolean hasValidStatus(byte[] line) {
         return statusColumn == ABSENT || isUnset(line, statusColumn) || isDigits(line, statusColumn);
     }
 
@@ -109,7 +136,9 @@ final class AccessColumns {
         }
         Rejection rejection = setRequest(line);
         for (int index = 0; index < copies.length; index += 2) {
-            record.setField(copies[index + 1], line, starts[copies[index]], ends[copies[index]]);
+            if (ends[copies[index]] != ABSENT) {
+                record.setField(copies[index + 1], line, starts[copies[index]], ends[copies[index]]);
+            }
         }
         if (clientAddressColumn != ABSENT) { // An IPv6 address has colons too, so the port follows the last.
             int start = starts[clientAddressColumn];
@@ -163,23 +192,40 @@ final class AccessColumns {
             return null;
         } else if (isUnset(line, column)) {
             return Rejection.EMPTY_REQUEST;
+        } else if (isSquid && !RequestFields.isHttpTarget(line, starts[column], ends[column])) {
+            return Rejection.INVALID_REQUEST; // Such as error:transaction-end-before-headers.
         } else if (column == uriWithArgsColumn) {
-            int end = ends[column];
-            boolean hasNoArgs = line[end - 1] == '-' && ByteArrays.find(line, starts[column], end, '?') == end;
-            fields.setTarget(line, starts[column], hasNoArgs ? end - 1 : end);
-            return null;
-        } else if (column == targetColumn || queryColumn == ABSENT || isUnset(line, queryColumn)) {
+            return setUriWithArgs(line, starts[column], ends[column]);
+        } else if (column == targetColumn) {
             fields.setTarget(line, starts[column], ends[column]);
-            return null;
+        } else if (queryColumn == ABSENT || isUnset(line, queryColumn)) {
+            setPathAndQuery(line, starts[column], ends[column], ends[column]);
+        } else {
+            int pathLength = ends[pathColumn] - starts[pathColumn];
+            int queryLength = ends[queryColumn] - starts[queryColumn];
+            int start = record.allocateScratch(pathLength + 1 + queryLength);
+            byte[] target = record.getScratch();
+            System.arraycopy(line, starts[pathColumn], target, start, pathLength);
+            target[start + pathLength] = '?';
+            System.arraycopy(line, starts[queryColumn], target, start + pathLength + 1, queryLength);
+            setPathAndQuery(target, start, start + pathLength, start + pathLength + 1 + queryLength);
         }
-        int pathLength = ends[pathColumn] - starts[pathColumn];
-        int queryLength = ends[queryColumn] - starts[queryColumn];
-        int start = record.allocateScratch(pathLength + 1 + queryLength);
-        byte[] target = record.getScratch();
-        System.arraycopy(line, starts[pathColumn], target, start, pathLength);
-        target[start + pathLength] = '?';
-        System.arraycopy(line, starts[queryColumn], target, start + pathLength + 1, queryLength);
-        fields.setTarget(target, start, start + pathLength + 1 + queryLength);
+        return null;
+    }
+
+    /** A question mark in a decoded path was {@code %3F}. In any other, it starts the query. */
+    private void setPathAndQuery(byte[] target, int start, int pathEnd, int end) {
+        fields.setTarget(target, start, isPathDecoded ? pathEnd : ByteArrays.find(target, start, end, '?'), end);
+    }
+
+    /** Only the decoded path can contain a space, so a question mark before one does not start the query. */
+    private @Nullable Rejection setUriWithArgs(byte[] line, int start, int end) {
+        int pathEnd = ByteArrays.find(line, Math.max(start, ByteArrays.findLast(line, start, end, ' ')), end, '?');
+        int targetEnd = hasDashForNoArgs && pathEnd == end && line[end - 1] == '-' ? end - 1 : end;
+        if (RequestFields.isUnset(line, start, targetEnd)) {
+            return Rejection.EMPTY_REQUEST;
+        }
+        fields.setTarget(line, start, Math.min(pathEnd, targetEnd), targetEnd);
         return null;
     }
 

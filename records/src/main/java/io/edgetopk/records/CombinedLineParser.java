@@ -6,6 +6,7 @@ import static io.edgetopk.records.ByteArrays.findUnescapedQuote;
 import static io.edgetopk.records.ByteArrays.isAt;
 import static io.edgetopk.records.ByteArrays.skipDigits;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,22 +78,25 @@ final class CombinedLineParser implements LineParser {
     private void readTwoColumns(byte[] line, int start, int firstEnd, int end) {
         int secondStart = firstEnd + 1;
         boolean isFirstList = find(line, start, firstEnd, ',') < firstEnd;
-        boolean isFirstAddress = isFirstList || IpAddresses.isAddress(line, start, firstEnd);
-        if (isFirstAddress && isHost(line, secondStart, end) && !IpAddresses.isAddress(line, secondStart, end)) {
+        if (!isFirstList && !IpAddresses.isAddress(line, start, firstEnd)) {
+            setClient(line, secondStart, end);
+            if (isHost(line, start, firstEnd)) {
+                fields.setHost(line, start, firstEnd);
+            }
+        } else if (isHost(line, secondStart, end) && !IpAddresses.isAddress(line, secondStart, end)) {
             setClient(line, start, firstEnd);
             fields.setHost(line, secondStart, end);
-            return;
+        } else if (isFirstList
+                || (IpAddresses.isPrivate(line, secondStart, end) && !IpAddresses.isPrivate(line, start, firstEnd))) {
+            setClient(line, start, firstEnd);
+        } else if (Arrays.equals(line, start, firstEnd, line, secondStart, end)) {
+            setClient(line, start, firstEnd);
+            // An absolute target takes precedence over a server's address.
+            if (isHost(line, start, firstEnd) && !(fields.hostIndex >= 0 && record.has(fields.hostIndex))) {
+                fields.setHost(line, start, firstEnd);
+            }
         }
-        boolean isProxied = isFirstList
-                || (isFirstAddress
-                        && IpAddresses.isPrivate(line, secondStart, end)
-                        && !IpAddresses.isPrivate(line, start, firstEnd));
-        setClient(line, isProxied ? start : secondStart, isProxied ? firstEnd : end);
-        // An address in the first column can be the server's or a client's, so an absolute target takes precedence.
-        if (isHost(line, start, firstEnd)
-                && !(isFirstAddress && fields.hostIndex >= 0 && record.has(fields.hostIndex))) {
-            fields.setHost(line, start, firstEnd);
-        }
+        // Of two other addresses, either can be the client's, so both fields stay absent.
     }
 
     private void setClient(byte[] line, int start, int end) {

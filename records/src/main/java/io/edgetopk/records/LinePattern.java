@@ -65,14 +65,16 @@ record LinePattern(List<String> variables, List<String> literals) {
         return new LinePattern(variables, literals);
     }
 
-    /** Returns the index of a decoded URI that a space follows, or -1. */
-    int findSpacedUriColumn() {
-        for (int column = 0; column < variables.size(); column++) {
-            if (isDecodedUri(column) && literals.get(column + 1).startsWith(" ")) {
-                return column;
-            }
-        }
-        return -1;
+    /** Returns true if a line normally ends with several words: those of a user agent, or fields that the format omits. */
+    boolean endsWithWords() {
+        String lastLiteral = literals.get(variables.size());
+        return lastLiteral.isEmpty()
+                ? VARIABLES_WITH_SPACES.contains(variables.get(variables.size() - 1))
+                : lastLiteral.endsWith(" ");
+    }
+
+    boolean isFollowedBySpace(int column) {
+        return literals.get(column + 1).equals(" ");
     }
 
     boolean isDecodedUri(int column) {

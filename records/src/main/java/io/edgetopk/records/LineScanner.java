@@ -82,6 +82,16 @@ final class LineScanner {
         return end - 1 > start && bytes[end - 2] == '\r' ? end - 2 : end - 1;
     }
 
+    /** Returns true if {@code bytes[start..end)} has text after a CR or an LF. */
+    static boolean hasSeveralLines(byte[] bytes, int start, int end) {
+        int textEnd = end;
+        while (textEnd > start && (bytes[textEnd - 1] == '\n' || bytes[textEnd - 1] == '\r')) {
+            textEnd--;
+        }
+        return ByteArrays.find(bytes, start, textEnd, '\n') < textEnd
+                || ByteArrays.find(bytes, start, textEnd, '\r') < textEnd;
+    }
+
     private boolean isBlank() {
         int index = start;
         while (index < end && text[index] == ' ') {

@@ -135,7 +135,9 @@ final class LineUnwrapper {
 
     /** Reads the offset of the RFC 3339 time stamp that ends, with a space, before {@code timeEnd}. */
     private void readOffset(int timeEnd) {
-        int offsetStart = timeEnd - "+00:00 ".length();
+        int minStart = Math.max(start, timeEnd - "+00:00 ".length());
+        int offsetStart = Math.max(
+                ByteArrays.findLast(bytes, minStart, timeEnd, '+'), ByteArrays.findLast(bytes, minStart, timeEnd, '-'));
         long epochMs = offsetStart > start ? Timestamps.subtractOffset(0, bytes, offsetStart, timeEnd - 1) : 0;
         offsetMs = epochMs == ParsedRecord.UNREADABLE_TIME ? 0 : (int) -epochMs;
     }

@@ -31,6 +31,9 @@ public final class RecordReader {
     private final boolean requiresKey;
     private final int timeIndex;
 
+    /** True if the parser would read the first of several lines, and drop the others. */
+    private final boolean ignoresLineBreaks;
+
     /** Field 0 is {@code key}. The other distinct {@code fieldNames} follow in order. */
     public RecordReader(LogFormat format, List<String> fieldNames) {
         this(format, fieldNames, List.of(), true);
@@ -63,6 +66,7 @@ public final class RecordReader {
                 .getBytes(StandardCharsets.UTF_8);
         requiresKey = format.requiresKey();
         timeIndex = timeField == null ? -1 : record.findIndex(timeField);
+        ignoresLineBreaks = format.getType() != FormatType.KEYS && format.getType() != FormatType.JSON;
         String header = format.getParameter("header");
         if (header != null) {
             byte[] headerBytes = header.getBytes(StandardCharsets.UTF_8);
@@ -83,7 +87,8 @@ public final class RecordReader {
     /** Reads one record a line. Throws {@link InvalidInputException} if the text as a whole would be misread. */
     public void readLines(byte[] bytes, int start, int end, RecordHandler handler) {
         boolean isFile = format.getParameter("origin") != null;
-        if (!isFile) { // The shipper checks the start of a file. No result may depend on where it divides the rest.
+        // The shipper checks the start of a file. No result may depend on where it divides the rest.
+        if (!isFile && !hasVerbatimKeys(bytes, start, end)) {
             InputChecks.checkIsText(bytes, start, end);
             if (!format.isJson()) {
                 InputChecks.checkLineEnds(bytes, start, end);
@@ -123,6 +128,13 @@ public final class RecordReader {
                             bytes, textStart, end, (number, rejection) -> finishRecord(number, rejection, 1, handler));
         }
         finishText(handler);
+    }
+
+    /** A producer starts its keys with an empty line, so that no first key makes the body resemble another encoding. */
+    private boolean hasVerbatimKeys(byte[] bytes, int start, int end) {
+        return format.isPlainKeys()
+                && format.getParameter("format") != null
+                && ByteArrays.isAt(bytes, start, end, '\n');
     }
 
     /** Plain keys pass none of the stages, so they have a loop of their own. */
@@ -178,7 +190,10 @@ public final class RecordReader {
     }
 
     private void parseMessage(int number, byte[] line, int start, int end, int repetitionCount, RecordHandler handler) {
-        if (!parser.readDirective(line, start, end)) {
+        boolean isEmbedded = envelopeParser != null || (unwrapper != null && unwrapper.isFromRuntime);
+        if (isEmbedded && ignoresLineBreaks && LineScanner.hasSeveralLines(line, start, end)) {
+            handler.handleRejection(number, Rejection.SEVERAL_LINES);
+        } else if (!parser.readDirective(line, start, end)) {
             finishRecord(number, parser.parseLine(line, start, end), repetitionCount, handler);
         }
     }

@@ -4,10 +4,12 @@ package io.edgetopk.records;
 public enum Rejection {
     NOT_AN_ACCESS_LOG_LINE("not a common or combined log line: expected [time] \"request\" status"),
     LOG_FORMAT_MISMATCH("the line does not match the log format"),
+    AMBIGUOUS_COLUMNS(
+            "a value contains a delimiter of the log format, and could be in several columns; quote the variables"),
     EMPTY_REQUEST("the request line is empty"),
     INVALID_REQUEST("the request line is not METHOD TARGET [PROTOCOL]"),
     MISSING_HOST(
-            "the line has neither a virtual-host prefix nor an absolute request target; use --key path, or log $host"),
+            "the line has neither a virtual-host prefix nor an absolute request target; use --key path, or log $host. A host that is an address needs --log-format"),
     MISSING_PATH("the request target has no path, as in OPTIONS * and CONNECT"),
     INVALID_JSON("not a single valid JSON object on one line"),
     INVALID_COLUMNS("the line does not have the columns of the header, or has an unclosed quote"),
@@ -22,6 +24,7 @@ public enum Rejection {
     KEY_TOO_LONG("the key is longer than 8192 bytes"),
     KEY_NOT_UTF8("the key is not valid UTF-8"),
     KEY_HAS_LINE_FEED("the key contains a line feed"),
+    SEVERAL_LINES("the record holds several log lines; turn off the sender's multiline rule"),
     LINE_HAS_CARRIAGE_RETURN("the line contains a carriage return (CR); convert CR line ends to LF or CRLF"),
     LINE_HAS_NUL("the line contains a NUL byte"),
     LINE_TOO_LONG("the line is longer than 1 MiB");

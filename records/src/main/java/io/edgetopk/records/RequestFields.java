@@ -95,11 +95,15 @@ final class RequestFields {
 
     /** Also sets the query, which can be empty, and the path and the host, if the target has them. */
     void setTarget(byte[] line, int start, int end) {
+        setTarget(line, start, needsTargetParts ? find(line, start, end, '?') : end, end);
+    }
+
+    /** {@code pathEnd} is the index of the question mark before the query, or {@code end}. */
+    void setTarget(byte[] line, int start, int pathEnd, int end) {
         record.setField(targetIndex, line, start, end);
         if (!needsTargetParts) {
             return;
         }
-        int pathEnd = find(line, start, end, '?');
         record.setField(queryIndex, line, Math.min(pathEnd + 1, end), end);
         if (isAt(line, start, end, '/')) {
             record.setField(pathIndex, line, start, pathEnd);
@@ -135,6 +139,16 @@ final class RequestFields {
         } else {
             record.setField(bytesIndex, line, start, end);
         }
+    }
+
+    /** Returns true for a path, an absolute URI, the {@code host:port} of CONNECT, and the {@code *} of OPTIONS. */
+    static boolean isHttpTarget(byte[] line, int start, int end) {
+        int authorityStart = findAuthority(line, start, end);
+        int portStart = findLast(line, start, end, ':') + 1;
+        return line[start] == '/'
+                || (line[start] == '*' && end == start + 1)
+                || (authorityStart >= 0 && authorityStart < end)
+                || (portStart > start + 1 && portStart < end && ByteArrays.skipDigits(line, portStart, end) == end);
     }
 
     static boolean isUnset(byte[] line, int start, int end) {

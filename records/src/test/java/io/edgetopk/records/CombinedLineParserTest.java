@@ -22,7 +22,7 @@ class CombinedLineParserTest {
             2027-01-08T10:00:10Z ::1 - - TIME "GET /a HTTP/1.1" 200 5           | /a      | /a | MISSING_HOST
             h.example:443 192.0.2.1 - - TIME "GET /a?b HTTP/1.1" 200 5          | /a?b    | /a | h.example/a
             h.example 192.0.2.1, ::1 - - TIME "GET /a HTTP/1.1" 200 5           | /a      | /a | h.example/a
-            127.0.0.1 192.0.2.1 - - TIME "GET /a HTTP/1.1" 200 5                | /a      | /a | 127.0.0.1/a
+            127.0.0.1 192.0.2.1 - - TIME "GET /a HTTP/1.1" 200 5                | /a      | /a | MISSING_HOST
             [::1]:80 ::1 - - TIME "GET /a HTTP/1.1" 200 5                       | /a      | /a | [::1]/a
             ::1 - - TIME "GET http://u:p@h:81/a?b HTTP/1.1" 200 5   | http://u:p@h:81/a?b | /a | h/a
             ::1 - - TIME "GET http://h?b HTTP/1.1" 200 5                     | http://h?b | /  | h/
@@ -81,9 +81,10 @@ class CombinedLineParserTest {
             192.0.2.1, 192.0.2.2 h.example   | 192.0.2.1;h.example
             192.0.2.1, 192.0.2.2 192.0.2.3   | 192.0.2.1;ABSENT
             2001:db8::1 10.0.0.1             | 2001:db8::1;ABSENT
-            192.0.2.1 172.20.0.1             | 192.0.2.1;192.0.2.1
-            192.0.2.9 192.0.2.1              | 192.0.2.1;192.0.2.9
-            10.0.0.9 10.0.0.1                | 10.0.0.1;10.0.0.9
+            192.0.2.1 172.20.0.1             | 192.0.2.1;ABSENT
+            192.0.2.9 192.0.2.1              | ABSENT;ABSENT
+            10.0.0.9 10.0.0.1                | ABSENT;ABSENT
+            127.0.0.1 127.0.0.1              | 127.0.0.1;127.0.0.1
             192.0.2.9:80 client.example      | client.example;192.0.2.9
             h.example client.example         | client.example;h.example
             - 10.0.0.1                       | 10.0.0.1;ABSENT

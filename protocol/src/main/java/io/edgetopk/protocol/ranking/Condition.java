@@ -1,6 +1,9 @@
 package io.edgetopk.protocol.ranking;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -8,6 +11,10 @@ import java.util.regex.Pattern;
 public record Condition(String field, Operator operator, String value) {
     private static final Pattern SYNTAX = Pattern.compile("(?s)([^=!<>^]*)([!<>^]?=|[<>])(.*)");
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,19})?");
+
+    /** A leading zero marks an identifier, such as a postal code. */
+    private static final Pattern NUMBER_SPELLING =
+            Pattern.compile("[+-]?(0|[1-9]\\d{0,31})(\\.\\d{0,32})?([eE][+-]?\\d{1,2})?");
 
     /** The syntax of other filter languages, which would otherwise be a condition that no record meets. */
     private static final Pattern FOREIGN_VALUE = Pattern.compile("(?s)[=<>~].*|\".*\"|'.*'|.*(&&|\\|\\|).*");
@@ -28,7 +35,7 @@ public record Condition(String field, Operator operator, String value) {
             this.symbol = symbol;
         }
 
-        /** Returns true if the operands are numbers, and false if they are compared as exact bytes. */
+        /** Returns true if the operands are numbers, and false if they can be any text. */
         public boolean isNumeric() {
             return compareTo(LESS) >= 0;
         }
@@ -57,6 +64,18 @@ public record Condition(String field, Operator operator, String value) {
                 .orElseThrow();
         return new Condition(
                 matcher.group(1).strip(), operator, matcher.group(3).strip());
+    }
+
+    /**
+     * Returns the whole number that {@code text} spells, as {@code 404}, {@code 404.0} and {@code 4.04e2} do. {@code =} and
+     * {@code !=} compare two of those by value, and any other text as bytes: the versions 1.1 and 1.10 differ.
+     */
+    public static Optional<BigInteger> parseWholeNumber(String text) {
+        return Optional.of(text)
+                .filter(NUMBER_SPELLING.asMatchPredicate())
+                .map(number -> new BigDecimal(number).stripTrailingZeros())
+                .filter(number -> number.scale() <= 0)
+                .map(BigDecimal::toBigInteger);
     }
 
     @Override

@@ -1,0 +1,98 @@
+package io.edgetopk.records;
+
+import java.util.regex.Pattern;
+
+/** The values that an nginx variable can have. They show which column of a line contains a surplus delimiter. */
+enum ColumnSyntax {
+    STATUS("\\d{3}", Fragments.NUMBER),
+    NUMBER(Fragments.NUMBER),
+    NUMBER_LIST(Fragments.NUMBER + "(?:(?:, | : )" + Fragments.NUMBER + ")*+"),
+    WORD(Fragments.WORD),
+    WORD_LIST(Fragments.WORD + "(?:(?:, ?| : )" + Fragments.WORD + ")*+"),
+    LOCAL_TIME(Fragments.WORD + "(?: [+-]\\d{4})?"),
+    REQUEST("\\S++ \\S++ HTTP/[\\d.]++", ".*"),
+    TARGET("(?:/|[a-z]++://)\\S*+", "\\S*+"),
+    DECODED_URI("/.*", ".*"),
+    REFERER("-?|[a-z-]++://\\S*+", ".*"),
+    TEXT_WITHOUT_SPACES("[^ ]*+"),
+    TEXT(".*");
+
+    private static final class Fragments {
+        static final String NUMBER = "[\\d.+-]*+";
+        static final String WORD = "[^\\s|,;]*+";
+    }
+
+    /** The values of an ordinary request. */
+    final Pattern usual;
+
+    /** Also those of an invalid request, or of another server. */
+    final Pattern possible;
+
+    ColumnSyntax(String regex) {
+        this(regex, regex);
+    }
+
+    ColumnSyntax(String usualRegex, String possibleRegex) {
+        usual = Pattern.compile(usualRegex, Pattern.DOTALL);
+        possible = Pattern.compile(possibleRegex, Pattern.DOTALL);
+    }
+
+    static ColumnSyntax forColumn(LinePattern pattern, int column) {
+        if (pattern.isQuoted(column)) {
+            return TEXT;
+        } else if (pattern.isDecodedUri(column)) {
+            return DECODED_URI;
+        }
+        String name = pattern.variables().get(column);
+        return switch (name) {
+            case "status" -> STATUS;
+            case "body_bytes_sent",
+                    "bytes_sent",
+                    "request_length",
+                    "content_length",
+                    "request_time",
+                    "msec",
+                    "duration_us",
+                    "duration_ms",
+                    "duration_s",
+                    "connection",
+                    "connection_requests",
+                    "connection_time",
+                    "gzip_ratio",
+                    "pid",
+                    "remote_port",
+                    "server_port" -> NUMBER;
+            case "upstream_status",
+                    "upstream_connect_time",
+                    "upstream_header_time",
+                    "upstream_response_time",
+                    "upstream_response_length",
+                    "upstream_bytes_received",
+                    "upstream_bytes_sent" -> NUMBER_LIST;
+            case "host",
+                    "http_host",
+                    "hostname",
+                    "server_name",
+                    "server_addr",
+                    "remote_addr",
+                    "realip_remote_addr",
+                    "request_method",
+                    "server_protocol",
+                    "scheme",
+                    "time_iso8601",
+                    "request_id",
+                    "request_completion",
+                    "pipe",
+                    "ssl_protocol",
+                    "ssl_cipher",
+                    "upstream_cache_status" -> WORD;
+            case "upstream_addr", "http_x_forwarded_for", "proxy_add_x_forwarded_for" -> WORD_LIST;
+            case "time_local" -> LOCAL_TIME;
+            case "request" -> REQUEST;
+            case "request_uri" -> TARGET;
+            case "http_referer" -> REFERER;
+            case "args", "query_string" -> TEXT_WITHOUT_SPACES;
+            default -> pattern.endsWithWords() && pattern.isFollowedBySpace(column) ? TEXT_WITHOUT_SPACES : TEXT;
+        };
+    }
+}
