@@ -1,0 +1,31 @@
+# Values of a log line took each other's columns
+
+**Found by** a model testing the content of logs. Two of the cases were documented limits.
+
+**How it showed**, always with "0 rejected":
+
+| Line | Result | Cause |
+|---|---|---|
+| `/Top 100 2026 mix.mp3` in `$uri $status $body_bytes_sent $request_time` | The key `/Top`, with the status 100 | The last variable took every surplus word |
+| A target with the format's delimiter; `$uri $custom` | A truncated or extended key | The same; a fixed preference |
+| `$uri` with a decoded `?` | A truncated `path` | The target was joined, and then split again |
+| A bad request in `$uri$is_args$args`; Squid's `error:...` | The keys `-` and `error:...` | Only `$request` was checked for HTTP |
+| Several lines in a `line_field` | Only the first counted | Parsers ignore text after their last field |
+| Two addresses before `- - [` | Host and client exchanged | A fixed preference |
+
+**Fix.** A line whose values repeat no delimiter has one division, and is read as before. Any other is divided in every way that the
+variables' syntaxes allow. It is rejected if those ways differ in a column that gives a common field, and otherwise lacks the fields in
+doubt. A decoded path keeps its `?`. Placeholders and joined lines are rejected. Of two different addresses neither is the host.
+
+**Failed attempts.** Counting each line of a `line_field` broke the rule that a record has one outcome, which `BatchBuilderTest` checks, and
+one source offset cannot describe a part of a record. The search's first budget charged the rest of the line for each column, and rejected an
+ordinary line of 42 variables.
+
+**Cost.** With `--format combined --key host-path`, a request whose host is an address is rejected; `--log-format` reads it. Not measured: the
+time of the search.
+
+**Still open.** In `$uri$is_args$args`, a decoded `?` without a later space cannot be told from the query's. The tail of a split container line
+at the start of a new file is read as a line.
+
+**Tests.** `LogFormatTest`: `givesADelimiterToTheOnlyValueThatCanContainIt`, `questionMarkOfADecodedUriBelongsToThePath`,
+`squidCountsOnlyHttpTargets`, `rejectsARecordOfSeveralLines`. `CombinedLineParserTest.tellsTheClientFromTheHostInEitherOrder`.
