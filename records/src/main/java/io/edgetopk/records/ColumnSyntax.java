@@ -9,6 +9,10 @@ enum ColumnSyntax {
     NUMBER_LIST(Fragments.NUMBER + "(?:(?:, | : )" + Fragments.NUMBER + ")*+"),
     WORD(Fragments.WORD),
     WORD_LIST(Fragments.WORD + "(?:(?:, ?| : )" + Fragments.WORD + ")*+"),
+    METHOD("[A-Z][A-Z_-]*+", Fragments.WORD),
+    PROTOCOL("HTTP/[\\d.]++", Fragments.WORD),
+    ADDRESS("[\\d.]{7,15}+|[\\da-f]*+:[\\da-f:.]++", Fragments.WORD),
+    ISO_TIME("\\d{4}-\\d\\d-\\d\\dT[\\d:.+Z-]++", Fragments.WORD),
     LOCAL_TIME(Fragments.WORD + "(?: [+-]\\d{4})?"),
     REQUEST("\\S++ \\S++ HTTP/[\\d.]++", ".*"),
     TARGET("(?:/|[a-z]++://)\\S*+", "\\S*+"),
@@ -73,13 +77,7 @@ enum ColumnSyntax {
                     "http_host",
                     "hostname",
                     "server_name",
-                    "server_addr",
-                    "remote_addr",
-                    "realip_remote_addr",
-                    "request_method",
-                    "server_protocol",
                     "scheme",
-                    "time_iso8601",
                     "request_id",
                     "request_completion",
                     "pipe",
@@ -87,6 +85,10 @@ enum ColumnSyntax {
                     "ssl_cipher",
                     "upstream_cache_status" -> WORD;
             case "upstream_addr", "http_x_forwarded_for", "proxy_add_x_forwarded_for" -> WORD_LIST;
+            case "request_method" -> METHOD;
+            case "server_protocol" -> PROTOCOL;
+            case "remote_addr", "realip_remote_addr", "server_addr" -> ADDRESS;
+            case "time_iso8601" -> ISO_TIME;
             case "time_local" -> LOCAL_TIME;
             case "request" -> REQUEST;
             case "request_uri" -> TARGET;
