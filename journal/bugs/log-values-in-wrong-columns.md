@@ -8,6 +8,7 @@
 |---|---|---|
 | `/Top 100 2026 mix.mp3` in `$uri $status $body_bytes_sent $request_time` | The key `/Top`, with the status 100 | The last variable took every surplus word |
 | A target with the format's delimiter; `$uri $custom` | A truncated or extended key | The same; a fixed preference |
+| An IPv6 address in `$remote_addr:$remote_port` | The client `2001` | The same |
 | `$uri` with a decoded `?` | A truncated `path` | The target was joined, and then split again |
 | A bad request in `$uri$is_args$args`; Squid's `error:...` | The keys `-` and `error:...` | Only `$request` was checked for HTTP |
 | Several lines in a `line_field` | Only the first counted | Parsers ignore text after their last field |
