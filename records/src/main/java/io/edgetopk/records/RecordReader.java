@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,20 +32,29 @@ public final class RecordReader {
     private final boolean requiresKey;
     private final int timeIndex;
 
+    /** For each field of the record, its index in the envelope. It is empty if no field is inherited. */
+    private final int[] inheritedIndexes;
+
     /** True if the parser would read the first of several lines, and drop the others. */
     private final boolean ignoresLineBreaks;
 
     /** Field 0 is {@code key}. The other distinct {@code fieldNames} follow in order. */
     public RecordReader(LogFormat format, List<String> fieldNames) {
-        this(format, fieldNames, List.of(), true);
+        this(format, fieldNames, List.of(), true, false);
     }
 
     /**
      * Creates a reader that also extracts {@code envelopeFieldNames} into {@link #getEnvelope}.
      *
      * @param needsTime false if the time stamps of an access log need not be read
+     * @param inheritsFields true if a field that a line lacks is taken from its envelope
      */
-    public RecordReader(LogFormat format, List<String> fieldNames, List<String> envelopeFieldNames, boolean needsTime) {
+    public RecordReader(
+            LogFormat format,
+            List<String> fieldNames,
+            List<String> envelopeFieldNames,
+            boolean needsTime,
+            boolean inheritsFields) {
         this.format = format;
         String lineField = format.getParameter("line_field");
         String timeField = format.getParameter("time_field");
@@ -57,7 +67,11 @@ public final class RecordReader {
             names.addAll(envelopeFieldNames);
         }
         record = new ParsedRecord(names, format.getTimeZone());
-        envelope = lineField == null ? record : new ParsedRecord(prependName(lineField, envelopeFieldNames));
+        List<String> inheritedNames = inheritsFields && lineField != null ? record.getFieldNames() : List.of();
+        List<String> envelopeNames = Stream.concat(envelopeFieldNames.stream(), inheritedNames.stream())
+                .toList();
+        envelope = lineField == null ? record : new ParsedRecord(prependName(lineField, envelopeNames));
+        inheritedIndexes = inheritedNames.stream().mapToInt(envelope::findIndex).toArray();
         envelopeParser = lineField == null ? null : new JsonRecordParser(envelope, List.of(lineField));
         unwrapper = format.createUnwrapper();
         parser = format.getType().createParser(format, record, needsTime && timeField == null);
@@ -204,6 +218,7 @@ public final class RecordReader {
             rejectUnparsed(number, lineRejection, handler);
             return;
         }
+        inheritFields();
         Rejection rejection = lineRejection != null ? lineRejection : selectKey();
         if (rejection == null && timeIndex >= 0 && record.has(timeIndex)) {
             record.parseTime(record.getBytes(timeIndex), record.getStart(timeIndex), record.getEnd(timeIndex));
@@ -215,6 +230,16 @@ public final class RecordReader {
         }
         for (int count = 0; count < repetitionCount; count++) {
             handler.handleRecord(number, record);
+        }
+    }
+
+    private void inheritFields() {
+        for (int index = 0; index < inheritedIndexes.length; index++) {
+            int source = inheritedIndexes[index];
+            if (!record.has(index) && envelope.has(source)) {
+                record.setField(index, envelope.getBytes(source), envelope.getStart(source), envelope.getEnd(source));
+                record.markNonAscii();
+            }
         }
     }
 

@@ -59,7 +59,8 @@ final class BatchBuilder implements RecordHandler {
                 format,
                 RecordProjector.listFieldNames(active),
                 options.listEnvelopeFieldNames(),
-                active.needsEventTimes());
+                active.needsEventTimes(),
+                options.isOtlp());
         sourceOffsets = sourceFields == null ? null : new SourceOffsets(sourceFields, reader.getEnvelope());
         missingKeyCause = "field '" + String.join("' or '", format.getKeyFields())
                 + "' is missing, or is not a string or a number";

@@ -8,7 +8,9 @@ import io.edgetopk.protocol.ranking.Condition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.records.ByteArrays;
 import io.edgetopk.records.ParsedRecord;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
 /** Applies the conditions and the weight field of one projection to the current record. */
 final class RecordFilter {
@@ -56,12 +58,18 @@ final class RecordFilter {
         private final byte[] text;
         private final double number;
 
+        /** Present if the value spells a whole number. */
+        private final Optional<BigInteger> wholeNumber;
+
         FieldTest(Condition condition, ParsedRecord record) {
             this.record = record;
             index = record.findIndex(condition.field());
             operator = condition.operator();
             text = condition.value().getBytes(StandardCharsets.UTF_8);
-            number = operator.isNumeric() ? Double.parseDouble(condition.value()) : Double.NaN;
+            wholeNumber = Condition.parseWholeNumber(condition.value());
+            number = operator.isNumeric() || wholeNumber.isPresent()
+                    ? Double.parseDouble(condition.value())
+                    : Double.NaN;
         }
 
         /** Returns 1, FILTERED, SKIPPED or INVALID. */
@@ -83,7 +91,10 @@ final class RecordFilter {
         }
 
         private boolean isEqual() {
-            return record.getEnd(index) - record.getStart(index) == text.length && hasPrefix();
+            return (record.getEnd(index) - record.getStart(index) == text.length && hasPrefix())
+                    || (wholeNumber.isPresent()
+                            && record.getNumber(index) == number
+                            && Condition.parseWholeNumber(record.getText(index)).equals(wholeNumber));
         }
 
         private boolean hasPrefix() {

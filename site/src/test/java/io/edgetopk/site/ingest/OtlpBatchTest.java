@@ -81,6 +81,24 @@ final class OtlpBatchTest {
         assertThat(getCount("/new")).isEqualTo(1);
     }
 
+    @Test
+    void attributeSuppliesAFieldThatTheLineLacks() {
+        String record = """
+                {"body": {"stringValue": "%s"}, "attributes": [{"key": "service.name", "value": {"stringValue": "%s"}},
+                 {"key": "path", "value": {"stringValue": "/attribute"}}]}""";
+
+        BatchBuilder parsed = commitRecords(
+                "format=json&key_field=service.name,path",
+                record.formatted("{\\\"path\\\":\\\"/line\\\"}", "edge"),
+                record.formatted("{}", "edge"),
+                record.formatted("{}", "ÿ"));
+
+        assertThat(getCount("edge/line")).isEqualTo(1);
+        assertThat(getCount("edge/attribute")).isEqualTo(1);
+        assertThat(parsed.getRejections().getFirstErrors())
+                .containsExactly(new RecordError(3, "the key is not valid UTF-8"));
+    }
+
     /** The last two are bytes: one that is never UTF-8, and a truncated sequence. */
     @ParameterizedTest
     @CsvSource({"\\ud83d", "\\ude00\\ud83d", "ÿ", "ð\u009f"})

@@ -179,6 +179,19 @@ class ProjectionTest implements BatchSink {
     }
 
     @Test
+    void equalityComparesWholeNumbersByValueAndOtherTextExactly() throws Exception {
+        int equal = addRanking("{'where': 'n=404'}");
+        int unequal = addRanking("{'where': 'n!=404.0'}");
+        int large = addRanking("{'where': 'n=9007199254740993'}");
+        int version = addRanking("{'where': 'n=1.1'}");
+        post("format=csv&key_field=n", "n\n404\n404.0\n+404\n4.04e2\n0404\n9007199254740992\n1.1\n1.10\n");
+        assertThat(getCounts(equal)).containsOnlyKeys("404", "404.0", "+404", "4.04e2");
+        assertThat(getCounts(unequal)).containsOnlyKeys("0404", "9007199254740992", "1.1", "1.10");
+        assertThat(getCounts(large)).isEmpty();
+        assertThat(getCounts(version)).containsOnlyKeys("1.1");
+    }
+
+    @Test
     void plainKeysHaveOneField() throws Exception {
         addRanking("{}");
         int videos = addRanking("{'where': 'key^=/v', 'window': '5m'}");
