@@ -214,15 +214,23 @@ class Clients:
 
     def poll_rankings(self, node: Node, names: list[str]) -> None:
         connection, random = open_connection(node.url, 3.0), Random(node.id)
+
+        def read_resource(name: str, resource: Resource, suffix: str) -> None:
+            start_time = time.monotonic()
+            status, body = send_request(connection, f"/v1/rankings/{name}{suffix}")
+            self.record_ranking_read(node.id, name, resource, start_time, status, body)
+
         while not self.stop_event.wait(0.01):
             name, (resource, suffix) = random.choice(names), random.choices(RANKING_RESOURCES, [10, 10, 10, 10, 1, 1])[0]
             if resource == "count":
                 name, suffix = "default", f"/count?key={quote(KEYS[int(2000 ** random.random()) + 7], safe='')}"
             elif resource == "history":
                 name, suffix = names[0], datetime.now(timezone.utc).strftime("/history?at=%Y-%m-%dT%H:%M:%SZ")
-            start_time = time.monotonic()
-            status, body = send_request(connection, f"/v1/rankings/{name}{suffix}")
-            self.record_ranking_read(node.id, name, resource, start_time, status, body)
+            read_resource(name, resource, suffix)
+        # The last read of these must have every event, and a random one can precede the last acknowledgement.
+        for name in names:
+            read_resource(name, "topk", "")
+            read_resource(name, "current", "/current")
 
     def read_ranking_stream(self, nodes: list[Node], reader_index: int, name: str) -> None:
         reader = StreamReader(f"stream{reader_index}", True, 0.0, path=f"/v1/rankings/{name}/stream")
