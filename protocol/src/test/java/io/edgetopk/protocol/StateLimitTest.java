@@ -13,6 +13,19 @@ import org.junit.jupiter.api.Test;
 class StateLimitTest {
     @Test
     void reasonStaysWhileSitesRefillTheEntriesThatDormancyHasFreed() {
+        assertThat(collectReasonsFromStateLimit(6600)).containsOnly(BlockedReason.STATE_LIMIT);
+    }
+
+    @Test
+    void reasonStaysUntilTheEntriesThatDormancyHasFreedGiveAProof() {
+        List<BlockedReason> reasons = collectReasonsFromStateLimit(6000);
+
+        assertThat(reasons.stream().distinct()).containsExactly(BlockedReason.STATE_LIMIT, null);
+        assertThat(reasons.subList(reasons.indexOf(null), reasons.size())).containsOnlyNulls();
+    }
+
+    /** Returns the blocked reason at every 50 ms, from the first {@code STATE_LIMIT} on. */
+    private static List<BlockedReason> collectReasonsFromStateLimit(int tiedKeyCount) {
         var cluster = new TestCluster(3, new CoordinatorSettings(2, false, 100_000));
         cluster.checksRestoredReplica = false;
 
@@ -22,7 +35,7 @@ class StateLimitTest {
             site.add("frequent", 10);
         }
         cluster.runFor(3000);
-        for (int index = 0; index < 6000; index++) {
+        for (int index = 0; index < tiedKeyCount; index++) {
             cluster.sites.get(index % 3).add("x".repeat(4000) + index, 1);
         }
 
@@ -36,7 +49,7 @@ class StateLimitTest {
             }
         }
 
-        assertThat(reasons.stream().distinct()).containsExactly(BlockedReason.STATE_LIMIT);
+        return reasons;
     }
 
     @Test

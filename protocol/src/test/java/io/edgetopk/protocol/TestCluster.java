@@ -69,7 +69,9 @@ final class TestCluster {
     int logBytesPerMs = Integer.MAX_VALUE;
     boolean checksRestoredReplica = true;
 
-    private final CoordinatorSettings settings;
+    /** They take effect at the next failover. */
+    CoordinatorSettings settings;
+
     private final TreeMap<Long, Deque<Runnable>> events = new TreeMap<>();
     private final Map<Long, TestSite> links = new LinkedHashMap<>();
     private long nowMs;

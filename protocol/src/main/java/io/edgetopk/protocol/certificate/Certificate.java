@@ -66,6 +66,9 @@ public record Certificate(
     /** That of a site that has not reported. Every format version can store it. */
     public static final Certificate EMPTY = createEmpty(1);
 
+    /** Leaves 134 million handles for the reports and plans in flight, each of which adds at most a million. */
+    private static final int MAX_NEXT_HANDLE = Integer.MAX_VALUE - (1 << 27);
+
     /** Part of the format. Enough for a few keys of each of a dozen shapes. */
     private static final int NAMED_KEY_COUNT = 48;
 
@@ -317,6 +320,11 @@ public record Certificate(
 
     public long getUpperBound(long estimate, long guardWidth) {
         return Math.min(coverage.total(), estimate + guardWidth);
+    }
+
+    /** Returns true if the stream must end, because its handles would soon overflow. */
+    public boolean areHandlesExhausted() {
+        return nextHandle > MAX_NEXT_HANDLE;
     }
 
     /** Returns the index of the entry with {@code handle}, or -1. */

@@ -39,6 +39,15 @@ public record Limits(long borderShare, int capacity, boolean holdCut, int dorman
         return new Limits(borderShare, capacity, holdCut, dormancyThreshold, newPrecisionBits);
     }
 
+    public Limits withoutHeldCut() {
+        return new Limits(borderShare, capacity, false, dormancyThreshold, precisionBits);
+    }
+
+    /** Returns the most capacity that a watch list leaves free for the keys that wait to become dormant. */
+    public int getMaxReservedUnits() {
+        return dormancyThreshold / 2;
+    }
+
     /** Returns the most capacity that each of {@code siteCount} sites may have. */
     public static int divideCapacity(int maxTrackedEntries, int siteCount) {
         return Math.min(MAX_CAPACITY, maxTrackedEntries / Math.max(1, siteCount));

@@ -59,6 +59,7 @@ final class BorderPolicy {
     private double recentlyNamedKeys;
     private long namedAtMs;
     private long provedAtMs = Long.MIN_VALUE;
+    private List<PlannerInput.Counts> stalledCounts = List.of();
 
     /** Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders. */
     boolean prefersLowerBorder(PlannerInput input, Limits limits, double newKeyCount) {
@@ -80,6 +81,12 @@ final class BorderPolicy {
         provedAtMs = nowMs;
     }
 
+    /** Records that the keys which the present counts leave unproved do not fit a watch list. No cut with those counts is held. */
+    void recordStall(PlannerInput input) {
+        stalledCounts = input.getReachableCounts();
+        provedAtMs = input.nowMs();
+    }
+
     /** Returns limits with half the border, unless a site has yet to reach the border of {@code current}. */
     Limits lowerBorder(PlannerInput input, Limits current) {
         if (!isBorderFalling(input, current)) {
@@ -96,17 +103,24 @@ final class BorderPolicy {
         if (provedAtMs == Long.MIN_VALUE || result.isProved() || input.isAtTotalLimit()) {
             provedAtMs = nowMs;
         }
+        int currentCapacity = Math.min(current.capacity(), input.maxSiteCapacity());
         if (input.isAtTotalLimit() && !current.equals(Limits.NONE)) {
             // No rule helps, and a window gets below the limit only with later cuts.
-            return new Limits(current.borderShare(), current.capacity(), false, current.dormancyThreshold(), 0);
+            return new Limits(current.borderShare(), currentCapacity, false, current.dormancyThreshold(), 0);
         }
         adaptRatio(input);
         // A cut that needs more keys than the sites can hold or have sent is not kept: a later one may need none.
         boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS
                 && certificates.stream().noneMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()))
-                && !isBorderFalling(input, current);
+                && !isBorderFalling(input, current)
+                && !input.getReachableCounts().equals(stalledCounts);
         if (certificates.isEmpty() && !current.equals(Limits.NONE)) {
-            return current;
+            return new Limits(
+                    current.borderShare(),
+                    currentCapacity,
+                    current.holdCut(),
+                    current.dormancyThreshold(),
+                    current.precisionBits());
         } else if (result.candidates().size() < result.k()) {
             return new Limits(0, CapacityPolicy.chooseColdStartCapacity(input), holdCut);
         }

@@ -60,7 +60,7 @@ final class CapacityPolicy {
     /** A site can make its waiting keys dormant only if the watch list leaves it the capacity to send them. */
     static int chooseWatchCapacity(PlannerInput input, Limits limits) {
         int reservedUnits = Math.min(
-                limits.dormancyThreshold() / 2,
+                limits.getMaxReservedUnits(),
                 Math.max(0, limits.capacity() - 2 * input.result().k()));
         return limits.capacity()
                 - (reservedUnits == 0 || canTrackAllKeys(input, limits.capacity()) ? 0 : reservedUnits);

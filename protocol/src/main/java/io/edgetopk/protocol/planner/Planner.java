@@ -75,6 +75,7 @@ public final class Planner {
 
     private final TrendTracker trendTracker = new TrendTracker();
     private final BorderPolicy borderPolicy = new BorderPolicy();
+    private final WatchListTrimmer watchListTrimmer = new WatchListTrimmer();
     private Targets targets = Targets.NONE;
     private final ExpirySchedule expiries = new ExpirySchedule();
     private State state = State.MONITORING;
@@ -112,9 +113,12 @@ public final class Planner {
                 || input.getReachableCertificates().isEmpty()) {
             state = State.LOWERING_BORDERS;
             // Which keys matter at rank k shows only when the borders are down.
-            targets = new Targets(limits, addPrefixKeys(input, limits), targets.dormantRules());
+            Map<Key, Target> retained = watchListTrimmer.trimForNewKeys(input, limits, targets.watchList());
+            watchListFull &= retained.size() == targets.watchList().size();
+            targets = new Targets(limits, addPrefixKeys(input, limits, retained), targets.dormantRules());
             return new Decision(targets, resolving, Set.of());
         }
+        watchListTrimmer.recordBorderProved();
         List<VerificationResult> results = selectResults(input);
         List<Forecast> forecasts = IntStream.range(0, results.size())
                 .mapToObj(index -> new Forecast(results.get(index), trends, expiries, /* includeLost= */ index > 0))
@@ -136,6 +140,7 @@ public final class Planner {
         boolean planNeeded = !limits.equals(targets.limits())
                 || (!watchListFull && (roundNeeded || forecasts.stream().anyMatch(this::isSlackRunningOut)));
         if (!planNeeded && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
+            releaseCutIfStalled(input, watchListFull);
             return new Decision(targets, !input.isProved(), roundKeys);
         }
         reviewedAtMs = input.nowMs();
@@ -144,8 +149,9 @@ public final class Planner {
         double savedBytes =
                 (createAllocator(outlook, targets.limits()).estimateCurrentBytes(trends) - allocation.reportBytes())
                         * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
-        if ((!planNeeded && !roundNeeded && savedBytes < allocation.planBytes())
-                || repeatsReactivation(outlook, nextLimits, allocation)) {
+        boolean isUnprofitable = !planNeeded && !roundNeeded && savedBytes < allocation.planBytes();
+        if (isUnprofitable || repeatsReactivation(outlook, nextLimits, allocation)) {
+            releaseCutIfStalled(input, !isUnprofitable);
             return new Decision(targets, !input.isProved(), roundKeys);
         }
         adoptAllocation(outlook, nextLimits, allocation);
@@ -201,7 +207,11 @@ public final class Planner {
         Map<Key, Trend> trends = outlook.trends();
         unchangedOutlook = null;
         if (borderPolicy.prefersLowerBorder(input, limits, allocation.newKeysPerSite())) {
-            targets = new Targets(borderPolicy.lowerBorder(input, limits), targets.watchList(), targets.dormantRules());
+            Limits lowered = borderPolicy.lowerBorder(input, limits);
+            targets = new Targets(
+                    lowered,
+                    WatchListTrimmer.fitToCapacity(input, lowered, targets.watchList()),
+                    targets.dormantRules());
         } else {
             targets = new Targets(limits, allocation.watchList(), findDormantRules(allocation.watchList(), trends));
             // A list that reactivates dormant keys is one of several steps, and its keys become dormant after it.
@@ -209,6 +219,14 @@ public final class Planner {
                     && allocation.watchList().keySet().stream().noneMatch(key -> isDormant(key, trends));
             reactivatedKeys.addAll(listReactivatedKeys(allocation, trends));
             borderPolicy.recordPlan(allocation.newKeysPerSite(), input.nowMs());
+        }
+    }
+
+    /** The held cut needs more watched keys than fit, and a later one may not. */
+    private void releaseCutIfStalled(PlannerInput input, boolean isStalled) {
+        if (isStalled && targets.limits().holdCut() && !input.reachableResult().isProved()) {
+            borderPolicy.recordStall(input);
+            targets = new Targets(targets.limits().withoutHeldCut(), targets.watchList(), targets.dormantRules());
         }
     }
 
@@ -260,17 +278,16 @@ public final class Planner {
     }
 
     /** While a site cannot lower its border, the ranks above the borders are resolved for the prefix. */
-    private Map<Key, Target> addPrefixKeys(PlannerInput input, Limits limits) {
+    private Map<Key, Target> addPrefixKeys(PlannerInput input, Limits limits, Map<Key, Target> retained) {
         VerificationResult result = input.reachableResult().aboveBorder();
         boolean isBorderRaised = input.hasGrowingBacklog()
                 || input.getReachableCertificates().stream()
                         .anyMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()));
         if (result == null || !isBorderRaised) {
-            return targets.watchList();
+            return retained;
         }
-        Map<Key, Target> watchList = new LinkedHashMap<>(targets.watchList());
-        int freeUnits = limits.capacity() / 2
-                - watchList.keySet().stream().mapToInt(Limits::getCapacityUnits).sum();
+        Map<Key, Target> watchList = new LinkedHashMap<>(retained);
+        int freeUnits = WatchListTrimmer.getMaxRetainedUnits(limits) - WatchListTrimmer.sumUnits(watchList);
         double minEstimate = MIN_PREFIX_BORDER_RATIO * input.getReachableBorderSum();
         for (VerificationResult.Bounds bounds : result.getRanking()) {
             if (bounds.estimate() > minEstimate && result.unprovedKeys().contains(bounds.key())) {

@@ -36,6 +36,17 @@ public record PlannerInput(
         }
     }
 
+    /** Identifies the counts of one site: they are unchanged while both sums are. */
+    record Counts(long progress, long total) {}
+
+    List<Counts> getReachableCounts() {
+        return getReachableCertificates().stream()
+                .map(certificate -> new Counts(
+                        certificate.coverage().progress(),
+                        certificate.coverage().total()))
+                .toList();
+    }
+
     List<Certificate> getReachableCertificates() {
         return sites.stream().filter(Site::reachable).map(Site::certificate).toList();
     }

@@ -211,7 +211,8 @@ final class PlanDispatcher {
 
     private void requestFirstReport(Session session, RankingLeader ranking, long nowMs) {
         PlanStream plans = session.getPlanStream(ranking.state.id);
-        if (ranking.planner.hasTargets() || !plans.hasInheritedRules()) {
+        if (ranking.planner.hasTargets()
+                || !plans.canInheritRules(ranking.state.getAllScope().siteCapacity())) {
             addFirstPlan(session, ranking, true, nowMs);
             return;
         }

@@ -82,9 +82,9 @@ final class PlanStream {
         return addPlan(computePlan(decision, draft), draft);
     }
 
-    /** Returns true if the site continues with rules from an earlier session. */
-    boolean hasInheritedRules() {
-        return committed.planEpoch() > 0;
+    /** Returns true if the site continues with rules from an earlier session, and those are within {@code maxCapacity}. */
+    boolean canInheritRules(int maxCapacity) {
+        return committed.planEpoch() > 0 && committed.limits().capacity() <= maxCapacity;
     }
 
     /** Returns the encoded plan that starts the ranking with its inherited rules. The next plan has the targets. */

@@ -74,14 +74,19 @@ public final class RankingRegistry {
     }
 
     /** Divides the limit on entries anew. Only {@code dueEntries}, which are about to be verified, take their new shares. */
-    void updateShares(List<RankingCatalog.Entry> dueEntries) {
+    void updateShares(List<RankingCatalog.Entry> dueEntries, int featureLevel) {
         List<RankingCatalog.Entry> entries = catalog.entries();
-        int[] shares = EntryShares.divideLimit(
-                options.maxTrackedEntries(),
-                entries.stream()
-                        .mapToLong(entry -> get(entry.id())
-                                .computeEntryDemand(getDefinition(entry).k()))
-                        .toArray());
+        long[] demands = entries.stream()
+                .mapToLong(entry ->
+                        get(entry.id()).computeEntryDemand(getDefinition(entry).k()))
+                .toArray();
+        int[] shares = featureLevel > 3
+                ? EntryGrants.grantShares(
+                        options.maxTrackedEntries(),
+                        List.copyOf(getAll()),
+                        demands,
+                        dueEntries.stream().mapToInt(entries::indexOf).sorted().toArray())
+                : EntryShares.divideLimit(options.maxTrackedEntries(), demands);
         long dormantRankingCount = getAll().stream()
                 .filter(ranking -> ranking.dormantKeys.getKeyCount() > 0)
                 .count();
@@ -94,13 +99,14 @@ public final class RankingRegistry {
     }
 
     /** Applies {@link Level2Rules} to a ranking that has just been verified. */
-    void updateLevel2Size(RankingCatalog.Entry entry) {
+    void updateLevel2Size(RankingCatalog.Entry entry, int featureLevel) {
         RankingState ranking = get(entry.id());
         CoordinatorSettings previous = getSettings(entry);
         ranking.level2Size = Level2Rules.computeSize(
                 ranking.getAllScope().result().trackedKeyCount(), states.size(), options.maxTrackedEntries());
         if (!getSettings(entry).equals(previous)) {
-            ranking.verifyScopes(getSettings(entry)); // A replica that restores a snapshot would have these scopes.
+            // A replica that restores a snapshot would have these scopes.
+            ranking.verifyScopes(getSettings(entry), featureLevel);
         }
     }
 
@@ -114,6 +120,12 @@ public final class RankingRegistry {
 
     public long getEntryCount() {
         return getAll().stream().mapToLong(RankingState::getEntryCount).sum();
+    }
+
+    /** Returns how many more units the certificates may take. It is negative after the limit has been lowered. */
+    long getFreeUnits() {
+        return options.maxTrackedEntries()
+                - getAll().stream().mapToLong(RankingState::getCapacityUnits).sum();
     }
 
     public long getNextExpiryMs() {

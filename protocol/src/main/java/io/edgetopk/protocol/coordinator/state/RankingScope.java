@@ -1,12 +1,12 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.IndexedCertificate;
 import io.edgetopk.protocol.certificate.KeyTable;
-import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
@@ -29,9 +29,17 @@ public record RankingScope(
         List<RankedSite> impreciseSites,
         boolean limitReached,
         boolean hasDormantKeys,
-        int siteCapacity) {
+        int siteCapacity,
+        int featureLevel) {
     static final RankingScope EMPTY = new RankingScope(
-            List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), List.of(), false, false, 1);
+            List.of(),
+            MergedSites.NONE,
+            new Verifier(new DormantKeys()).verify(1, false),
+            List.of(),
+            false,
+            false,
+            1,
+            FormatVersion.FIRST);
 
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
@@ -42,7 +50,8 @@ public record RankingScope(
             MergedSites mergedSites,
             Verifier verifier,
             CoordinatorSettings settings,
-            int registeredCount) {
+            int siteCapacity,
+            int featureLevel) {
         VerificationResult result = verifier.verify(settings.k(), settings.exactCounts());
         return new RankingScope(
                 sites,
@@ -51,7 +60,8 @@ public record RankingScope(
                 findImpreciseSites(sites, verifier, result),
                 verifier.isLimitReached(),
                 verifier.hasDormantKeys(),
-                Limits.divideCapacity(settings.maxTrackedEntries(), registeredCount));
+                siteCapacity,
+                featureLevel);
     }
 
     boolean isProved() {
@@ -107,15 +117,20 @@ public record RankingScope(
         }
         List<RankedSite> unreachable =
                 impreciseSites.stream().filter(site -> !site.isReachable()).toList();
-        List<RankedSite> full = impreciseSites.stream()
-                .filter(site -> site.certificate.isAtCapacity(siteCapacity))
-                .toList();
+        List<RankedSite> full =
+                impreciseSites.stream().filter(site -> isFull(site.certificate)).toList();
         if (!unreachable.isEmpty() && !isBlockedByBordersOf(full)) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
         }
         return full.isEmpty()
                 ? new Blockage(BlockedReason.RESOLVING, getIds(impreciseSites))
                 : new Blockage(BlockedReason.STATE_LIMIT, getIds(full));
+    }
+
+    /** A site whose watch list can grow no further is full too, although it has capacity for the keys that become dormant. */
+    private boolean isFull(Certificate certificate) {
+        return certificate.isAtCapacity(
+                siteCapacity - (featureLevel > 3 ? certificate.limits().getMaxReservedUnits() : 0));
     }
 
     /**

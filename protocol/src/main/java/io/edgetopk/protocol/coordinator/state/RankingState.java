@@ -8,6 +8,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer;
@@ -140,6 +141,18 @@ public final class RankingState {
                 .sum();
     }
 
+    long getCapacityUnits() {
+        return sites.values().stream()
+                .mapToLong(site -> site.certificate.getCapacityUnits())
+                .sum();
+    }
+
+    /** Returns true if the site has yet to shrink its certificate to the ranking's share. */
+    boolean exceedsShare(String siteId) {
+        return sites.containsKey(siteId)
+                && getSite(siteId).certificate.getCapacityUnits() > Limits.divideCapacity(entryShare, sites.size());
+    }
+
     long computeEntryDemand(int k) {
         int maxUnits = sites.values().stream()
                 .mapToInt(site -> site.certificate.getCapacityUnits())
@@ -223,6 +236,9 @@ public final class RankingState {
         site.streamId = report.streamId();
         site.sequence = report.sequence();
         site.sealedAtMs = Math.min(report.sealedAtMs(), monotonicMs);
+        if (featureLevel > 3 && next.areHandlesExhausted()) {
+            site.endStream();
+        }
     }
 
     /**
@@ -327,7 +343,7 @@ public final class RankingState {
             if (context.featureLevel() > 2) {
                 removeOffsetsOfMergedSites();
             }
-            verifyScopes(context.settings());
+            verifyScopes(context.settings(), context.featureLevel());
             Map<String, Publication.Position> positions = Publication.capturePositions(allScope);
             if (context.mayPublish() && context.isRosterComplete()) {
                 publication.acceptIfProved(allScope, positions, context);
@@ -360,7 +376,10 @@ public final class RankingState {
         currentView.update(context.featureLevel(), context.minVersion());
     }
 
-    void verifyScopes(CoordinatorSettings settings) {
+    void verifyScopes(CoordinatorSettings settings, int featureLevel) {
+        // The settings have at least k entries, which can be more than the share.
+        int siteCapacity =
+                Limits.divideCapacity(featureLevel > 3 ? entryShare : settings.maxTrackedEntries(), sites.size());
         MergedSites merged = MergedSites.find(sites.values());
         List<RankedSite> counted = sites.values().stream()
                 .filter(site -> !merged.merges().containsKey(site.getId()))
@@ -369,11 +388,11 @@ public final class RankingState {
                 counted.stream().filter(RankedSite::isReachable).toList();
         Verifier verifier = getVerifier();
         verifier.replaceAll(getCertificates(reachable));
-        reachableScope = RankingScope.verify(reachable, merged, verifier, settings, sites.size());
+        reachableScope = RankingScope.verify(reachable, merged, verifier, settings, siteCapacity, featureLevel);
         allScope = reachableScope;
         if (reachable.size() < counted.size()) {
             verifier.replaceAll(getCertificates(counted));
-            allScope = RankingScope.verify(counted, merged, verifier, settings, sites.size());
+            allScope = RankingScope.verify(counted, merged, verifier, settings, siteCapacity, featureLevel);
         }
     }
 

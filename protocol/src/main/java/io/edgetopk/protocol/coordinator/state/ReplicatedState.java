@@ -44,7 +44,8 @@ public final class ReplicatedState {
      *
      * @param error why an operator's command was refused
      * @param rejectedSites the sites whose reports were invalid, with the cause
-     * @param outdatedSites the sites that continued a stream which the state has ended, and so need a new session
+     * @param outdatedSites the sites that continued a stream which the state has ended, or whose report did not fit the limit
+     *     on entries, and so need a new session
      */
     public record Result(@Nullable String error, Map<String, String> rejectedSites, Set<String> outdatedSites) {}
 
@@ -204,7 +205,7 @@ public final class ReplicatedState {
             }
         }
         if (featureLevel > 2 && !dueEntries.isEmpty()) {
-            rankings.updateShares(dueEntries);
+            rankings.updateShares(dueEntries, featureLevel);
         }
         runner.runAll(dueEntries.stream()
                 .<Runnable>map(entry -> () -> publishRanking(entry, contexts.apply(entry)))
@@ -218,7 +219,7 @@ public final class ReplicatedState {
         }
         ranking.publish(context);
         if (featureLevel < 3) {
-            rankings.updateLevel2Size(entry);
+            rankings.updateLevel2Size(entry, featureLevel);
         }
     }
 
@@ -228,6 +229,9 @@ public final class ReplicatedState {
         }
         if (level > featureLevel && level >= 3) {
             rankings.invalidateAll();
+        }
+        if (featureLevel < 4 && level >= 4) {
+            rankings.invalidateAll(); // The scopes have the capacities of level 3.
         }
         featureLevel = Math.max(featureLevel, level);
     }

@@ -118,8 +118,16 @@ final class ReportApplier {
                     }
                 })
                 .toList());
+        long freeUnits = reports.isEmpty() ? 0 : state.rankings.getFreeUnits();
         for (PendingReport report : reports) {
             if (state.featureLevel > 2 && recordIfOutdated(report)) {
+                continue;
+            }
+            long addedUnits = IntStream.range(0, report.steps.size())
+                    .mapToLong(index -> computeAddedUnits(report, index))
+                    .sum();
+            if (state.featureLevel > 3 && addedUnits > Math.max(0, freeUnits)) {
+                dropOversizedReport(report);
                 continue;
             }
             String error = report.error == null ? storeCertificates(report) : report.error;
@@ -127,14 +135,45 @@ final class ReportApplier {
                 rejectedSites.putIfAbsent(report.site.id, error);
                 endStreams(report.certify);
             }
+            freeUnits = error == null ? freeUnits - addedUnits : state.rankings.getFreeUnits();
         }
         reports.clear();
         pendingStreams.clear();
     }
 
+    /** Returns by how many units certificate {@code index} of {@code report} exceeds the one that it replaces. */
+    private int computeAddedUnits(PendingReport report, int index) {
+        RankingState ranking = findRanking(report, index);
+        return ranking == null
+                ? 0
+                : report.steps.get(index).certificate().getCapacityUnits()
+                        - ranking.getSite(report.site.id).certificate.getCapacityUnits();
+    }
+
+    /**
+     * {@link EntryGrants} cannot foresee a new site, a lower limit or a plan in flight. The site's next session continues from
+     * its stored certificates, with the present capacities. If it has to shrink a certificate itself, each session could end
+     * before that report, so the rankings that have grown lose half of their shares until there is room.
+     */
+    private void dropOversizedReport(PendingReport report) {
+        outdatedSites.add(report.site.id);
+        if (state.rankings.getAll().stream().anyMatch(ranking -> ranking.exceedsShare(report.site.id))) {
+            for (int index = 0; index < report.steps.size(); index++) {
+                RankingState ranking = findRanking(report, index);
+                if (ranking != null && computeAddedUnits(report, index) > 0) {
+                    ranking.entryShare -= ranking.entryShare / 2;
+                }
+            }
+        }
+    }
+
+    private @Nullable RankingState findRanking(PendingReport report, int index) {
+        return state.rankings.find(report.certify.certificates().get(index).rankingId());
+    }
+
     /**
      * The state ends a stream without telling the site: when the window of an unreachable site expires, when a merge
-     * ends its generation, or when a deleted ranking is forgotten. Returns true if that explains why {@code report} cannot be stored.
+     * ends its generation, when its handles are exhausted, or when a deleted ranking is forgotten. Returns true if that explains why {@code report} cannot be stored.
      */
     private boolean recordIfOutdated(PendingReport report) {
         boolean isOutdated = report.certify.generation() < report.site.generation;

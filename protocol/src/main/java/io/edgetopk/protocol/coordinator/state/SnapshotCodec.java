@@ -93,7 +93,7 @@ public final class SnapshotCodec {
         for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
             RankingState ranking = state.rankings.get(entry.id());
             readRanking(reader, ranking, state.sites.getAll(), version);
-            ranking.verifyScopes(state.rankings.getSettings(entry));
+            ranking.verifyScopes(state.rankings.getSettings(entry), state.featureLevel);
         }
         if (version > 2) {
             reader.skipToByteBoundary();
