@@ -1,0 +1,112 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.simulator.check.Event;
+import io.edgetopk.simulator.cluster.Cluster;
+import io.edgetopk.simulator.cluster.CoordinatorNode;
+import io.edgetopk.simulator.cluster.SiteNode;
+import io.edgetopk.simulator.core.Scheduler;
+import io.edgetopk.simulator.core.SimulatedProcess;
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.simulator.network.LinkProfile;
+import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.site.storage.StoreSettings;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+
+/** One coordinator and sites with the production store on the simulated network. The test gives every event and fault. */
+final class ScriptedCluster {
+    private static final long BATCH_INTERVAL_US = 100 * MILLISECOND_US;
+    private static final int LINK_BYTES_PER_SECOND = 32_000;
+
+    private final Scheduler scheduler = new Scheduler();
+    private final Cluster cluster;
+    private final CoordinatorNode coordinator;
+    private final List<SiteStore> stores = new ArrayList<>();
+
+    /** {@code seed} selects only the ids, the clocks' origins and the time of the election. */
+    ScriptedCluster(long seed, int siteCount, int roundTripMs, int k) throws IOException {
+        var random = new SplittableRandom(seed);
+        cluster = new Cluster(scheduler, random, () -> 10 * MILLISECOND_US, (replica, protocol, index, entry) -> {});
+        coordinator = cluster.addCoordinator("c1");
+        coordinator.start(new CoordinatorSettings(k, false, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES));
+        cluster.initialize(List.of());
+        for (int index = 0; index < siteCount; index++) {
+            SiteNode node = cluster.addSite(
+                    "s" + index, new LinkProfile(roundTripMs * MILLISECOND_US / 2, 0, LINK_BYTES_PER_SECOND, 0));
+            SimulatedProcess process = node.startProcess();
+            SiteStore store = SiteStore.open(
+                    new MemoryDisk(),
+                    new StoreSettings(4 << 20, 1 << 20, 1 << 20, 1 << 20),
+                    task -> process.schedule(1, task),
+                    random);
+            stores.add(store);
+            node.runProtocol(store);
+        }
+        scheduler.runFor(2 * SECOND_US);
+    }
+
+    SiteNode getSite(int index) {
+        return cluster.getSites().get(index);
+    }
+
+    long getNowUs() {
+        return scheduler.getNowUs();
+    }
+
+    void createRanking(String name, RankingDefinition definition) {
+        coordinator.submit(Commands.putRanking(name, definition), applied -> {}, () -> {});
+        scheduler.runFor(SECOND_US);
+    }
+
+    /**
+     * Appends a batch at each site every 100 ms, and returns the answers of one ranking at those times.
+     *
+     * @param batchSource returns the events of the site with that index, each with its weight
+     */
+    List<Answer> runTraffic(String rankingName, long durationUs, IntFunction<List<KeyCount>> batchSource) {
+        List<Answer> answers = new ArrayList<>();
+        for (long elapsedUs = 0; elapsedUs < durationUs; elapsedUs += BATCH_INTERVAL_US) {
+            for (int index = 0; index < stores.size(); index++) {
+                appendBatch(index, batchSource.apply(index));
+            }
+            scheduler.runFor(BATCH_INTERVAL_US);
+            answers.add(coordinator.getProtocol().getRankings().get(rankingName).answer());
+        }
+        return answers;
+    }
+
+    void appendBatch(int siteIndex, List<KeyCount> events) {
+        var body = new ByteArrayOutputStream();
+        events.forEach(event -> body.writeBytes(event.key().toByteArray()));
+        var batch = new EventBatch();
+        batch.reset(body.toByteArray());
+        int offset = 0;
+        for (KeyCount event : events) {
+            batch.addKey(offset, event.key().getLength());
+            offset += event.key().getLength();
+        }
+        batch.addProjection(
+                Event.WEIGHTED,
+                batch.getKeys(),
+                events.stream().mapToLong(KeyCount::count).toArray());
+        batch.setTimeMs(getSite(siteIndex).readBatchTimeMs());
+        SiteStore store = stores.get(siteIndex);
+        store.append(batch, result -> {});
+        store.write();
+        store.sync();
+        store.apply();
+    }
+}
