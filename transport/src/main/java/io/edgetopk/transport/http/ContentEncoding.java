@@ -53,10 +53,14 @@ enum ContentEncoding {
         }
     }
 
-    /** The JDK's decoder silently ignores whatever follows the last valid member, which would lose those events. */
+    /**
+     * The JDK's decoder silently ignores whatever follows the last valid member, which would lose those events. It also
+     * calls {@code read} recursively for each member, so a run of empty ones would overflow the stack.
+     */
     private static final class StrictGzipStream extends GZIPInputStream {
         private final ByteBuf encoded;
         private int unfilledByteCount;
+        private boolean isReading;
 
         StrictGzipStream(ByteBuf encoded) throws IOException {
             super(new ByteBufInputStream(encoded), Math.min(encoded.readableBytes(), GZIP_BUFFER_BYTES));
@@ -71,7 +75,18 @@ enum ContentEncoding {
 
         @Override
         public int read(byte[] target, int offset, int length) throws IOException {
-            int count = super.read(target, offset, length);
+            if (isReading || length == 0) {
+                return 0;
+            }
+            int count = 0;
+            isReading = true;
+            try {
+                while (count == 0) {
+                    count = super.read(target, offset, length);
+                }
+            } finally {
+                isReading = false;
+            }
             if (count < 0 && inf.getRemaining() + unfilledByteCount != GZIP_TRAILER_BYTES) {
                 throw new IOException("other data follows its last member");
             }

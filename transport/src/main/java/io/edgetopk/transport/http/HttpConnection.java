@@ -30,7 +30,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +45,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final Duration MAX_TIMER_INTERVAL = Duration.ofSeconds(15);
     private static final Duration OVER_LIMIT_TIMEOUT = Duration.ofSeconds(2);
-    private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^https?://[^/?]*/?", Pattern.CASE_INSENSITIVE);
 
     private final HttpServer server;
     private final Channel channel;
@@ -56,6 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>();
     private @Nullable Exchange exchange;
     private long phaseStartNanos = System.nanoTime();
+    private int pipelinedObjectCount;
     private boolean isDraining;
     private boolean isInputShutDown;
 
@@ -104,6 +103,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         pipelinedMessages.add((HttpObject) message);
         drainMessages();
+        if (!pipelinedMessages.isEmpty()) {
+            int objectCount = 1 + countFields(message);
+            pipelinedObjectCount += objectCount;
+            if (!server.reservePipelinedObjects(objectCount)) {
+                channel.close();
+            }
+        }
     }
 
     /** A client may close its direction of the connection and still wait for the responses. */
@@ -125,6 +131,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         timer.cancel(false);
         pipelinedMessages.forEach(ReferenceCountUtil::release);
         pipelinedMessages.clear();
+        releasePipelinedObjects();
         if (exchange != null && !exchange.isHandlerRunning) {
             exchange.releaseBody();
         }
@@ -157,10 +164,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } finally {
             isDraining = false;
         }
+        if (pipelinedMessages.isEmpty()) {
+            releasePipelinedObjects();
+        }
         if (!isInputShutDown) {
             channel.config().setAutoRead(pipelinedMessages.isEmpty());
         } else if (exchange == null || !exchange.isRequestRead || exchange.isStreaming) {
             channel.close();
+        }
+    }
+
+    private static int countFields(Object message) {
+        if (message instanceof HttpRequest head) {
+            return head.headers().size();
+        }
+        return message instanceof LastHttpContent last ? last.trailingHeaders().size() : 0;
+    }
+
+    private void releasePipelinedObjects() {
+        if (pipelinedObjectCount > 0) {
+            server.releasePipelinedObjects(pipelinedObjectCount);
+            pipelinedObjectCount = 0;
         }
     }
 
@@ -196,7 +220,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             if (current.isRequestRead) {
                 dispatchRequest(current);
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) { // Only a response releases the body of a handler that has begun.
             sendResponse(current, toErrorResponse(current, e));
         }
     }
@@ -206,7 +230,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
         try {
             checkAdmission(current);
-            current.body = server.createBody(head, () -> channel.eventLoop().execute(() -> abortUpload(current)));
+            current.body = server.createBody(
+                    head,
+                    requireNonNull(current.route).readsBody(),
+                    () -> channel.eventLoop().execute(() -> abortUpload(current)));
         } catch (HttpException e) {
             // The client may or may not send the body now, so the position of its next request is unknown.
             current.keepsAlive &= !expectsContinue;
@@ -224,15 +251,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             int limit = server.getSettings().limits().maxConnections();
             throw new HttpException(503, "too_many_connections", "the server has reached maxConnections=" + limit);
         }
-        // Without tokens, any web page open on this machine could otherwise post to a loopback address.
-        if (!head.method().equals(HttpMethod.GET)
-                && "cross-site".equals(head.headers().get("Sec-Fetch-Site"))) {
-            throw new HttpException(403, "forbidden", "cross-site browser requests are not allowed");
-        }
-        QueryStringDecoder target = decodeTarget(head);
+        QueryStringDecoder target = RequestTargets.decodeTarget(head.uri());
         current.route = server.getRouter()
                 .findRoute(
                         head.method().name(), target.path(), target.parameters().keySet());
+        server.getBrowserPolicy().checkRequest(head, current.route.scope());
         server.getSettings()
                 .tokens()
                 .checkAccess(current.route.scope(), head.headers().get(HttpHeaderNames.AUTHORIZATION));
@@ -244,7 +267,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         var request = new Request(
                 current.head.headers(),
                 route.pathParameters(),
-                decodeTarget(current.head).parameters(),
+                RequestTargets.decodeTarget(current.head.uri()).parameters(),
                 body,
                 channel.eventLoop());
         current.isHandlerRunning = true;
@@ -326,21 +349,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if ((exchange == null || !exchange.isHandlerRunning) && System.nanoTime() - phaseStartNanos > timeoutNanos) {
             channel.close();
         }
-    }
-
-    private static QueryStringDecoder decodeTarget(HttpRequest head) {
-        String originForm = head.uri().startsWith("/")
-                ? head.uri()
-                : SCHEME_AND_AUTHORITY.matcher(head.uri()).replaceFirst("/");
-        QueryStringDecoder target =
-                QueryStringDecoder.builder().semicolonIsNormalChar(true).build(originForm);
-        try {
-            target.path();
-            target.parameters();
-        } catch (IllegalArgumentException e) {
-            throw new HttpException(400, "bad_request", "malformed request target: " + e.getMessage());
-        }
-        return target;
     }
 
     private static Response toErrorResponse(Exchange current, Throwable failure) {

@@ -8,6 +8,7 @@ import io.edgetopk.transport.ThreadPools;
 import io.edgetopk.transport.tls.CertifiedKey;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -33,6 +34,9 @@ public final class HttpServer {
 
     private static final int MAX_HEADER_BYTES = 16_384;
 
+    /** Messages and header fields that wait behind a request, on all connections. One read can decode to 13,000. */
+    private static final int MAX_PIPELINED_OBJECT_COUNT = 65_536;
+
     /** Connections above the limit that are kept briefly to receive a 503; further ones are closed at once. */
     private static final int MAX_REFUSED_CONNECTIONS = 256;
 
@@ -43,6 +47,8 @@ public final class HttpServer {
     private final Router router;
     private final @Nullable SslContext tlsContext;
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AtomicInteger pipelinedObjectCount = new AtomicInteger();
+    private final BrowserPolicy browserPolicy;
     private final MemoryBudget budget;
     private final PendingWrites.Totals writeTotals = new PendingWrites.Totals(new LongAdder(), new LongAdder());
     private final Map<EventExecutor, PendingWrites> pendingWrites = new HashMap<>();
@@ -54,6 +60,7 @@ public final class HttpServer {
     private HttpServer(EventLoops loops, HttpSettings settings, Router router, Metrics metrics) throws IOException {
         this.settings = settings;
         this.router = router;
+        browserPolicy = new BrowserPolicy(settings);
         budget = new MemoryBudget(settings.limits().maxBufferedBytes());
         long loopLimitBytes =
                 settings.limits().maxPendingBytes() / loops.listLoops().size();
@@ -90,8 +97,21 @@ public final class HttpServer {
         return router;
     }
 
-    RequestBody createBody(HttpRequest request, Runnable stallHandler) {
-        return new RequestBody(request, settings.limits(), budget, stallHandler);
+    BrowserPolicy getBrowserPolicy() {
+        return browserPolicy;
+    }
+
+    /** Returns false if the limit is exceeded. The caller releases {@code objectCount} in either case. */
+    boolean reservePipelinedObjects(int objectCount) {
+        return pipelinedObjectCount.addAndGet(objectCount) <= MAX_PIPELINED_OBJECT_COUNT;
+    }
+
+    void releasePipelinedObjects(int objectCount) {
+        pipelinedObjectCount.addAndGet(-objectCount);
+    }
+
+    RequestBody createBody(HttpRequest request, boolean isStored, Runnable stallHandler) {
+        return new RequestBody(request, isStored, settings.limits(), budget, stallHandler);
     }
 
     PendingWrites getPendingWrites(Channel channel) {
@@ -122,6 +142,8 @@ public final class HttpServer {
         HttpDecoderConfig decoding = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHeadersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
+                .setTrailersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory()))
                 .setMaxChunkSize(Integer.MAX_VALUE);
         channel.pipeline().addLast(new HttpServerCodec(decoding), new HttpConnection(this, channel, excessCount > 0));
     }

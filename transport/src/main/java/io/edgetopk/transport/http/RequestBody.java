@@ -32,22 +32,33 @@ final class RequestBody {
     private final HttpLimits limits;
     private final MemoryBudget budget;
     private final MemoryBudget.Account account;
+    private final boolean isStored;
     private final long declaredLength;
     private ContentEncoding encoding;
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private long reservedBytes;
 
-    /** Throws 413 or 415 if the headers already show that the body is unacceptable. */
-    RequestBody(HttpRequest request, HttpLimits limits, MemoryBudget budget, Runnable stallHandler) {
+    /**
+     * Throws 413 or 415 if the headers already show that the body is unacceptable.
+     *
+     * @param isStored false to discard whatever arrives, so that the body is empty
+     */
+    RequestBody(HttpRequest request, boolean isStored, HttpLimits limits, MemoryBudget budget, Runnable stallHandler) {
         this.limits = limits;
         this.budget = budget;
-        declaredLength = HttpUtil.getContentLength(request, -1L);
+        this.isStored = isStored;
+        declaredLength = isStored ? HttpUtil.getContentLength(request, -1L) : 0;
         checkLength(declaredLength);
-        encoding = ContentEncoding.fromHeader(request.headers().get(HttpHeaderNames.CONTENT_ENCODING, ""));
+        encoding = isStored
+                ? ContentEncoding.fromHeader(request.headers().get(HttpHeaderNames.CONTENT_ENCODING, ""))
+                : ContentEncoding.IDENTITY;
         account = budget.openAccount(stallHandler);
     }
 
     void append(ByteBuf chunk) {
+        if (!isStored) {
+            return;
+        }
         long required = (long) bytes.writerIndex() + chunk.readableBytes();
         if (required > bytes.capacity()) {
             checkLength(required);

@@ -47,12 +47,25 @@ public final class Router {
         Response createResponse(HttpException error, String requestContentType);
     }
 
-    record Match(AccessScope scope, Handler handler, Map<String, String> pathParameters, ErrorFormat errorFormat) {}
+    record Match(
+            AccessScope scope,
+            Handler handler,
+            boolean readsBody,
+            Map<String, String> pathParameters,
+            ErrorFormat errorFormat) {}
 
-    private record Route(String method, String path, AccessScope scope, Handler handler, List<String> parameterNames) {}
+    private record Route(
+            String method,
+            String path,
+            AccessScope scope,
+            Handler handler,
+            boolean readsBody,
+            List<String> parameterNames) {}
 
+    /** The body of a request is discarded as it arrives, unless {@code method} is POST or PUT. */
     public Router addAsyncRoute(String method, String path, AccessScope scope, Handler handler) {
-        routes.add(new Route(method, path, scope, handler, new ArrayList<>()));
+        boolean readsBody = method.equals("POST") || method.equals("PUT");
+        routes.add(new Route(method, path, scope, handler, readsBody, new ArrayList<>()));
         return this;
     }
 
@@ -63,6 +76,14 @@ public final class Router {
     /** Declares the query parameters of the route that was added last. A request with any other gets 400. */
     public Router acceptParameters(Collection<String> names) {
         routes.get(routes.size() - 1).parameterNames().addAll(names);
+        return this;
+    }
+
+    /** Declares that the route that was added last takes no body. */
+    public Router discardBody() {
+        Route route = routes.remove(routes.size() - 1);
+        routes.add(
+                new Route(route.method(), route.path(), route.scope(), route.handler(), false, route.parameterNames()));
         return this;
     }
 
@@ -132,6 +153,7 @@ public final class Router {
                     return new Match(
                             route.scope(),
                             selectHandler(route, queryNames),
+                            route.readsBody() && route.parameterNames().containsAll(queryNames),
                             parameters,
                             errorFormatsByPath.getOrDefault(route.path(), ErrorFormat.DEFAULT));
                 }
@@ -146,6 +168,7 @@ public final class Router {
         return new Match(
                 AccessScope.PUBLIC,
                 request -> CompletableFuture.completedFuture(refusal),
+                false,
                 Map.of(),
                 ErrorFormat.DEFAULT);
     }

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -344,6 +345,143 @@ class HttpServerTest {
         startServer(PLAIN);
         assertThat(sendPost(new byte[1], "Sec-Fetch-Site", "cross-site").statusCode())
                 .isEqualTo(403);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "403, top.example.org:7000, http://other.example.org,",
+        "403, 127.0.0.1:7000, http://127.0.0.1:8000,",
+        "403, 127.0.0.1:7000, null,",
+        "403, localhost:7000, http://localhost:8000, same-site",
+        "403, rebound.example.org:7000, http://rebound.example.org:7000,",
+        "200, 10.0.0.1:7000, http://10.0.0.1:7000,",
+        "200, top.example.org, https://top.example.org, same-origin",
+        "200, top.example.org:7000, ,"
+    })
+    void acceptsBrowserPostsFromItsOwnOriginOnly(int status, String host, String origin, String site) throws Exception {
+        startServer(new HttpSettings(PLAIN.address(), Optional.empty(), AccessTokens.NONE, true, PLAIN.limits()));
+        String headers = "Host: " + host + (origin == null ? "" : "\r\nOrigin: " + origin)
+                + (site == null ? "" : "\r\nSec-Fetch-Site: " + site);
+        assertThat(exchangeRaw("POST /echo HTTP/1.0\r\n" + headers + "\r\n\r\n"))
+                .contains(" " + status + " ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "403, rebound.example.org:7000",
+        "403, 127.0.0.1.example.org",
+        "403, localhost.example.org",
+        "200, 127.0.0.1:7000",
+        "200, [::1]:7000",
+        "200, LOCALHOST:7000",
+        "200, c1.localhost",
+        "200, edge-1:7000"
+    })
+    void loopbackServerWithoutTokensRefusesPublicHostNames(int status, String host) throws Exception {
+        startServer(PLAIN);
+        String headers = " HTTP/1.0\r\nHost: " + host + "\r\n\r\n";
+        assertThat(exchangeRaw("GET /items/a" + headers)).contains(" " + status + " ");
+        assertThat(exchangeRaw("GET /healthz" + headers)).contains(" 200 ");
+    }
+
+    @Test
+    void serverWithTokensOrBehindAProxyAcceptsAnyHostName() throws Exception {
+        String token = "0123456789abcdef";
+        String request =
+                "GET /items/a HTTP/1.0\r\nHost: top.example.org\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+        var tokens = new AccessTokens(Map.of(AccessScope.READ, List.of(token)));
+        startServer(new HttpSettings(PLAIN.address(), Optional.empty(), tokens, false, PLAIN.limits()));
+        assertThat(exchangeRaw(request)).contains(" 200 ");
+
+        var insecure = new HttpSettings(PLAIN.address(), Optional.empty(), AccessTokens.NONE, true, PLAIN.limits());
+        address = HttpServer.start(loops, insecure, router, new Metrics()).getAddress();
+        assertThat(exchangeRaw(request)).contains(" 200 ");
+    }
+
+    @Test
+    void decodesRawUtf8InTheTargetAndRefusesOtherBytes() throws Exception {
+        router.addRoute(
+                        "GET",
+                        "/query",
+                        AccessScope.READ,
+                        request -> Response.ofText(
+                                200, request.getQueryParameter("key").orElseThrow()))
+                .acceptParameters(List.of("key"));
+        startServer(PLAIN);
+        assertThat(exchangeRaw("GET /query?key=/vidéo/à…%C3%A9+%EF%BF%BD HTTP/1.0\r\n\r\n"))
+                .endsWith("\r\n/vidéo/à…é \uFFFD");
+        assertThat(exchangeRaw("GET /items/é HTTP/1.0\r\n\r\n")).endsWith("\r\né");
+        for (String target : List.of("/query?key=%FF", "/query?key=%C3&key=%A9", "/items/%E9")) {
+            assertThat(exchangeRaw("GET " + target + " HTTP/1.0\r\n\r\n")).contains(" 400 ", "not UTF-8");
+        }
+    }
+
+    @Test
+    void decodesAGzipBodyOfManyEmptyMembers() throws Exception {
+        startServer(PLAIN.withLimits(HttpLimits.DEFAULT.withBodyLimits(4 << 20, 16 << 20)));
+        byte[] emptyMember = compress(new byte[0]);
+        var body = new ByteArrayOutputStream();
+        for (String text : List.of("a", "b")) {
+            body.write(compress(text.getBytes(UTF_8)));
+            for (int index = 0; index < 50_000; index++) {
+                body.write(emptyMember);
+            }
+        }
+        assertThat(sendPost(body.toByteArray(), "Content-Encoding", "gzip").body())
+                .isEqualTo("ab");
+        body.write('x');
+        assertThat(sendPost(body.toByteArray(), "Content-Encoding", "gzip").body())
+                .contains("invalid_gzip");
+    }
+
+    @Test
+    void releasesTheBodyWhenAHandlerThrowsAnError() throws Exception {
+        router.addRoute("POST", "/error", AccessScope.INGEST, request -> {
+            throw new StackOverflowError();
+        });
+        startServer(PLAIN);
+        assertThat(exchangeRaw("POST /error HTTP/1.0\r\nContent-Length: 2\r\n\r\nhi"))
+                .contains(" 500 ");
+        assertThat(sendGet("/metrics").body()).contains("edgetopk_http_buffered_bytes 0.0");
+    }
+
+    @Test
+    void neitherStoresNorDecodesABodyThatNoHandlerReads() throws Exception {
+        router.addRoute("POST", "/command", AccessScope.ADMIN, request -> Response.ofText(200, "done"))
+                .discardBody();
+        startServer(PLAIN);
+        String rest = " HTTP/1.1\r\nContent-Encoding: gzip\r\nContent-Length: 7\r\n\r\nno gzip";
+        assertThat(exchangeRaw("GET /metrics" + rest + "POST /missing" + rest + "POST /healthz" + rest
+                        + "POST /echo?unknown=1" + rest + "POST /command" + rest + CLOSING_GET))
+                .containsSubsequence(
+                        "edgetopk_http_buffered_bytes 0.0",
+                        " 404 ",
+                        " 405 ",
+                        "unknown query parameter",
+                        "done",
+                        " 200 ");
+    }
+
+    @Test
+    void limitsTheNumberOfHeaderAndTrailerFields() throws Exception {
+        startServer(PLAIN);
+        String get = "GET /healthz HTTP/1.0\r\n";
+        assertThat(exchangeRaw(get + "a:b\r\n".repeat(128) + "\r\n")).contains(" 200 ");
+        assertThat(exchangeRaw(get + "a:b\r\n".repeat(129) + "\r\n")).contains(" 400 ", "more than 128");
+        String chunked = "POST /echo HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";
+        assertThat(exchangeRaw(chunked + "a:b\r\n".repeat(129) + "\r\n")).contains(" 400 ", "more than 128");
+    }
+
+    @Test
+    void closesConnectionsWhosePipelinedRequestsExceedTheSharedLimit() throws Exception {
+        startServer(PLAIN);
+        String request = "GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(120) + "\r\n";
+        String requests = "POST /pending HTTP/1.1\r\n\r\n" + request.repeat(3);
+        for (int index = 0; index < 250; index++) {
+            sockets.add(openSocket(requests));
+            pendingResponses.take();
+        }
+        assertThat(sockets.get(sockets.size() - 1).getInputStream().read()).isEqualTo(-1);
     }
 
     @Test

@@ -1,0 +1,57 @@
+package io.edgetopk.transport.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.NetUtil;
+import java.util.Locale;
+
+/** Refuses what a page of another website can make a browser send to a server that has no tokens. */
+final class BrowserPolicy {
+    private final String listenHost;
+
+    /** Rebinding a name gives a page neither a token nor a certificate, and a proxy or a network can use any name. */
+    private final boolean checksHost;
+
+    BrowserPolicy(HttpSettings settings) {
+        listenHost = settings.address().getHostString();
+        checksHost = settings.tokens().isEmpty() && settings.https().isEmpty() && !settings.allowsInsecure();
+    }
+
+    /** Throws 403. */
+    void checkRequest(HttpRequest request, AccessScope scope) {
+        String host = request.headers().get(HttpHeaderNames.HOST, "");
+        if (!request.method().equals(HttpMethod.GET) && isFromOtherOrigin(request.headers(), host)) {
+            throw new HttpException(403, "forbidden", "cross-site browser requests are not allowed");
+        }
+        if (checksHost && scope != AccessScope.PUBLIC && isRebindable(host)) {
+            throw new HttpException(
+                    403,
+                    "forbidden",
+                    "Host=" + host + " could be another website's name; use the address of --listen or localhost,"
+                            + " or start the server with a token or --allow-insecure-http");
+        }
+    }
+
+    /** Browsers send Sec-Fetch-Site only over HTTPS and to loopback names, and Origin with every write. */
+    private boolean isFromOtherOrigin(HttpHeaders headers, String host) {
+        String site = headers.get("Sec-Fetch-Site");
+        if (site != null) {
+            return !site.equals("same-origin") && !site.equals("none");
+        }
+        String origin = headers.get(HttpHeaderNames.ORIGIN);
+        return origin != null && (!origin.replaceFirst("^https?://", "").equalsIgnoreCase(host) || isRebindable(host));
+    }
+
+    /** Returns whether a stranger's DNS server may have resolved the name, which makes its pages same-origin. */
+    private boolean isRebindable(String host) {
+        int colonIndex = host.lastIndexOf(':');
+        String name = (colonIndex < 0 ? host : host.substring(0, colonIndex)).toLowerCase(Locale.ROOT);
+        return name.contains(".")
+                && !name.startsWith("[")
+                && !NetUtil.isValidIpV4Address(name)
+                && !name.endsWith(".localhost")
+                && !name.equalsIgnoreCase(listenHost);
+    }
+}
