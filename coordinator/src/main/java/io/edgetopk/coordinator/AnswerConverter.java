@@ -41,7 +41,7 @@ public final class AnswerConverter {
         return createdAtMs == RankingCatalog.UNKNOWN_TIME ? null : Instant.ofEpochMilli(createdAtMs);
     }
 
-    static List<TopK.Entry> convertRanking(Answer answer) {
+    private static List<TopK.Entry> convertRanking(Answer answer) {
         List<TopK.Entry> ranking = new ArrayList<>();
         for (Answer.RankedKey key : answer.ranking()) {
             ranking.add(new TopK.Entry(ranking.size() + 1, key.key().toString(), key.countMin(), key.countMax()));

@@ -18,11 +18,12 @@ final class PublishedAnswer {
     /** Soft, because many versions of many rankings are kept, and each encoding can be computed again. */
     private final Map<Integer, SoftReference<EncodedJson>> encodings = new HashMap<>();
 
-    private @Nullable TopK topK;
+    /** Soft for the same reason: it holds a copy of each key. */
+    private SoftReference<@Nullable TopK> cachedTopK = new SoftReference<>(null);
 
     private final Supplier<TopK> converter;
 
-    /** {@code converter} is called at most once, and returns {@code answer} as readers receive it. */
+    /** {@code converter} returns {@code answer} as readers receive it. */
     PublishedAnswer(Answer answer, Supplier<TopK> converter) {
         this.answer = answer;
         this.converter = converter;
@@ -37,8 +38,10 @@ final class PublishedAnswer {
     }
 
     synchronized TopK getTopK() {
+        TopK topK = cachedTopK.get();
         if (topK == null) {
             topK = converter.get();
+            cachedTopK = new SoftReference<>(topK);
         }
         return topK;
     }

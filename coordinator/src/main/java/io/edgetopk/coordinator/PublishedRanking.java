@@ -67,13 +67,17 @@ record PublishedRanking(
     }
 
     RankingList.Ranking createSummary() {
-        Optional<TopK> current = Optional.ofNullable(answer).map(PublishedAnswer::getTopK);
+        Optional<Answer> current = findAnswer();
         return new RankingList.Ranking(
                 name,
                 Json.MAPPER.convertValue(view.definition().toFields(), RankingSpec.class),
-                current.map(TopK::status).orElse(null),
-                current.map(TopK::blockedReason).orElse(null),
-                current.map(TopK::version).orElse(null),
+                current.map(Answer::status)
+                        .map(status -> TopK.Status.valueOf(status.name()))
+                        .orElse(null),
+                current.map(Answer::blockedReason)
+                        .map(reason -> TopK.BlockedReason.valueOf(reason.name()))
+                        .orElse(null),
+                current.map(Answer::version).orElse(null),
                 view.eventCounts().counted(),
                 view.eventCounts().skipped(),
                 view.eventCounts().tooOld(),

@@ -1,10 +1,10 @@
 package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -24,8 +24,25 @@ final class RankingTrend {
     /** A sample holds every site's position, so all but the last two are at least this far apart. */
     private static final long SAMPLE_INTERVAL_MS = 3_000;
 
-    /** {@code entries} are in rank order, with raised lower bounds. */
-    private record Sample(long timeMs, List<Answer.Site> sites, Map<String, TopK.Entry> entries) {
+    /** In rank order, with raised lower bounds. The keys are the protocol's instances, since many samples are kept. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Entries(List<Key> keys, long[] countMins, long[] countMaxes) {
+        static final Entries NONE = new Entries(List.of(), new long[0], new long[0]);
+
+        /** Returns the index here of each of {@code others}, or -1. */
+        int[] findIndexes(List<Key> others) {
+            if (keys.equals(others)) {
+                return IntStream.range(0, keys.size()).toArray();
+            }
+            Map<Key, Integer> indexes = new HashMap<>();
+            keys.forEach(key -> indexes.put(key, indexes.size()));
+            return others.stream()
+                    .mapToInt(key -> indexes.getOrDefault(key, -1))
+                    .toArray();
+        }
+    }
+
+    private record Sample(long timeMs, List<Answer.Site> sites, Entries entries) {
         /** Returns the largest age of a fresh site's cut, or -1 if no site is fresh. */
         long getMaxLagMs() {
             return sites.stream()
@@ -59,7 +76,7 @@ final class RankingTrend {
 
     RankingTrend withAnswer(Answer answer) {
         List<Sample> kept = new ArrayList<>();
-        Map<String, TopK.Entry> earlierEntries = Map.of();
+        Entries earlierEntries = Entries.NONE;
         for (int index = 0; index < samples.size(); index++) {
             Sample sample = samples.get(index);
             if (sample.matchesSites(answer.sites(), RankingTrend::hasOnlyGrown)) {
@@ -83,13 +100,15 @@ final class RankingTrend {
                 .filter(interval -> hasKeyRates
                         && interval.start().matchesSites(getLatest().sites(), RankingTrend::hasOnlyGrownInTime))
                 .toList();
-        List<TopK.Entry> ranking = getLatest().entries().values().stream()
-                .map(entry -> new TopK.Entry(
-                        entry.rank(),
-                        entry.key(),
-                        entry.countMin(),
-                        entry.countMax(),
-                        computeKeyRate(keyIntervals, entry)))
+        Entries entries = getLatest().entries();
+        Map<Integer, TopK.Rate> rates = computeKeyRates(keyIntervals, entries);
+        List<TopK.Entry> ranking = IntStream.range(0, entries.keys().size())
+                .mapToObj(index -> new TopK.Entry(
+                        index + 1,
+                        latest.ranking().get(index).key(),
+                        entries.countMins()[index],
+                        entries.countMaxes()[index],
+                        rates.get(index)))
                 .toList();
         return latest.withRanking(ranking, computeEventRate(intervals));
     }
@@ -105,15 +124,27 @@ final class RankingTrend {
                 .toList();
     }
 
-    private static TopK.@Nullable Rate computeKeyRate(List<Interval> intervals, TopK.Entry latest) {
+    /** Returns each key's rate by its index, over the first interval at whose start it was ranked. */
+    private static Map<Integer, TopK.Rate> computeKeyRates(List<Interval> intervals, Entries latest) {
+        Map<Integer, TopK.Rate> rates = new HashMap<>();
         for (Interval interval : intervals) {
-            TopK.Entry earlier = interval.start().entries().get(latest.key());
-            if (earlier != null) {
-                return interval.computeRate(
-                        Math.max(0, latest.countMin() - earlier.countMax()), latest.countMax() - earlier.countMin());
+            if (rates.size() == latest.keys().size()) {
+                break;
+            }
+            Entries earlier = interval.start().entries();
+            int[] earlierIndexes = earlier.findIndexes(latest.keys());
+            for (int index = 0; index < earlierIndexes.length; index++) {
+                int earlierIndex = earlierIndexes[index];
+                if (earlierIndex >= 0 && !rates.containsKey(index)) {
+                    rates.put(
+                            index,
+                            interval.computeRate(
+                                    Math.max(0, latest.countMins()[index] - earlier.countMaxes()[earlierIndex]),
+                                    latest.countMaxes()[index] - earlier.countMins()[earlierIndex]));
+                }
             }
         }
-        return null;
+        return rates;
     }
 
     /** Needs only that the sites which are fresh now were fresh at the start, so it continues when a site is lost. */
@@ -137,19 +168,22 @@ final class RankingTrend {
         return null;
     }
 
-    private static Map<String, TopK.Entry> raiseLowerBounds(Answer answer, Map<String, TopK.Entry> earlierEntries) {
-        List<TopK.Entry> ranking = AnswerConverter.convertRanking(answer).stream()
-                .map(entry -> new TopK.Entry(
-                        entry.rank(),
-                        entry.key(),
-                        Math.max(
-                                entry.countMin(),
-                                earlierEntries.getOrDefault(entry.key(), entry).countMin()),
-                        entry.countMax()))
-                .toList();
-        Map<String, TopK.Entry> entries = new LinkedHashMap<>();
-        TopK.raiseLowerBounds(ranking).forEach(entry -> entries.put(entry.key(), entry));
-        return entries;
+    /** A key's earlier lower bound still holds, and so does that of the next rank. */
+    private static Entries raiseLowerBounds(Answer answer, Entries earlier) {
+        List<Answer.RankedKey> ranking = answer.ranking();
+        List<Key> keys = ranking.stream().map(Answer.RankedKey::key).toList();
+        int[] earlierIndexes = earlier.findIndexes(keys);
+        var countMins = new long[ranking.size()];
+        long countMin = 0;
+        for (int index = ranking.size() - 1; index >= 0; index--) {
+            long earlierMin = earlierIndexes[index] < 0 ? 0 : earlier.countMins()[earlierIndexes[index]];
+            countMin = Math.max(countMin, Math.max(ranking.get(index).countMin(), earlierMin));
+            countMins[index] = countMin;
+        }
+        return new Entries(
+                keys,
+                countMins,
+                ranking.stream().mapToLong(Answer.RankedKey::countMax).toArray());
     }
 
     private static boolean hasSameLog(Answer.Site before, Answer.Site after) {

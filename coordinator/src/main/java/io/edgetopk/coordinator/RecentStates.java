@@ -8,6 +8,10 @@ import java.util.TreeMap;
 /** The last few applied states by log index. A follower can be ahead of the index that it must serve. Thread-safe. */
 final class RecentStates {
     private static final int MAX_STATE_COUNT = 16;
+    private static final int MIN_STATE_COUNT = 4;
+
+    /** Over all kept states. Each state holds about 130 bytes for each ranked key. */
+    private static final long MAX_RANKED_KEY_COUNT = 1_000_000;
 
     private final NavigableMap<Long, AppliedState> states = new TreeMap<>(Map.of(-1L, AppliedState.INITIAL));
 
@@ -26,7 +30,12 @@ final class RecentStates {
             states.clear();
         }
         states.put(state.logIndex(), state);
-        if (states.size() > MAX_STATE_COUNT) {
+        long keyCount = state.rankings().values().stream()
+                .flatMap(ranking -> ranking.findCurrentAnswer().stream())
+                .mapToLong(answer -> answer.ranking().size())
+                .sum();
+        while (states.size() > MAX_STATE_COUNT
+                || (states.size() > MIN_STATE_COUNT && states.size() * keyCount > MAX_RANKED_KEY_COUNT)) {
             states.pollFirstEntry();
         }
     }
