@@ -30,6 +30,7 @@ final class DataDirectory implements Closeable {
             directory.acquireLock();
             directory.checkOrWriteFormat("edgetopk coordinator, format " + FORMAT_VERSION + ", id " + replicaId);
             // A killed process can leave writes in the page cache alone, and Ratis takes all that it reads as synced.
+            directory.rewriteLogSegments();
             FileSync.syncTree(directory.getRaftDirectory());
             return directory;
         } catch (IOException e) {
@@ -45,6 +46,19 @@ final class DataDirectory implements Closeable {
     @Override
     public void close() throws IOException {
         lockChannel.close();
+    }
+
+    /** Every other file gets its name only after a successful sync. */
+    private void rewriteLogSegments() throws IOException {
+        if (!Files.exists(getRaftDirectory())) {
+            return;
+        }
+        try (var paths = Files.walk(getRaftDirectory())) {
+            for (Path segment : paths.filter(path -> path.toFile().getName().startsWith("log_"))
+                    .toList()) {
+                FileSync.rewriteFile(segment);
+            }
+        }
     }
 
     private void acquireLock() throws IOException {

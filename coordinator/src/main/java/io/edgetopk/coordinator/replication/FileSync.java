@@ -15,6 +15,14 @@ final class FileSync {
         }
     }
 
+    /**
+     * Writes the content of {@code file} over itself. After a failed sync, Linux keeps the pages readable but marks them
+     * clean, so a later sync succeeds without writing them.
+     */
+    static void rewriteFile(Path file) throws IOException {
+        Files.write(file, Files.readAllBytes(file), StandardOpenOption.WRITE);
+    }
+
     /** Syncs {@code directory} and everything in it, if it exists. */
     static void syncTree(Path directory) throws IOException {
         if (!Files.exists(directory)) {
