@@ -115,11 +115,12 @@ public final class CoordinatorServer implements Closeable {
     }
 
     private void startListening() throws IOException {
+        replica.setRemovalCheck(ReplicaDetails::findMissingHistory);
         replica.start();
         var linkServer =
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
         linkServer.listen(settings.siteListenAddress());
-        var status = new StatusReader(replica, recentStates::getLatest);
+        var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
         registerMetrics();
         var router = new Router();
         var rankingRouter = new RankingRouter(router, reader);
@@ -162,7 +163,8 @@ public final class CoordinatorServer implements Closeable {
                 settings.http().address().getPort(),
                 driver.getLinkCount(),
                 wan,
-                recentStates.getLatest().statistics()));
+                recentStates.getLatest().statistics(),
+                answerHistory.getSourceIds()));
     }
 
     /** Returns the leader's site listener, if another replica leads. */

@@ -3,15 +3,46 @@ package io.edgetopk.coordinator;
 import io.edgetopk.client.api.CoordinatorStatus.Statistics;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.WanCounters;
+import io.edgetopk.coordinator.replication.RemovalCheck;
 import io.edgetopk.coordinator.replication.ReplicaReport;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator adds to the report that its peers probe.
  *
  * @param siteAddress its site listener, as HOST:PORT, to which a follower relays
+ * @param historySources the peers whose stored answers it has; null from release 0.3
  */
-record ReplicaDetails(String siteAddress, int httpPort, int siteLinks, WanCounters wan, Statistics statistics) {
+record ReplicaDetails(
+        String siteAddress,
+        int httpPort,
+        int siteLinks,
+        WanCounters wan,
+        Statistics statistics,
+        @Nullable Set<String> historySources) {
     static ReplicaDetails fromReport(ReplicaReport report) {
         return Json.MAPPER.convertValue(report.details(), ReplicaDetails.class);
+    }
+
+    /** The {@link RemovalCheck} for the history, which is outside the Raft log. */
+    static Optional<String> findMissingHistory(String leavingId, List<ReplicaReport> reports, int remainingCount) {
+        boolean isCopied = false;
+        for (ReplicaReport report : reports) {
+            Set<String> sourceIds = fromReport(report).historySources();
+            if (sourceIds != null && !sourceIds.contains(leavingId)) {
+                return Optional.of("replica " + report.id() + " is copying the history of " + leavingId
+                        + ", and logs any failure");
+            }
+            isCopied |= sourceIds != null;
+        }
+        if (2 * reports.size() <= remainingCount) {
+            return Optional.of("no majority of the remaining replicas has reported its history");
+        }
+        return isCopied
+                ? Optional.empty()
+                : Optional.of("no remaining replica can confirm that it has the history: upgrade one from release 0.3");
     }
 }

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator;
 import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.CoordinatorStatus.Member;
 import io.edgetopk.client.api.CoordinatorStatus.Role;
+import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
@@ -19,15 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class StatusReader {
     private final RaftReplica replica;
     private final Supplier<AppliedState> appliedState;
+    private final AnswerHistory history;
 
-    StatusReader(RaftReplica replica, Supplier<AppliedState> appliedState) {
+    StatusReader(RaftReplica replica, Supplier<AppliedState> appliedState, AnswerHistory history) {
+        this.history = history;
         this.replica = replica;
         this.appliedState = appliedState;
     }
 
-    /** Returns why a read would fail now, or empty. */
+    /** Returns why a read would fail now, or why the other replicas are still needed for the history, or empty. */
     Optional<String> getNotReadyReason() {
-        return replica.getUnavailableReason().or(appliedState.get()::findNotReadyReason);
+        return replica.getUnavailableReason()
+                .or(appliedState.get()::findNotReadyReason)
+                .or(history::findNotReadyReason);
     }
 
     CoordinatorStatus getStatus() {

@@ -49,7 +49,13 @@ final class TestCoordinators implements AutoCloseable {
     TestCoordinators(Path root, String... ids) throws IOException {
         this.root = root;
         authority = CertificateAuthority.openOrCreate(root.resolve("ca"));
+        addServers(ids);
+    }
+
+    /** Starts servers whose peers are the earlier servers and each other. */
+    void addServers(String... ids) throws IOException {
         var peers = new TreeMap<String, InetSocketAddress>();
+        settings.forEach((id, existing) -> peers.put(id, existing.getRaftAddress()));
         List.of(ids).forEach(id -> peers.put(id, findAddress()));
         var tokens = new AccessTokens(
                 Map.of(AccessScope.READ, List.of(READ_TOKEN), AccessScope.ADMIN, List.of(ADMIN_TOKEN)));
@@ -69,6 +75,10 @@ final class TestCoordinators implements AutoCloseable {
                             new CoordinatorSettings(2, true, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES)));
             startServer(id);
         }
+    }
+
+    String getRaftAddress(String id) {
+        return Addresses.format(settings.get(id).getRaftAddress());
     }
 
     void startServer(String id) throws IOException {

@@ -2,24 +2,22 @@ package io.edgetopk.coordinator.history;
 
 import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.TopK;
-import io.edgetopk.coordinator.replication.PeerCalls;
+import io.edgetopk.coordinator.replication.Futures;
+import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.RaftReplica;
-import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.coordinator.replication.UnavailableException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -43,56 +41,42 @@ public final class AnswerHistory implements AutoCloseable {
     /** Bounds how long queries are refused after a start, beyond the copying itself. */
     private static final long MAINTENANCE_INTERVAL_MS = 200;
 
-    private static final long PEER_TIMEOUT_MS = 10_000;
-
     /** Queries must not take the cores of the protocol. */
     private static final int READ_THREAD_COUNT = 2;
 
+    private static final String COPYING_REASON = "this replica is copying the history from its peers";
+
     private static final Logger LOG = LoggerFactory.getLogger(AnswerHistory.class);
 
-    record Digests(NavigableMap<Long, Integer> hours) {}
-
-    record HourRequest(String ranking, long hourMs) {}
-
     private record Catalog(Set<String> rankings, long expiryTimeMs) {}
-
-    private interface Task<T> {
-        T run() throws IOException;
-    }
 
     private final HourFiles files;
     private final long retentionMs;
     private final RaftReplica replica;
-    private final PeerCalls.Call<String, Digests> listHours;
-    private final PeerCalls.Call<HourRequest, byte[]> fetchHour;
+    private final HourTransfer transfer;
     private final ScheduledExecutorService writeThread = createPool("history-write", 1);
     private final ScheduledExecutorService maintenanceThread = createPool("history-sync", 1);
     private final ScheduledExecutorService readThreads = createPool("history-read", READ_THREAD_COUNT);
+    private final ScheduledExecutorService peerThreads = createPool("history-peer", READ_THREAD_COUNT);
+    private final QueryQueue queries = new QueryQueue(readThreads, MonotonicClock::getNowMs);
     private volatile @Nullable Catalog catalog;
 
-    /** The peers whose files have been merged, for each ranking that is complete. A gap replaces the instance. */
-    private volatile Map<String, Set<String>> mergedPeers = new ConcurrentHashMap<>();
+    /** A gap replaces the instance. */
+    private volatile CopyProgress progress = new CopyProgress();
 
+    private volatile boolean isFirstCopyDone;
     private long lastExpiryHour;
-    private boolean hasFailed;
+
+    /** The operations that failed in the previous pass of the maintenance, and were logged then or before. */
+    private Set<String> previousFailures = Set.of();
+
+    private Set<String> failures = new HashSet<>();
 
     public AnswerHistory(Path directory, Duration retention, RaftReplica replica) {
         this.files = new HourFiles(directory, this::markIncomplete);
         this.retentionMs = retention.toMillis();
         this.replica = replica;
-        PeerCalls calls = replica.getPeerCalls();
-        listHours = calls.registerCall(
-                "history.list",
-                String.class,
-                Digests.class,
-                PEER_TIMEOUT_MS,
-                ranking -> submitRead(() -> new Digests(files.computeDigests(ranking))));
-        fetchHour = calls.registerCall(
-                "history.fetch",
-                HourRequest.class,
-                byte[].class,
-                PEER_TIMEOUT_MS,
-                request -> submitRead(() -> files.exportHour(request.ranking(), request.hourMs())));
+        transfer = new HourTransfer(files, replica.getPeerCalls(), peerThreads);
         var unused = maintenanceThread.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -129,7 +113,17 @@ public final class AnswerHistory implements AutoCloseable {
 
     /** Reports that this replica has skipped log entries. */
     public void markIncomplete() {
-        mergedPeers = new ConcurrentHashMap<>();
+        progress = new CopyProgress();
+    }
+
+    /** Returns why this replica cannot stand in for another yet: its disk may have been empty at its start. */
+    public Optional<String> findNotReadyReason() {
+        return isFirstCopyDone || replica.countMembers() == 1 ? Optional.empty() : Optional.of(COPYING_REASON);
+    }
+
+    /** Returns the reachable peers whose stored answers this replica has. */
+    public Set<String> getSourceIds() {
+        return progress.getSourceIds();
     }
 
     public CompletableFuture<Optional<TopK>> findAnswer(String ranking, Instant time) {
@@ -147,56 +141,61 @@ public final class AnswerHistory implements AutoCloseable {
     /** Waits for a write in progress, so that another process may take the directory. */
     @Override
     public void close() {
-        for (ScheduledExecutorService pool : List.of(maintenanceThread, readThreads, writeThread)) {
+        for (ScheduledExecutorService pool : List.of(maintenanceThread, readThreads, peerThreads, writeThread)) {
             pool.shutdownNow();
             ConcurrentUtils.shutdownAndWait(pool);
         }
     }
 
     /** Completeness is checked afterwards, because the query itself can find a corrupt file. */
-    private <T> CompletableFuture<T> submitQuery(String ranking, Task<T> query) {
-        boolean wasComplete = mergedPeers.containsKey(ranking);
-        return submitRead(() -> {
+    private <T> CompletableFuture<T> submitQuery(String ranking, FileTask<T> query) {
+        if (!progress.isComplete(ranking)) {
+            return Futures.failAsUnavailable(COPYING_REASON);
+        }
+        return queries.submitQuery(() -> {
             T result = query.run();
-            if (!wasComplete || !mergedPeers.containsKey(ranking)) {
-                throw new UnavailableException("this replica is copying the history from its peers");
+            if (!progress.isComplete(ranking)) {
+                throw new UnavailableException(COPYING_REASON);
             }
             return result;
         });
     }
 
-    private <T> CompletableFuture<T> submitRead(Task<T> task) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return task.run();
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                },
-                readThreads);
-    }
-
     private void runMaintenance() {
+        previousFailures = failures;
+        failures = new HashSet<>();
         try {
             // Listed first, so that the catalog is at least as new as any directory.
             List<String> directories = files.listRankings();
-            Catalog current = replica.getUnavailableReason().isEmpty() ? catalog : null;
-            if (current != null) {
-                long oldestMs = Math.min(current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
-                deleteObsoleteFiles(directories, current.rankings(), oldestMs);
-                for (String ranking : current.rankings()) {
-                    mergePeerFiles(ranking, oldestMs);
-                }
+            if (replica.getUnavailableReason().isEmpty()) {
+                maintainRankings(directories);
             }
-            hasFailed = false;
-        } catch (IOException | ExecutionException | RuntimeException e) {
-            if (!hasFailed && !maintenanceThread.isShutdown()) {
-                LOG.warn("Cannot bring the history up to date, retrying: {}", e.toString());
-            }
-            hasFailed = true;
+        } catch (IOException | RuntimeException e) {
+            logFailure("bring the history up to date", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A replica that is available has a catalog unless the cluster is not initialized. */
+    private void maintainRankings(List<String> directories) throws InterruptedException {
+        CopyProgress pass = progress;
+        Catalog current = catalog;
+        Set<String> rankings = current == null ? Set.of() : current.rankings();
+        if (current != null) {
+            long oldestMs = Math.min(current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
+            try {
+                deleteObsoleteFiles(directories, rankings, oldestMs);
+            } catch (IOException e) {
+                logFailure("delete obsolete history", e);
+            }
+            for (String ranking : rankings) {
+                mergePeerFiles(pass, ranking, oldestMs);
+            }
+        }
+        pass.finishPass(rankings, replica.getPeerReports().keySet());
+        if (rankings.stream().allMatch(pass::hasMajority)) {
+            isFirstCopyDone = true;
         }
     }
 
@@ -210,35 +209,30 @@ public final class AnswerHistory implements AutoCloseable {
             }
         }
         lastExpiryHour = expiryHour;
-        mergedPeers.keySet().retainAll(rankings);
     }
 
-    /** Merges a peer's files once each time it becomes reachable. */
-    private void mergePeerFiles(String ranking, long oldestMs)
-            throws IOException, ExecutionException, InterruptedException {
-        Map<String, Set<String>> merged = mergedPeers;
-        var peerIds = new TreeSet<>(merged.getOrDefault(ranking, Set.of()));
-        Map<String, ReplicaReport> peers = replica.getPeerReports();
-        peerIds.retainAll(peers.keySet());
-        for (ReplicaReport peer : peers.values()) {
-            if (peerIds.add(peer.id())) {
-                Map<Long, Integer> localDigests = files.computeDigests(ranking);
-                NavigableMap<Long, Integer> peerDigests =
-                        listHours.sendTo(peer.id(), ranking).get().hours();
-                for (var hour :
-                        peerDigests.tailMap(oldestMs - HourFiles.HOUR_MS, false).entrySet()) {
-                    if (!hour.getValue().equals(localDigests.get(hour.getKey()))) {
-                        files.importHour(
-                                ranking,
-                                hour.getKey(),
-                                fetchHour
-                                        .sendTo(peer.id(), new HourRequest(ranking, hour.getKey()))
-                                        .get());
-                    }
+    /** Merges a peer's files once each time it becomes reachable. A failure affects no other ranking or peer. */
+    private void mergePeerFiles(CopyProgress pass, String ranking, long oldestMs) throws InterruptedException {
+        Set<String> reachableIds = replica.getPeerReports().keySet();
+        var mergedIds = new TreeSet<String>();
+        for (String peerId : reachableIds) {
+            try {
+                if (!pass.getMergedIds(ranking).contains(peerId)) {
+                    transfer.mergePeerFiles(peerId, ranking, oldestMs);
                 }
+                mergedIds.add(peerId);
+            } catch (IOException | ExecutionException | RuntimeException e) {
+                logFailure("copy the history " + ranking + " from replica " + peerId, e);
             }
         }
-        merged.put(ranking, peerIds);
+        pass.recordAttempt(ranking, mergedIds, reachableIds, replica.countMembers());
+    }
+
+    private void logFailure(String operation, Exception cause) {
+        failures.add(operation);
+        if (!previousFailures.contains(operation) && !maintenanceThread.isShutdown()) {
+            LOG.warn("Cannot {}, retrying: {}", operation, cause.toString());
+        }
     }
 
     private static ScheduledExecutorService createPool(String threadName, int threadCount) {

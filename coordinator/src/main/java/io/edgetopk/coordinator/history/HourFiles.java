@@ -3,7 +3,9 @@ package io.edgetopk.coordinator.history;
 import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.Sections.CorruptFileException;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -11,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -73,22 +74,25 @@ public final class HourFiles {
         stored.ifPresent(answers::putAll);
         if (answers.size() > stored.map(Map::size).orElse(0)) {
             replaceFile(ranking, hourMs, HourCodec.encodeAnswers(answers, formatVersion));
+        } else {
+            syncDirectories(ranking); // An earlier attempt may have ended between its rename and the sync.
         }
     }
 
-    /** Sites delete a period's counts once its final answer is stored, so the name must survive a power loss too. */
     private void replaceFile(String ranking, long hourMs, byte[] bytes) throws IOException {
         Files.createDirectories(root.resolve(ranking));
         Path temporary = root.resolve(ranking).resolve("hour.tmp");
-        Files.write(
-                temporary,
-                bytes,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.SYNC);
+        try (var output = new FileOutputStream(temporary.toFile())) {
+            output.write(bytes);
+            output.getFD().sync();
+        }
         Files.move(temporary, resolveFile(ranking, hourMs), StandardCopyOption.ATOMIC_MOVE);
-        for (Path directory : List.of(root.resolve(ranking), root)) {
+        syncDirectories(ranking);
+    }
+
+    /** Sites delete a period's counts once its final answer is stored, so the name must survive a power loss too. */
+    private void syncDirectories(String ranking) throws IOException {
+        for (Path directory : List.of(root.resolve(ranking), root, root.resolve(".."))) {
             try (FileChannel channel = FileChannel.open(directory)) {
                 channel.force(true);
             }
@@ -130,10 +134,13 @@ public final class HourFiles {
     NavigableMap<Long, Integer> computeDigests(String ranking) throws IOException {
         var digests = new TreeMap<Long, Integer>();
         for (long hourMs : listHours(ranking)) {
-            readFile(ranking, hourMs, HourCodec::readTimes)
-                    .ifPresent(times -> digests.put(hourMs, Arrays.hashCode(times)));
+            readFile(ranking, hourMs, HourFiles::computeDigest).ifPresent(digest -> digests.put(hourMs, digest));
         }
         return digests;
+    }
+
+    static int computeDigest(InputStream file) throws IOException {
+        return Arrays.hashCode(HourCodec.readTimes(file));
     }
 
     /** Returns the verified bytes of an hour's file, or none if there is no such file. */
@@ -146,12 +153,34 @@ public final class HourFiles {
                 .orElse(new byte[0]);
     }
 
-    /** Merges the result of a peer's {@link #exportHour}. */
-    synchronized void importHour(String ranking, long hourMs, byte[] bytes) throws IOException {
-        if (bytes.length > 0 && Files.exists(resolveFile(ranking, hourMs))) {
-            addAnswers(ranking, HourCodec.readAnswers(new ByteArrayInputStream(bytes)));
-        } else if (bytes.length > 0) {
-            replaceFile(ranking, hourMs, bytes);
+    /** Returns a range of an hour's file, and throws if it no longer has {@code digest}. */
+    byte[] exportRange(String ranking, long hourMs, int digest, long offset, int maxBytes) throws IOException {
+        return readFile(ranking, hourMs, file -> {
+                    var buffered = new BufferedInputStream(file);
+                    buffered.mark(Integer.MAX_VALUE);
+                    if (computeDigest(buffered) != digest) {
+                        throw new IOException("it has changed during its copy");
+                    }
+                    buffered.reset();
+                    buffered.skipNBytes(offset);
+                    return buffered.readNBytes(maxBytes);
+                })
+                .orElseThrow(() ->
+                        new NoSuchFileException(resolveFile(ranking, hourMs).toString()));
+    }
+
+    /** Verifies and merges the bytes of a peer's file. */
+    void importHour(String ranking, long hourMs, byte[] bytes) throws IOException {
+        if (bytes.length == 0) {
+            return;
+        }
+        NavigableMap<Long, TopK> answers = HourCodec.readAnswers(new ByteArrayInputStream(bytes));
+        synchronized (this) {
+            if (Files.exists(resolveFile(ranking, hourMs))) {
+                addAnswers(ranking, answers);
+            } else {
+                replaceFile(ranking, hourMs, bytes);
+            }
         }
     }
 

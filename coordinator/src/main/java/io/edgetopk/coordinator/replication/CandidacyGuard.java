@@ -7,9 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a replica from starting an election while its log's membership lacks it, because Ratis closes such a
  * candidate. The group can need its vote: it may be joining, or its removal may never commit.
+ *
+ * <p>It also holds no election without a {@link Fence} or with a log behind it. Voters would refuse it, but a log whose
+ * membership is this replica alone needs no voter.
  */
 final class CandidacyGuard {
     private final RaftNode node;
+    private final RestartGate gate;
     private final String selfId;
 
     /** While the replica joins, the end of a peer's log whose membership lacks it. */
@@ -18,8 +22,9 @@ final class CandidacyGuard {
     /** Whether a peer that was a member before this replica's addition has a log at least as up-to-date. */
     private boolean hasBetterCandidate;
 
-    CandidacyGuard(RaftNode node, String selfId) {
+    CandidacyGuard(RaftNode node, RestartGate gate, String selfId) {
         this.node = node;
+        this.gate = gate;
         this.selfId = selfId;
     }
 
@@ -47,6 +52,9 @@ final class CandidacyGuard {
         }
         // Members that lack the addition refuse this replica, while each pre-vote resets the timers of the others.
         boolean isBeingAdded = !membership.previous().containsKey(selfId);
-        node.setElectionsPaused(!canWrite || !isMember || excludedAt != null || (isBeingAdded && hasBetterCandidate));
+        Fence fence = gate.getFence();
+        boolean isWithinFence = fence != null && node.getLastEntry().compareTo(fence.lastEntry()) >= 0;
+        node.setElectionsPaused(
+                !canWrite || !isWithinFence || !isMember || excludedAt != null || (isBeingAdded && hasBetterCandidate));
     }
 }

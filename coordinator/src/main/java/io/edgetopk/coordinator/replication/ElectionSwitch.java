@@ -19,12 +19,13 @@ final class ElectionSwitch {
     private final Method startAsPeer;
     private final Method changeToFollower;
     private final Method changeToCandidate;
-    private boolean isPaused;
+    private boolean isPaused = true;
     private long candidacyTerm = -1;
     private long candidacyStartMs;
 
     /**
-     * Resolves the private methods, so that another version of Ratis fails the start and not a later election.
+     * Pauses the elections, since Ratis's timer runs from the server's start. Resolves the private methods, so that another
+     * version of Ratis fails the start and not a later election.
      *
      * @param setPausedInRatis blocks until Ratis has set its flag
      * @param maxCandidacyMs longer than an election lasts
@@ -36,15 +37,14 @@ final class ElectionSwitch {
         startAsPeer = resolveMethod("startAsPeer", RaftPeerRole.class);
         changeToCandidate = resolveMethod("changeToCandidate", boolean.class);
         changeToFollower = resolveMethod("changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
+        pauseBeforeStart();
     }
 
     /** A replica that restarts during its addition or removal stays in STARTING, where it refuses votes. */
     synchronized void finishStart() {
-        // The division's lock holds back the election timer until the elections are paused.
         synchronized (division) {
             if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
                 invokeMethod(startAsPeer, RaftPeerRole.FOLLOWER);
-                setPaused(true);
             }
         }
     }
@@ -93,6 +93,18 @@ final class ElectionSwitch {
             if (condition.test(division.getInfo())) {
                 invokeMethod(changeToFollower, division.getInfo().getCurrentTerm(), false, reason);
             }
+        }
+    }
+
+    /** Ratis accepts the public request for this only while it runs. */
+    private void pauseBeforeStart() {
+        try {
+            Object role = resolveMethod("getRole").invoke(division);
+            Method setPause = role.getClass().getDeclaredMethod("setLeaderElectionPause", boolean.class);
+            setPause.setAccessible(true);
+            setPause.invoke(role, true);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis pauses its elections in another way", e);
         }
     }
 

@@ -27,16 +27,32 @@ final class MembershipChange {
     /** How long the successor of a leader that leaves may take to be elected and to accept the request. */
     private static final long SUCCESSOR_TIMEOUT_MS = 15_000;
 
+    /** How long a replica that is said to run already may take to answer a probe. */
+    private static final long ALIAS_TIMEOUT_MS = 3_000;
+
+    /** Ends before the request's own timeout, so that the reply has the {@link RemovalCheck}'s reason. */
+    private static final long REMOVAL_TIMEOUT_MS = RaftNode.STAGING_TIMEOUT_MS;
+
+    private final long removalDeadlineMs = MonotonicClock.getNowMs() + REMOVAL_TIMEOUT_MS;
     private final RaftNode node;
     private final PeerMonitor monitor;
+    private final Supplier<ReplicaReport> createReport;
+    private final RemovalCheck removalCheck;
     private final ReplicaReport leader;
     private final Map<String, String> current;
     private final Map<String, String> requested;
 
-    MembershipChange(RaftNode node, PeerMonitor monitor, ReplicaReport leader, Map<String, String> requested) {
+    MembershipChange(
+            RaftNode node,
+            PeerMonitor monitor,
+            Supplier<ReplicaReport> createReport,
+            RemovalCheck removalCheck,
+            Map<String, String> requested) {
         this.node = node;
         this.monitor = monitor;
-        this.leader = leader;
+        this.createReport = createReport;
+        this.removalCheck = removalCheck;
+        this.leader = createReport.get();
         this.current = leader.membership().current();
         this.requested = requested;
     }
@@ -49,6 +65,8 @@ final class MembershipChange {
     CompletableFuture<CommitResult> run(Function<Map<String, String>, CompletableFuture<CommitResult>> sendToLeader) {
         CompletableFuture<Optional<String>> refusal = CompletableFuture.completedFuture(Optional.empty());
         for (Map.Entry<String, String> replica : requested.entrySet()) {
+            refusal = refusal.thenCombine(
+                    checkAddress(replica.getKey(), replica.getValue()), (first, second) -> first.or(() -> second));
             if (!current.containsKey(replica.getKey())) {
                 refusal = refusal.thenCombine(
                         checkAddedReplica(replica.getKey(), replica.getValue()),
@@ -60,7 +78,8 @@ final class MembershipChange {
                 : commitSteps()
                         .thenCompose(result -> requested.containsKey(leader.id())
                                 ? CompletableFuture.completedFuture(result)
-                                : leaveGroup(() -> sendToLeader.apply(requested))));
+                                : awaitRemovalCheck(leader.id())
+                                        .thenCompose(ignored -> leaveGroup(() -> sendToLeader.apply(requested)))));
     }
 
     /**
@@ -107,13 +126,52 @@ final class MembershipChange {
         // This changes nothing, but fails unless the current membership is committed and this replica leads.
         CompletableFuture<CommitResult> result = node.compareAndSetMembers(current, current);
         Map<String, String> previous = current;
-        for (Map<String, String> step :
-                planSteps(current, requested, leader.id(), monitor.getReports().keySet())) {
+        Set<String> reachableIds = monitor.getReports().keySet();
+        for (Map<String, String> step : planSteps(current, requested, leader.id(), reachableIds)) {
             Map<String, String> expected = previous;
+            for (String id : expected.keySet()) {
+                if (!step.containsKey(id) && reachableIds.contains(id)) {
+                    result = result.thenCompose(last -> awaitRemovalCheck(id).thenApply(ignored -> last));
+                }
+            }
             result = result.thenCompose(ignored -> node.compareAndSetMembers(expected, step));
             previous = step;
         }
         return result;
+    }
+
+    private CompletableFuture<Void> awaitRemovalCheck(String leavingId) {
+        return Futures.retryOnFailure(
+                () -> {
+                    var reports = new TreeMap<>(monitor.getReports());
+                    reports.put(leader.id(), createReport.get());
+                    reports.keySet().retainAll(requested.keySet());
+                    return removalCheck
+                            .findWaitReason(leavingId, List.copyOf(reports.values()), requested.size())
+                            .map(reason -> Futures.<Void>failAsUnavailable("replica " + leavingId
+                                    + " is still a member: keep it running and repeat the command; " + reason))
+                            .orElseGet(() -> CompletableFuture.completedFuture(null));
+                },
+                removalDeadlineMs - MonotonicClock.getNowMs());
+    }
+
+    /** Returns why {@code address} would have no effect, or empty. Another name of the same process is accepted. */
+    private CompletableFuture<Optional<String>> checkAddress(String id, String address) {
+        String firstAddress = node.findFirstAddress(id).orElse(address);
+        if (firstAddress.equals(address)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return Futures.retryOnFailure(
+                        () -> monitor.probePeer(id, firstAddress)
+                                .thenCombine(
+                                        monitor.probePeer(id, address),
+                                        (first, second) -> first.isRecovered() == second.isRecovered()),
+                        ALIAS_TIMEOUT_MS)
+                .exceptionally(error -> false)
+                .thenApply(isAlias -> isAlias
+                        ? Optional.empty()
+                        : Optional.of("replica " + id + " has address " + firstAddress + ", which cannot change to "
+                                + address + " while the others run: give the new replica a new id"));
     }
 
     /** Returns why the replica cannot be added, or empty. */

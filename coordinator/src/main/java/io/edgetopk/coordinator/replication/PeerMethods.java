@@ -1,6 +1,9 @@
 package io.edgetopk.coordinator.replication;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.edgetopk.client.api.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -20,6 +23,15 @@ import org.jspecify.annotations.Nullable;
 /** The calls that replicas make to each other beside Raft's own: JSON over gRPC on the Raft port. */
 final class PeerMethods {
     private static final String SERVICE_NAME = "edgetopk.v1.Replica";
+
+    /** Peers are authenticated, and release 0.3 sends a whole history file as one string. */
+    private static final ObjectReader READER = Json.MAPPER
+            .reader()
+            .with(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(Integer.MAX_VALUE)
+                            .build())
+                    .build());
 
     /** Takes the caller's id. */
     static final MethodDescriptor<String, ReplicaReport> PROBE =
@@ -95,7 +107,7 @@ final class PeerMethods {
         @Override
         public T parse(InputStream input) {
             try {
-                return Json.MAPPER.readValue(input, type);
+                return READER.readValue(input, type);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

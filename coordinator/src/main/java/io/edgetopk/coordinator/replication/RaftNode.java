@@ -5,13 +5,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.ratis.grpc.server.GrpcServices;
@@ -60,6 +63,10 @@ final class RaftNode implements Closeable {
     private final ClientId clientId = ClientId.randomId();
     private final List<Field> channelFields = resolveChannelFields();
     private final Map<String, String> configuredAddresses;
+
+    /** Ratis keeps the first address that it learns for an id until the process ends, even after a removal. */
+    private final Map<String, String> firstAddresses;
+
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -77,6 +84,7 @@ final class RaftNode implements Closeable {
             throws IOException {
         ExitUtils.disableSystemExit();
         configuredAddresses = settings.peers();
+        firstAddresses = new ConcurrentHashMap<>(configuredAddresses);
         stateMachine = new RatisStateMachine(delegate, settings.snapshotThresholdBytes(), this::requestSnapshot);
         var appendGuard = new AppendGuard(this::getDivision, settings.getRequestTimeoutMs());
         // The interceptor that is added first runs last.
@@ -84,6 +92,7 @@ final class RaftNode implements Closeable {
                 (builder, types) -> customizer.customize(builder.intercept(appendGuard), types);
         var properties = RatisConfiguration.createProperties(settings, raftDirectory);
         TornLogTail.truncateOpenSegments(raftDirectory, RaftServerConfigKeys.Log.Appender.bufferByteLimit(properties));
+        deleteBootstrapMembership(raftDirectory);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(settings.id()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(settings.peers())))
@@ -159,6 +168,11 @@ final class RaftNode implements Closeable {
         }
         Map<String, String> current = toAddresses(configuration.getCurrentPeers());
         return new Membership(current, previous.isEmpty() ? current : toAddresses(previous));
+    }
+
+    /** Returns the address at which Ratis would reach {@code peerId}, if it knows one. */
+    Optional<String> findFirstAddress(String peerId) {
+        return Optional.ofNullable(firstAddresses.get(peerId));
     }
 
     CompletableFuture<Void> awaitApplied(long logIndex) {
@@ -324,6 +338,12 @@ final class RaftNode implements Closeable {
         }
     }
 
+    /** Ratis stores the peers of the first start, and refuses others until it has applied a membership. */
+    private static void deleteBootstrapMembership(Path raftDirectory) throws IOException {
+        Files.deleteIfExists(
+                raftDirectory.resolve(GROUP_ID.getUuid().toString()).resolve("current/raft-meta.bootstrap"));
+    }
+
     private static List<Field> resolveChannelFields() {
         try {
             Class<?> type = Class.forName("org.apache.ratis.grpc.server.GrpcServerProtocolClient");
@@ -356,6 +376,7 @@ final class RaftNode implements Closeable {
         var addresses = new TreeMap<String, String>();
         for (RaftPeer peer : peers) {
             String id = peer.getId().toString();
+            firstAddresses.putIfAbsent(id, peer.getAddress());
             addresses.put(id, configuredAddresses.getOrDefault(id, peer.getAddress()));
         }
         return addresses;

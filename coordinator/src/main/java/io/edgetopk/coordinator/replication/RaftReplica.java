@@ -72,6 +72,7 @@ public final class RaftReplica implements Closeable {
     private final ScheduledExecutorService probeThread = createScheduler("raft-probe");
     private final ExecutorService blockingExecutor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("raft-reconnect", true));
+    private volatile RemovalCheck removalCheck = (leavingId, reports, remainingCount) -> Optional.empty();
     private volatile boolean isClosed;
 
     /**
@@ -110,7 +111,7 @@ public final class RaftReplica implements Closeable {
                 directory.getRaftDirectory(),
                 stateMachine,
                 (builder, types) -> addServices(builder, interceptors));
-        candidacyGuard = new CandidacyGuard(node, settings.id());
+        candidacyGuard = new CandidacyGuard(node, gate, settings.id());
         role = new RoleMonitor(settings, node, candidacyGuard, diskSpace, this::handleLeadershipChanged);
         monitor = new PeerMonitor(settings, node, client, blockingExecutor);
         readIndex = new ReadIndex(settings, node, gate, client);
@@ -151,8 +152,19 @@ public final class RaftReplica implements Closeable {
                         : Optional.of("replica " + settings.id() + " is catching up"));
     }
 
+    /** Counts this replica even while it joins, when its log's membership lacks it. */
+    public int countMembers() {
+        Map<String, String> members = node.getMembership().current();
+        return members.size() + (members.containsKey(settings.id()) ? 0 : 1);
+    }
+
     public PeerCalls getPeerCalls() {
         return peerCalls;
+    }
+
+    /** Call it before {@link #start}. */
+    public void setRemovalCheck(RemovalCheck check) {
+        removalCheck = check;
     }
 
     public long getFreeDiskBytes() {
@@ -219,7 +231,7 @@ public final class RaftReplica implements Closeable {
         eraser.scheduleErasure(MonotonicClock.getNowMs());
     }
 
-    /** Replaces the membership with {@code addresses}. The added replicas must be running. */
+    /** Replaces the membership with {@code addresses}. The added replicas must be running, and no address may change. */
     public CompletableFuture<CommitResult> setMembers(Map<String, String> addresses) {
         return callLeader(
                 PeerMethods.SET_MEMBERS,
@@ -281,7 +293,7 @@ public final class RaftReplica implements Closeable {
 
     private CompletableFuture<CommitResult> changeMembership(MembershipRequest request) {
         LOG.info("Changing the replicas to {}", request.addresses());
-        var change = new MembershipChange(node, monitor, createReport(), request.addresses());
+        var change = new MembershipChange(node, monitor, this::createReport, removalCheck, request.addresses());
         return Futures.limitDuration(change.run(this::setMembers), MEMBERSHIP_TIMEOUT_MS, "the membership change");
     }
 

@@ -28,12 +28,15 @@ final class ReplicaRecovery {
 
     private final RestartGate gate;
     private final long earlierElectionsEndMs;
+    private final ReplicaSettings settings;
+    private long firstRoundStartMs = Long.MAX_VALUE;
     private long fenceTimeMs;
     private volatile boolean isRecovered;
     private volatile String waitReason = "has not probed its peers yet";
 
     ReplicaRecovery(RestartGate gate, ReplicaSettings settings) {
         this.gate = gate;
+        this.settings = settings;
         this.earlierElectionsEndMs = MonotonicClock.getNowMs() + 2L * settings.getMaxElectionTimeoutMs();
     }
 
@@ -58,7 +61,9 @@ final class ReplicaRecovery {
         if (isRecovered || (gate.getFence() != null && roundStartMs - fenceTimeMs < FENCE_RENEWAL_MS)) {
             return;
         }
-        Optional<String> conflict = describeOriginConflict(self, peers.values());
+        firstRoundStartMs = Math.min(firstRoundStartMs, roundStartMs);
+        Optional<String> conflict = describeOriginConflict(self, peers.values())
+                .or(() -> describePossibleGrowth(self, peers, roundStartMs));
         Optional<Fence> fence = conflict.isPresent()
                 ? Optional.empty()
                 : Fence.derive(self, peers.values(), roundStartMs >= earlierElectionsEndMs);
@@ -97,6 +102,33 @@ final class ReplicaRecovery {
         return Set.copyOf(origins.values()).size() > 1
                 ? Optional.of("finds the logs of different groups, begun at " + origins
                         + ": empty the data directory that is from before a rebuild or from another cluster")
+                : Optional.empty();
+    }
+
+    /**
+     * In a larger group, a peer has witnessed any change of the membership. A group of one has no such witness, so its
+     * replica must hear from every other replica that it knows of.
+     */
+    private Optional<String> describePossibleGrowth(
+            ReplicaReport self, Map<String, ReplicaReport> peers, long roundStartMs) {
+        if (!Fence.findNewest(self, peers.values()).collectMembers().keySet().equals(Set.of(self.id()))) {
+            return Optional.empty();
+        }
+        var unlistedIds = new TreeSet<>(gate.getEarlyLeaderIds());
+        unlistedIds.removeAll(settings.peers().keySet());
+        if (!unlistedIds.isEmpty()) {
+            return Optional.of("is alone in its log, but is a member for leaders " + unlistedIds
+                    + ", which --peers lacks: restart it with every replica in --peers");
+        }
+        var silentIds = new TreeSet<>(settings.peers().keySet());
+        silentIds.removeAll(peers.keySet());
+        silentIds.remove(self.id());
+        if (!silentIds.isEmpty()) {
+            return Optional.of("is alone in its log, and waits for replicas " + silentIds
+                    + " in case its disk is old: start them, or remove them from --peers if they have left the group");
+        }
+        return peers.isEmpty() && roundStartMs - firstRoundStartMs < settings.getRequestTimeoutMs()
+                ? Optional.of("has started and listens for a leader")
                 : Optional.empty();
     }
 

@@ -1,9 +1,12 @@
 package io.edgetopk.coordinator.replication;
 
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestartGate {
     private final Function<String, Optional<Fence>> fetchCandidateFence;
+    private final Set<String> earlyLeaderIds = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Fence fence;
 
     /** @param fetchCandidateFence blocks; returns empty if the candidate has no fence, is no member or is silent */
@@ -34,6 +38,11 @@ final class RestartGate {
         this.fence = fence;
     }
 
+    /** Returns the leaders that sent a request before there was a fence, and so count this replica as a member. */
+    Set<String> getEarlyLeaderIds() {
+        return Set.copyOf(earlyLeaderIds);
+    }
+
     /** Returns why Ratis must not see {@code request}, or empty. */
     Optional<String> findRefusal(Object request) {
         return allowsRequest(request) ? Optional.empty() : Optional.of("refused by the restart gate, fence=" + fence);
@@ -42,10 +51,10 @@ final class RestartGate {
     private boolean allowsRequest(Object request) {
         Fence current = fence;
         if (request instanceof AppendEntriesRequestProto append) {
-            return current != null && current.allowsLeader(append.getLeaderTerm());
+            return allowsLeader(current, append.getServerRequest(), append.getLeaderTerm());
         }
         if (request instanceof InstallSnapshotRequestProto snapshot) {
-            return current != null && current.allowsLeader(snapshot.getLeaderTerm());
+            return allowsLeader(current, snapshot.getServerRequest(), snapshot.getLeaderTerm());
         }
         if (request instanceof RequestVoteRequestProto vote) {
             String candidateId = vote.getServerRequest().getRequestorId().toStringUtf8();
@@ -57,6 +66,13 @@ final class RestartGate {
                             .isPresent();
         }
         return current != null || !(request instanceof StartLeaderElectionRequestProto);
+    }
+
+    private boolean allowsLeader(@Nullable Fence current, RaftRpcRequestProto header, long leaderTerm) {
+        if (current == null) {
+            earlyLeaderIds.add(header.getRequestorId().toStringUtf8());
+        }
+        return current != null && current.allowsLeader(leaderTerm);
     }
 
     private static boolean allowsVote(Fence fence, RequestVoteRequestProto vote) {

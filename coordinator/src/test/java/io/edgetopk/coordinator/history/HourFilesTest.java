@@ -16,11 +16,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -210,6 +213,24 @@ class HourFilesTest {
                             null));
         }
         return answers;
+    }
+
+    /** The first attempt may have ended between the rename and its sync. */
+    @Test
+    void repeatedWriteOfAnAnswerSyncsItsDirectories() throws IOException {
+        NavigableMap<Long, TopK> answers = storeAnswers(files, 1, 1);
+        Path events = root.resolve("events.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            files.addAnswers(RANKING, answers);
+            recording.stop();
+            recording.dump(events);
+        }
+        assertThat(RecordingFile.readAllEvents(events))
+                .extracting(event ->
+                        Path.of(Objects.toString(event.getString("path"))).normalize())
+                .contains(root.resolve("first/" + RANKING), root.resolve("first"), root);
     }
 
     /** Stores an answer a minute, whose keys and sites come and go, with counts up to the limit of a long. */

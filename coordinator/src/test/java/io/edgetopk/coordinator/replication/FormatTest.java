@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.coordinator.replication.PeerMethods.MembershipRequest;
 import io.edgetopk.coordinator.replication.PeerMethods.ReadState;
@@ -68,6 +69,13 @@ class FormatTest {
                 Json.MAPPER.createObjectNode());
         assertThat(Json.MAPPER.readValue(RELEASED_REPORT, ReplicaReport.class)).isEqualTo(expected);
         assertThat(Json.MAPPER.readTree(Json.toBytes(expected))).isEqualTo(Json.MAPPER.readTree(RELEASED_REPORT));
+    }
+
+    @Test
+    void historyFileOfThePreviousReleaseMayExceedJacksonsStringLimit() {
+        var file = new byte[16_000_000];
+        JsonNode reply = PeerMethods.CALL.parseResponse(PeerMethods.CALL.streamResponse(Json.MAPPER.valueToTree(file)));
+        assertThat(Json.MAPPER.convertValue(reply, byte[].class).length).isEqualTo(file.length);
     }
 
     @Test

@@ -154,6 +154,46 @@ class MembershipTest {
     }
 
     @Test
+    void newAddressOfAMemberOrOfAFormerMemberIsRefused() throws Exception {
+        List<String> members = List.of("a", "b", "c");
+        group.startGroup("a", "b", "c");
+        Map<String, String> oldAddresses = group.getAddresses(members);
+        group.stopReplica("c");
+        group.deleteDisk("c");
+        group.forgetAddress("c");
+        group.startJoiningReplica("c", members);
+
+        assertThat(requestMembers(members).refusal()).contains("replica c has address " + oldAddresses.get("c"));
+        assertThat(getMemberships("a")).containsExactly(oldAddresses);
+        assertThat(requestMembers(List.of("a", "b")).refusal()).isNull();
+        assertThat(requestMembers(members).refusal()).contains("replica c has address " + oldAddresses.get("c"));
+    }
+
+    @Test
+    void otherSpellingOfAMembersAddressIsAccepted() throws Exception {
+        group.startGroup("a");
+        String alias = group.getAddresses(List.of("a")).get("a").replace("127.0.0.1", "localhost");
+        CommitResult result = TestGroup.retryUntilSuccess(
+                () -> group.getReplica("a").setMembers(Map.of("a", alias)).get());
+        assertThat(result.refusal()).isNull();
+    }
+
+    @Test
+    void replicaWithAnEmptyLogTakesCorrectedPeers() throws Exception {
+        group.setPeers(List.of("a", "b", "misspelled"));
+        group.startReplica("a");
+        group.stopReplica("a");
+
+        group.startGroup("a", "b", "c");
+        assertThat(getMemberships("a")).containsExactly(group.getAddresses(List.of("a", "b", "c")));
+    }
+
+    private CommitResult requestMembers(List<String> members) {
+        return TestGroup.retryUntilSuccess(() ->
+                group.getReplica("a").setMembers(group.getAddresses(members)).get());
+    }
+
+    @Test
     void stepsRemoveUnreachableReplicasFirstAndKeepTheLeader() {
         List<Map<String, String>> steps = MembershipChange.planSteps(
                 group.getAddresses(List.of("a", "b", "c", "d", "e")),

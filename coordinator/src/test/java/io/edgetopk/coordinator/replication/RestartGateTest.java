@@ -161,6 +161,78 @@ class RestartGateTest {
         assertThat(group.readValues("a")).containsExactly("value", "needs d");
     }
 
+    @Test
+    void diskFromAGroupOfOneWaitsForTheConfiguredPeers() throws Exception {
+        growToThreeAndRestoreReplicaA();
+        group.partitionReplicas("a", "b");
+        group.partitionReplicas("a", "c");
+        group.startReplica("a");
+        assertReplicaAKeepsItsTerm();
+        assertThat(group.getReplica("a").getUnavailableReason().orElseThrow()).contains("replicas [b, c]");
+
+        group.healPartitions();
+        assertThat(group.readValues("a")).containsExactly("before backup", "after backup");
+    }
+
+    @Test
+    void diskFromAGroupOfOneHoldsNoElectionBehindItsFence() throws Exception {
+        growToThreeAndRestoreReplicaA();
+        group.blockRequests("b", "a");
+        group.blockRequests("c", "a");
+        group.startReplica("a");
+        TestGroup.retryUntilSuccess(() -> group.getReplica("a").createReport().fence());
+        assertReplicaAKeepsItsTerm();
+
+        group.healPartitions();
+        assertThat(group.readValues("a")).containsExactly("before backup", "after backup");
+    }
+
+    /** A restored machine has its old options too. The long timeout gives the leader 10 s to reach it. */
+    @Test
+    void diskAndPeersFromAGroupOfOneWaitWhileALeaderSendsAppends() throws Exception {
+        growToThreeAndRestoreReplicaA();
+        group.setPeers(List.of("a"));
+        group.setElectionTimeoutMs(3_000);
+        group.startReplica("a");
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() ->
+                        group.getReplica("a").getUnavailableReason().orElse("").contains("--peers lacks"));
+        assertReplicaAKeepsItsTerm();
+
+        group.stopReplica("a");
+        group.setPeers(List.of("a", "b", "c"));
+        group.setElectionTimeoutMs(ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS);
+        group.startReplica("a");
+        assertThat(group.readValues("a")).containsExactly("before backup", "after backup");
+    }
+
+    /** Leaves b and c running, and a stopped with a disk whose membership is a alone. */
+    private void growToThreeAndRestoreReplicaA() throws IOException {
+        group.startGroup("a");
+        group.writeValue("a", "before backup");
+        group.stopReplica("a");
+        group.backUpDisk("a");
+        group.startReplica("a");
+        group.readValues("a");
+        List<String> members = List.of("a", "b", "c");
+        group.startJoiningReplica("b", members);
+        group.startJoiningReplica("c", members);
+        TestGroup.retryUntilSuccess(() ->
+                group.getReplica("a").setMembers(group.getAddresses(members)).get());
+        group.readValues("b");
+        group.readValues("c");
+        group.stopReplica("a");
+        group.writeValue("b", "after backup");
+        group.restoreDisk("a");
+    }
+
+    private void assertReplicaAKeepsItsTerm() {
+        long term = group.getReplica("a").createReport().term();
+        assertNoReplicaServes("a");
+        assertThat(group.getReplica("a").createReport().isLeader()).isFalse();
+        assertThat(group.getReplica("a").createReport().term()).isEqualTo(term);
+    }
+
     /** Commits a write on a and b while c is down, stops a and b, and takes the write from b's disk. */
     private void commitWriteThatOnlyReplicaAKeeps(Disk disk) throws IOException {
         group.startGroup("a", "b", "c");

@@ -130,6 +130,10 @@ final class TestGroup implements AutoCloseable {
         addresses.clear();
     }
 
+    void forgetAddress(String id) {
+        addresses.remove(id);
+    }
+
     void stopReplica(String id) throws IOException {
         replicas.remove(id).close();
     }

@@ -1,0 +1,141 @@
+package io.edgetopk.coordinator;
+
+import static io.edgetopk.coordinator.TestCoordinators.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.history.HourFiles;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real replicas copy stored answers that their Raft log does not yield. */
+class HistoryCopyTest {
+    private static final String RANKING_PATH = "/v1/rankings/default";
+    private static final String DIRECTORY_NAME = "default.0";
+
+    private final Instant storedTime = Instant.now().minus(Duration.ofHours(3));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void replicaLeavesOnlyAfterItsHistoryIsCopied() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            TopK expected = initializeCluster(cluster);
+            storeAnswer("c1", expected);
+            Path unreadableFile = writeUnreadableFile("c1");
+            cluster.addServers("c2");
+            String body = "{\"replicas\": {\"c2\": \"" + cluster.getRaftAddress("c2") + "\"}}";
+
+            await().atMost(TIMEOUT.multipliedBy(2)).pollInSameThread().until(() -> {
+                HttpResponse<String> response = cluster.sendPost("c1", "/v1/admin/replicas", body);
+                assertThat(response.statusCode()).isNotEqualTo(200);
+                return response.body().contains("copying the history of c1");
+            });
+            assertThat(cluster.getStatus("c1").replicas()).hasSize(2);
+
+            Files.delete(unreadableFile);
+            await().atMost(TIMEOUT)
+                    .until(() ->
+                            cluster.sendPost("c2", "/v1/admin/replicas", body).statusCode() == 200);
+            cluster.stopServer("c1");
+            assertThat(readStoredRanking("c2")).contains(expected.ranking());
+        }
+    }
+
+    @Test
+    void emptyDiskIsReadyOnlyWithTheHistoryOfAPeer() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1", "c2", "c3")) {
+            TopK expected = initializeCluster(cluster);
+            cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/other", "{}");
+            cluster.stopServer("c3");
+            cluster.deleteDisk("c3");
+            storeAnswer("c1", expected);
+            Path unreadableFile = writeUnreadableFile("c1");
+            writeUnreadableFile("c2");
+            cluster.startServer("c3");
+
+            cluster.awaitAnswer("c3", RANKING_PATH, answer -> true);
+            assertThat(cluster.sendGet("c3", "/v1/rankings/other/history?at=" + storedTime)
+                            .body())
+                    .as("a ranking whose files are readable")
+                    .contains("no_history");
+            assertThat(cluster.sendGet("c3", "/readyz").statusCode()).isEqualTo(503);
+
+            Files.delete(unreadableFile);
+            awaitReadiness(cluster, "c3");
+            assertThat(readStoredRanking("c3")).contains(expected.ranking());
+        }
+    }
+
+    @Test
+    void hourOfManyChunksIsCopied() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1", "c2")) {
+            TopK expected = initializeCluster(cluster).withRanking(createIncompressibleEntries(), null);
+            cluster.stopServer("c2");
+            storeAnswer("c1", expected);
+            cluster.startServer("c2");
+
+            awaitReadiness(cluster, "c2");
+            assertThat(readStoredRanking("c2").equals(Optional.of(expected.ranking())))
+                    .isTrue();
+        }
+    }
+
+    /** 18 MB, whose base64 exceeds Jackson's default limit for a string. */
+    private static List<TopK.Entry> createIncompressibleEntries() {
+        var random = new SplittableRandom(1);
+        var entries = new ArrayList<TopK.Entry>();
+        var bytes = new byte[6_000];
+        for (int rank = 1; rank <= 3_000; rank++) {
+            random.nextBytes(bytes);
+            entries.add(new TopK.Entry(rank, Base64.getEncoder().encodeToString(bytes), 1, 1));
+        }
+        return entries;
+    }
+
+    private static TopK initializeCluster(TestCoordinators cluster) throws IOException {
+        cluster.sendPost("c1", "/v1/admin/init", "");
+        cluster.connectSite("s1").addEvents("/a", 2);
+        return cluster.awaitAnswer(
+                "c1", RANKING_PATH, answer -> !answer.ranking().isEmpty());
+    }
+
+    private static void awaitReadiness(TestCoordinators cluster, String id) {
+        await().atMost(TIMEOUT).until(() -> cluster.sendGet(id, "/readyz").statusCode() == 200);
+    }
+
+    private void storeAnswer(String id, TopK answer) throws IOException {
+        openFiles(id).addAnswers(DIRECTORY_NAME, new TreeMap<>(Map.of(storedTime.toEpochMilli(), answer)));
+    }
+
+    private Optional<List<TopK.Entry>> readStoredRanking(String id) throws IOException {
+        return openFiles(id)
+                .findAnswer(DIRECTORY_NAME, storedTime.toEpochMilli())
+                .map(TopK::ranking);
+    }
+
+    /** Its format version is unknown, so the replica cannot list the ranking's hours for a peer. */
+    private Path writeUnreadableFile(String id) throws IOException {
+        Path rankingDirectory = Files.createDirectories(directory.resolve(id + "/history/" + DIRECTORY_NAME));
+        return Files.write(rankingDirectory.resolve("2999-01-01T00.answers"), new byte[] {99});
+    }
+
+    private HourFiles openFiles(String id) {
+        return new HourFiles(directory.resolve(id).resolve("history"), () -> {});
+    }
+}
