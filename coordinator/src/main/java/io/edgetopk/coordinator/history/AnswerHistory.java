@@ -214,6 +214,7 @@ public final class AnswerHistory implements AutoCloseable {
     /** Merges a peer's files once each time it becomes reachable. A failure affects no other ranking or peer. */
     private void mergePeerFiles(CopyProgress pass, String ranking, long oldestMs) throws InterruptedException {
         Set<String> reachableIds = replica.getPeerReports().keySet();
+        boolean isReachabilityKnown = replica.isReachabilityKnown(reachableIds);
         var mergedIds = new TreeSet<String>();
         for (String peerId : reachableIds) {
             try {
@@ -225,7 +226,9 @@ public final class AnswerHistory implements AutoCloseable {
                 logFailure("copy the history " + ranking + " from replica " + peerId, e);
             }
         }
-        pass.recordAttempt(ranking, mergedIds, reachableIds, replica.countMembers());
+        // New replicas can be a majority by themselves, so a member that has only missed a probe must be awaited.
+        boolean isMajority = isReachabilityKnown && 2 * (mergedIds.size() + 1) > replica.countMembers();
+        pass.recordAttempt(ranking, mergedIds, isMajority, mergedIds.containsAll(reachableIds));
     }
 
     private void logFailure(String operation, Exception cause) {

@@ -38,11 +38,11 @@ final class CopyProgress {
         return sourceIds;
     }
 
-    /** Takes the result of an attempt to merge one ranking from each of {@code reachableIds}. */
-    void recordAttempt(String ranking, Set<String> mergedIds, Set<String> reachableIds, int memberCount) {
+    /** Takes the result of an attempt to merge one ranking from each reachable peer. */
+    void recordAttempt(String ranking, Set<String> mergedIds, boolean isMajority, boolean hasAllReachable) {
         Ranking previous = getRanking(ranking);
-        boolean hasMajority = previous.hasMajority() || 2 * (mergedIds.size() + 1) > memberCount;
-        boolean isComplete = previous.isComplete() || (hasMajority && mergedIds.containsAll(reachableIds));
+        boolean hasMajority = previous.hasMajority() || isMajority;
+        boolean isComplete = previous.isComplete() || (isMajority && hasAllReachable);
         rankings.put(ranking, new Ranking(mergedIds, hasMajority, isComplete));
     }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -75,7 +76,8 @@ final class MembershipChange {
         }
         return refusal.thenCompose(reason -> reason.isPresent()
                 ? CompletableFuture.completedFuture(CommitResult.refuse(reason.get()))
-                : commitSteps()
+                : awaitReachableIds()
+                        .thenCompose(this::commitSteps)
                         .thenCompose(result -> requested.containsKey(leader.id())
                                 ? CompletableFuture.completedFuture(result)
                                 : awaitRemovalCheck(leader.id())
@@ -122,11 +124,24 @@ final class MembershipChange {
                 SUCCESSOR_TIMEOUT_MS);
     }
 
-    private CompletableFuture<CommitResult> commitSteps() {
+    /** A replica that is down leaves without the {@link RemovalCheck}, which one missed probe must not cause. */
+    private CompletableFuture<Set<String>> awaitReachableIds() {
+        var leavingIds = new TreeSet<>(current.keySet());
+        leavingIds.removeAll(requested.keySet());
+        return Futures.retryOnFailure(
+                () -> {
+                    Set<String> reachableIds = monitor.getReports().keySet();
+                    return monitor.isReachabilityKnown(leavingIds, reachableIds)
+                            ? CompletableFuture.completedFuture(reachableIds)
+                            : Futures.failAsUnavailable("it is unknown which of replicas " + leavingIds + " run");
+                },
+                removalDeadlineMs - MonotonicClock.getNowMs());
+    }
+
+    private CompletableFuture<CommitResult> commitSteps(Set<String> reachableIds) {
         // This changes nothing, but fails unless the current membership is committed and this replica leads.
         CompletableFuture<CommitResult> result = node.compareAndSetMembers(current, current);
         Map<String, String> previous = current;
-        Set<String> reachableIds = monitor.getReports().keySet();
         for (Map<String, String> step : planSteps(current, requested, leader.id(), reachableIds)) {
             Map<String, String> expected = previous;
             for (String id : expected.keySet()) {

@@ -1,8 +1,10 @@
 package io.edgetopk.coordinator.replication;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,7 @@ final class PeerMonitor {
     private final Executor blockingExecutor;
     private final Map<String, ReplicaReport> reports = new ConcurrentHashMap<>();
     private final Map<String, Long> silentSinceMs = new HashMap<>();
+    private final Set<String> downIds = ConcurrentHashMap.newKeySet();
 
     PeerMonitor(ReplicaSettings settings, RaftNode node, PeerClient client, Executor blockingExecutor) {
         this.settings = settings;
@@ -34,6 +37,12 @@ final class PeerMonitor {
     /** Returns the reports of the peers that answered their latest probe, by id. */
     Map<String, ReplicaReport> getReports() {
         return new TreeMap<>(reports);
+    }
+
+    /** Returns whether each peer in {@code ids} is either reachable or down. One missed probe proves neither. */
+    boolean isReachabilityKnown(Collection<String> ids, Set<String> reachableIds) {
+        return ids.stream()
+                .allMatch(id -> id.equals(settings.id()) || reachableIds.contains(id) || downIds.contains(id));
     }
 
     /** Probes every replica in {@code addresses} but this one, and waits for all results. Single-threaded. */
@@ -77,6 +86,7 @@ final class PeerMonitor {
 
     private void recordReport(ReplicaReport report) {
         String id = report.id();
+        downIds.remove(id);
         if (reports.put(id, report) != null) {
             return;
         }
@@ -103,6 +113,7 @@ final class PeerMonitor {
         if (sinceMs == null) {
             LOG.warn("Replica {} is unreachable: {}", id, error.getMessage());
         } else if (nowMs - sinceMs >= OUTAGE_MS) {
+            downIds.add(id);
             client.dropConnection(address);
         }
     }

@@ -152,6 +152,11 @@ public final class RaftReplica implements Closeable {
                         : Optional.of("replica " + settings.id() + " is catching up"));
     }
 
+    /** Returns whether every other member is in {@code reachableIds}, or has been silent for seconds. */
+    public boolean isReachabilityKnown(Set<String> reachableIds) {
+        return monitor.isReachabilityKnown(node.getMembership().collectMembers().keySet(), reachableIds);
+    }
+
     /** Counts this replica even while it joins, when its log's membership lacks it. */
     public int countMembers() {
         Map<String, String> members = node.getMembership().current();

@@ -187,12 +187,12 @@ class RestartGateTest {
         assertThat(group.readValues("a")).containsExactly("before backup", "after backup");
     }
 
-    /** A restored machine has its old options too. The long timeout gives the leader 10 s to reach it. */
+    /** A restored machine has its old options too. The long timeout gives the leader 16 s to reach it. */
     @Test
     void diskAndPeersFromAGroupOfOneWaitWhileALeaderSendsAppends() throws Exception {
         growToThreeAndRestoreReplicaA();
         group.setPeers(List.of("a"));
-        group.setElectionTimeoutMs(3_000);
+        group.setElectionTimeoutMs(5_000);
         group.startReplica("a");
         await().atMost(TestGroup.TIMEOUT)
                 .until(() ->
