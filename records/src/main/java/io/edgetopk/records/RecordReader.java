@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,17 +32,29 @@ public final class RecordReader {
     private final boolean requiresKey;
     private final int timeIndex;
 
+    /** For each field of the record, its index in the envelope. It is empty if no field is inherited. */
+    private final int[] inheritedIndexes;
+
+    /** True if the parser would read the first of several lines, and drop the others. */
+    private final boolean ignoresLineBreaks;
+
     /** Field 0 is {@code key}. The other distinct {@code fieldNames} follow in order. */
     public RecordReader(LogFormat format, List<String> fieldNames) {
-        this(format, fieldNames, List.of(), true);
+        this(format, fieldNames, List.of(), true, false);
     }
 
     /**
      * Creates a reader that also extracts {@code envelopeFieldNames} into {@link #getEnvelope}.
      *
      * @param needsTime false if the time stamps of an access log need not be read
+     * @param inheritsFields true if a field that a line lacks is taken from its envelope
      */
-    public RecordReader(LogFormat format, List<String> fieldNames, List<String> envelopeFieldNames, boolean needsTime) {
+    public RecordReader(
+            LogFormat format,
+            List<String> fieldNames,
+            List<String> envelopeFieldNames,
+            boolean needsTime,
+            boolean inheritsFields) {
         this.format = format;
         String lineField = format.getParameter("line_field");
         String timeField = format.getParameter("time_field");
@@ -54,7 +67,11 @@ public final class RecordReader {
             names.addAll(envelopeFieldNames);
         }
         record = new ParsedRecord(names, format.getTimeZone());
-        envelope = lineField == null ? record : new ParsedRecord(prependName(lineField, envelopeFieldNames));
+        List<String> inheritedNames = inheritsFields && lineField != null ? record.getFieldNames() : List.of();
+        List<String> envelopeNames = Stream.concat(envelopeFieldNames.stream(), inheritedNames.stream())
+                .toList();
+        envelope = lineField == null ? record : new ParsedRecord(prependName(lineField, envelopeNames));
+        inheritedIndexes = inheritedNames.stream().mapToInt(envelope::findIndex).toArray();
         envelopeParser = lineField == null ? null : new JsonRecordParser(envelope, List.of(lineField));
         unwrapper = format.createUnwrapper();
         parser = format.getType().createParser(format, record, needsTime && timeField == null);
@@ -63,6 +80,7 @@ public final class RecordReader {
                 .getBytes(StandardCharsets.UTF_8);
         requiresKey = format.requiresKey();
         timeIndex = timeField == null ? -1 : record.findIndex(timeField);
+        ignoresLineBreaks = format.getType() != FormatType.KEYS && format.getType() != FormatType.JSON;
         String header = format.getParameter("header");
         if (header != null) {
             byte[] headerBytes = header.getBytes(StandardCharsets.UTF_8);
@@ -83,7 +101,8 @@ public final class RecordReader {
     /** Reads one record a line. Throws {@link InvalidInputException} if the text as a whole would be misread. */
     public void readLines(byte[] bytes, int start, int end, RecordHandler handler) {
         boolean isFile = format.getParameter("origin") != null;
-        if (!isFile) { // The shipper checks the start of a file. No result may depend on where it divides the rest.
+        // The shipper checks the start of a file. No result may depend on where it divides the rest.
+        if (!isFile && !hasVerbatimKeys(bytes, start, end)) {
             InputChecks.checkIsText(bytes, start, end);
             if (!format.isJson()) {
                 InputChecks.checkLineEnds(bytes, start, end);
@@ -123,6 +142,13 @@ public final class RecordReader {
                             bytes, textStart, end, (number, rejection) -> finishRecord(number, rejection, 1, handler));
         }
         finishText(handler);
+    }
+
+    /** A producer starts its keys with an empty line, so that no first key makes the body resemble another encoding. */
+    private boolean hasVerbatimKeys(byte[] bytes, int start, int end) {
+        return format.isPlainKeys()
+                && format.getParameter("format") != null
+                && ByteArrays.isAt(bytes, start, end, '\n');
     }
 
     /** Plain keys pass none of the stages, so they have a loop of their own. */
@@ -178,7 +204,10 @@ public final class RecordReader {
     }
 
     private void parseMessage(int number, byte[] line, int start, int end, int repetitionCount, RecordHandler handler) {
-        if (!parser.readDirective(line, start, end)) {
+        boolean isEmbedded = envelopeParser != null || (unwrapper != null && unwrapper.isFromRuntime);
+        if (isEmbedded && ignoresLineBreaks && LineScanner.hasSeveralLines(line, start, end)) {
+            handler.handleRejection(number, Rejection.SEVERAL_LINES);
+        } else if (!parser.readDirective(line, start, end)) {
             finishRecord(number, parser.parseLine(line, start, end), repetitionCount, handler);
         }
     }
@@ -189,6 +218,7 @@ public final class RecordReader {
             rejectUnparsed(number, lineRejection, handler);
             return;
         }
+        inheritFields();
         Rejection rejection = lineRejection != null ? lineRejection : selectKey();
         if (rejection == null && timeIndex >= 0 && record.has(timeIndex)) {
             record.parseTime(record.getBytes(timeIndex), record.getStart(timeIndex), record.getEnd(timeIndex));
@@ -200,6 +230,16 @@ public final class RecordReader {
         }
         for (int count = 0; count < repetitionCount; count++) {
             handler.handleRecord(number, record);
+        }
+    }
+
+    private void inheritFields() {
+        for (int index = 0; index < inheritedIndexes.length; index++) {
+            int source = inheritedIndexes[index];
+            if (!record.has(index) && envelope.has(source)) {
+                record.setField(index, envelope.getBytes(source), envelope.getStart(source), envelope.getEnd(source));
+                record.markNonAscii();
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.disk.BlockFileWriter;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -148,6 +149,43 @@ final class DiskFailureTest {
         assertThatThrownBy(fixture.store::apply).isInstanceOf(IllegalStateException.class);
         assertThat(results).isEmpty();
         assertThat(fixture.store.sealCut().getWatermark()).isZero();
+    }
+
+    @Test
+    void frameOfAFailedSyncSurvivesARestartAndALaterPowerLoss() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        fixture.commitKeys("a");
+        fixture.disk.setSyncFailing(true);
+        assertThatThrownBy(() -> fixture.commitKeys(createRandomKeys(1, 2000, 200)))
+                .isInstanceOf(UncheckedIOException.class);
+
+        fixture.open(fixture.disk.killProcess());
+        assertThat(fixture.commitKeys("b")).isEqualTo(new AppendResult.Saved(2002, 2002, false, 0, 0));
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.store.getWatermark()).isEqualTo(2002);
+        assertThat(fixture.getCount("b")).isEqualTo(1);
+    }
+
+    @Test
+    void mirrorKeepsTheFrameOfAFailedSyncThatItReportsAfterARestart() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        MemoryDisk disk = StoreFixture.copyFiles(fixture.store);
+        ReplicaStore mirror = openMirror(disk);
+        fixture.commitKeys("a");
+        byte[] frames = StoreFixture.readFrames(fixture.store, mirror.getEnd().position(), 1)
+                .orElseThrow();
+        disk.setSyncFailing(true);
+        assertThatThrownBy(() -> mirror.appendFramesAndSync(frames, () -> {})).isInstanceOf(UncheckedIOException.class);
+
+        MemoryDisk restartedDisk = disk.killProcess();
+        assertThat(openMirror(restartedDisk).getEnd()).isEqualTo(fixture.store.getEnd());
+
+        assertThat(openMirror(restartedDisk.losePower(fixture.random)).getEnd()).isEqualTo(fixture.store.getEnd());
+    }
+
+    private static ReplicaStore openMirror(MemoryDisk disk) throws IOException {
+        return ReplicaStore.open(disk, DEFAULT_SETTINGS, new PageMemory(), Runnable::run);
     }
 
     private static AppendResult commitNewKeys(StoreFixture fixture, int batchIndex, long timeMs) {
