@@ -4,7 +4,7 @@
 
 **How it showed.** After one `replicas set` to new hosts, stored answers gave 404 and final answers were no longer final.
 `/readyz` did not wait for the copy either, so a rolling restart onto empty disks could lose it too.
-With 21 rankings of 698 hours, such a restart left 363 of 14,658 files.
+With 21 rankings of 698 hours, such a restart left 363 of 14,658 files, and all of them with the fix.
 
 **Cause.** History is outside the Raft log. A replica was removed as soon as its successors had the log, and they copy from
 members only.
@@ -21,3 +21,4 @@ A first version took one missed probe for a replica that is down, which leaves w
 **Cost.** `/readyz` and `replicas set` take as long as the copy. Beyond 20 s the command ends with 504 and must be repeated.
 
 **Test.** `HistoryCopyTest.replicaLeavesOnlyAfterItsHistoryIsCopied` and `emptyDiskIsReadyOnlyWithTheHistoryOfAPeer`.
+No test misses a single probe during a change.
