@@ -21,10 +21,10 @@ public final class ApiException extends IOException {
     private final Duration retryAfter;
     private final byte[] body;
 
-    private ApiException(URI uri, int statusCode, ApiError error, Duration retryAfter, byte[] body) {
-        super(uri + ": HTTP " + statusCode + " " + error.code() + ": " + error.message());
+    private ApiException(@Nullable String message, int statusCode, String errorCode, Duration retryAfter, byte[] body) {
+        super(message);
         this.statusCode = statusCode;
-        this.errorCode = error.code();
+        this.errorCode = errorCode;
         this.retryAfter = retryAfter;
         this.body = body;
     }
@@ -35,7 +35,12 @@ public final class ApiException extends IOException {
                 .map(Long::parseLong)
                 .orElse(0L);
         ApiError error = statusCode == 401 && body.length == 0 ? TOKEN_ERROR : parseError(body);
-        return new ApiException(uri, statusCode, error, Duration.ofSeconds(retryAfterSeconds), body);
+        String message = uri + ": HTTP " + statusCode + " " + error.code() + ": " + error.message();
+        return new ApiException(message, statusCode, error.code(), Duration.ofSeconds(retryAfterSeconds), body);
+    }
+
+    ApiException copy() {
+        return new ApiException(getMessage(), statusCode, errorCode, retryAfter, body);
     }
 
     private static ApiError parseError(byte[] body) {

@@ -88,6 +88,9 @@ final class BatchQueue implements Closeable {
     public void close() throws IOException {
         try {
             flush();
+        } catch (IOException e) {
+            // try-with-resources cannot suppress the instance that its body has thrown.
+            throw e instanceof ApiException refusal ? refusal.copy() : new IOException(e.getMessage(), e);
         } finally {
             stopSender();
         }

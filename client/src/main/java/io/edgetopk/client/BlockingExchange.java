@@ -1,5 +1,6 @@
 package io.edgetopk.client;
 
+import io.edgetopk.client.api.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -7,6 +8,7 @@ import java.net.HttpRetryException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -84,10 +86,35 @@ final class BlockingExchange {
         }
         try (InputStream input = statusCode < 400 ? connection.getInputStream() : connection.getErrorStream()) {
             byte[] response = input == null ? new byte[0] : input.readAllBytes();
-            if (statusCode / 100 != 2) {
+            if (input != null && isTruncated(statusCode, response)) {
+                throw new IOException(
+                        "the connection was closed after " + response.length + " bytes of the response body");
+            } else if (statusCode / 100 != 2) {
                 throw ApiException.fromResponse(uri, statusCode, connection.getHeaderField("Retry-After"), response);
             }
             return response;
+        }
+    }
+
+    /** {@link HttpURLConnection} takes the end of the connection for the end of the headers, or of the body. */
+    private boolean isTruncated(int statusCode, byte[] response) {
+        long declaredLength = connection.getContentLengthLong();
+        if (declaredLength >= 0) {
+            return response.length < declaredLength;
+        }
+        // Only the JSON itself delimits the body. The statuses are those whose body decides what the client does.
+        String text = new String(response, StandardCharsets.UTF_8).strip();
+        return connection.getHeaderField("Transfer-Encoding") == null
+                && (statusCode == 200 || statusCode == 400 || statusCode == 409)
+                && (text.isEmpty() || (text.startsWith("{") && !isJson(response)));
+    }
+
+    private static boolean isJson(byte[] bytes) {
+        try {
+            Json.MAPPER.readTree(bytes);
+            return true;
+        } catch (IOException e) {
+            return false;
         }
     }
 }

@@ -30,6 +30,10 @@ public final class SiteClient {
         this.endpoints = new Endpoints(List.of(url), options, DEFAULT_REQUEST_TIMEOUT);
     }
 
+    public URI getUrl() {
+        return url;
+    }
+
     public SiteStatus getStatus() throws IOException {
         SiteStatus status = endpoints.retry(
                 Endpoints::isTransient,

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.SenderReport;
 import io.edgetopk.client.api.SiteStatus;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.records.LogFormat;
@@ -42,6 +44,8 @@ public final class FakeSite implements AutoCloseable {
     private boolean isLogReplacementDue;
     private boolean rejectsDuplicates;
     private int maxBodySize = Integer.MAX_VALUE;
+    private boolean isAvailable = true;
+    private final List<SenderReport> senderReports = new ArrayList<>();
 
     public URI getUrl() {
         return server.getUrl();
@@ -54,6 +58,15 @@ public final class FakeSite implements AutoCloseable {
     /** Calls {@code faults} once for each batch request. */
     public synchronized void setFaults(Supplier<Fault> faults) {
         this.faults = faults;
+    }
+
+    public synchronized List<SenderReport> getSenderReports() {
+        return List.copyOf(senderReports);
+    }
+
+    /** An unavailable site answers 503 to every request, also for its status. */
+    public synchronized void setAvailable(boolean isAvailable) {
+        this.isAvailable = isAvailable;
     }
 
     /** Answers 413 to a larger body, as a proxy does. */
@@ -83,12 +96,18 @@ public final class FakeSite implements AutoCloseable {
     }
 
     private synchronized void handleRequest(HttpExchange exchange) throws IOException {
-        if (exchange.getRequestURI().getPath().equals("/v1/status")) {
+        if (!isAvailable) {
+            FakeServer.sendError(exchange, 503, "unavailable");
+            return;
+        } else if (exchange.getRequestURI().getPath().equals("/v1/status")) {
             FakeServer.sendJson(
                     exchange, 200, new SiteStatus("s1", logId, null, keys.size(), new WanCounters(0, 0, 0, 0)));
             return;
         }
         byte[] bytes = exchange.getRequestBody().readAllBytes();
+        if (exchange.getRequestMethod().equals("PUT")) {
+            senderReports.add(Json.MAPPER.readValue(bytes, SenderReport.class));
+        }
         if (exchange.getRequestURI().toString().matches("/v1/senders/.*|.*&dry_run=true")) {
             FakeServer.sendJson(exchange, 200, Map.of());
             return;

@@ -136,6 +136,21 @@ class ProducerTest {
         assertThat(producer.getSavedKeyCount()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void throwsTheFailureOfItsBodyFromTryWithResources(boolean isRefused) {
+        site.setFaults(() -> isRefused ? Fault.REFUSE : Fault.LOSE_ACK);
+        assertThatThrownBy(() -> {
+                    try (var producer = new Producer(
+                            site.getUrl(),
+                            ClientOptions.builder().retryTimeout(Duration.ZERO).build())) {
+                        producer.add("a");
+                        producer.flush();
+                    }
+                })
+                .isInstanceOf(isRefused ? ApiException.class : IOException.class);
+    }
+
     @Test
     void refusesKeysAfterClose() throws IOException {
         var producer = new Producer(site.getUrl(), OPTIONS);

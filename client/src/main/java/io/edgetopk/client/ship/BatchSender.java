@@ -65,7 +65,10 @@ final class BatchSender {
         state = Objects.requireNonNullElse(content.confirmed(), state);
         byte[] body = content.version3Body();
         try {
-            if (content.pending() != null) {
+            if (stateFile != null && content.pending() != null) {
+                // After a failed sync the record can be in the page cache only, and its sequence is about to be used
+                // up.
+                stateFile.saveAndSync(content.confirmed(), content.pending());
                 cancelBatch(content.pending());
             } else if (body.length > 0) {
                 site.sendLines(
@@ -138,7 +141,15 @@ final class BatchSender {
                 RankingCheck.checkBatch(site, batch);
             }
         }
-        var next = new State(source, settings.format().toQuery(), state.producerId(), state.sequence() + 1, cursors);
+        // The site acknowledges a header or an empty line under any options, so that confirms neither them nor a
+        // position.
+        boolean confirmsOptions = hasCountedLine || FormatCheck.hasRecord(batch);
+        var next = new State(
+                source,
+                confirmsOptions ? settings.format().toQuery() : state.format(),
+                state.producerId(),
+                state.sequence() + 1,
+                confirmsOptions || !hasRejectedLine ? cursors : state.cursors());
         if (stateFile != null) {
             stateFile.saveAndSync(isStateSaved ? state : null, next);
             hasPendingRecord = true;

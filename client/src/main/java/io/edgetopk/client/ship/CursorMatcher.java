@@ -4,13 +4,13 @@ import io.edgetopk.client.ship.FileCursor.Kind;
 import io.edgetopk.client.ship.LogFile.Match;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The live file itself. It comes late because after {@code copytruncate} it can start with the same header.
  *   <li>A file that ends before the position, where such a copy is expected.
  * </ol>
+ *
+ * <p>{@link CopyDetector} decides about the remaining files.
  */
 final class CursorMatcher {
     /** The archive of more content is identified by its first bytes and its size, as decompression delays the live file. */
@@ -36,7 +38,8 @@ final class CursorMatcher {
     private final RotationListing listing;
     private final Map<Integer, Long> openSizes;
     private final @Nullable FileStatus[] matches;
-    private final Set<FileStatus> matchedFiles = new HashSet<>();
+    private final Map<FileStatus, Integer> indexesByFile = new HashMap<>();
+    private final Set<Integer> movedIndexes = new HashSet<>();
     private final Set<Integer> shorterMatches = new HashSet<>();
     private final Map<FileStatus, String> heads = new HashMap<>();
 
@@ -73,10 +76,7 @@ final class CursorMatcher {
         List<FileStatus> siblings =
                 Stream.concat(rotated.stream(), listing.others().stream()).toList();
         List<Integer> all = IntStream.range(0, cursors.size()).boxed().toList();
-        var started = new ArrayList<>(all);
-        started.removeIf(index -> cursors.get(index).isUnread());
-        started.sort(
-                Comparator.comparingLong(index -> -cursors.get(index).position().offset()));
+        List<Integer> started = listStartedIndexes();
 
         matchFirst(all, siblings, (index, file) -> cursors.get(index).hasMetadataOf(file));
         matchFirst(all, siblings, this::isRenamedFile);
@@ -84,11 +84,44 @@ final class CursorMatcher {
         matchFirst(started, rotated, this::isCopiedFile);
         matchFirst(all, Stream.ofNullable(listing.live()).toList(), this::isLiveFile);
         matchFirst(started, rotated, this::isShorterCopy);
-        // An empty file that was seen under a rotated name can have become a copy, for one of the cursors above.
+    }
+
+    /** Runs last, because an empty file that was seen under a rotated name can have become a copy. */
+    void matchUnreadFiles(Predicate<FileStatus> isCopy) throws IOException {
         matchFirst(
-                all,
-                rotated,
-                (index, file) -> cursors.get(index).isUnread() && hasSameInode(index, file) && !isCopyOfLiveFile(file));
+                IntStream.range(0, cursors.size()).boxed().toList(),
+                listing.rotated(),
+                (index, file) -> cursors.get(index).isUnread()
+                        && hasSameInode(index, file)
+                        && !isCopy.test(file)
+                        && !isCopyOfLiveFile(file));
+    }
+
+    /** Returns the cursors that have a fingerprint, longest first. */
+    List<Integer> listStartedIndexes() {
+        return IntStream.range(0, cursors.size())
+                .boxed()
+                .filter(index -> !cursors.get(index).isUnread())
+                .sorted(Comparator.comparingLong(
+                        index -> -cursors.get(index).position().offset()))
+                .toList();
+    }
+
+    /** Makes {@code file} continue the cursor, in place of any other file. It can be shorter or longer than that one. */
+    void moveCursor(int index, FileStatus file) {
+        indexesByFile.remove(matches[index]);
+        shorterMatches.remove(index);
+        movedIndexes.add(index);
+        setMatch(index, file);
+    }
+
+    boolean isMoved(int index) {
+        return movedIndexes.contains(index);
+    }
+
+    /** Returns the index of the cursor that {@code file} continues, or -1. */
+    int getIndex(FileStatus file) {
+        return indexesByFile.getOrDefault(file, -1);
     }
 
     @Nullable
@@ -118,8 +151,25 @@ final class CursorMatcher {
         }
     }
 
+    /**
+     * Returns whether {@code file} was rotated before the followed generations. Names alone do not show that: an index
+     * can grow with time, and a file that was decompressed keeps its name while the others move past it.
+     */
+    boolean isOldGeneration(FileStatus file) {
+        return precedesKnownGenerations(file) && (predatesCursors(file) || !canHaveNewGenerations());
+    }
+
+    /** Returns whether {@code file} was last written before any generation without a fingerprint can have been. */
+    private boolean predatesCursors(FileStatus file) {
+        return !cursors.isEmpty()
+                && file.modifiedNs() < cursors.get(cursors.size() - 1).modifiedNs()
+                && cursors.stream()
+                        .filter(FileCursor::isUnread)
+                        .allMatch(cursor -> cursor.fileSize() == 0 && file.modifiedNs() < cursor.modifiedNs());
+    }
+
     /** Returns whether the name of {@code file} is older than that of a generation before which nothing is unread. */
-    boolean precedesKnownGenerations(FileStatus file) {
+    private boolean precedesKnownGenerations(FileStatus file) {
         for (int index = 0;
                 index < cursors.size()
                         && (matches[index] != null || !cursors.get(index).isUnread());
@@ -159,12 +209,16 @@ final class CursorMatcher {
     private void matchFirst(List<Integer> indexes, List<FileStatus> files, PairTest test) throws IOException {
         for (int index : indexes) {
             for (int i = 0; i < files.size() && matches[index] == null; i++) {
-                if (!matchedFiles.contains(files.get(i)) && test.test(index, files.get(i))) {
-                    matches[index] = files.get(i);
-                    matchedFiles.add(files.get(i));
+                if (getIndex(files.get(i)) < 0 && test.test(index, files.get(i))) {
+                    setMatch(index, files.get(i));
                 }
             }
         }
+    }
+
+    private void setMatch(int index, FileStatus file) {
+        matches[index] = file;
+        indexesByFile.put(file, index);
     }
 
     private boolean isRenamedFile(int index, FileStatus file) throws IOException {
@@ -243,7 +297,11 @@ final class CursorMatcher {
     }
 
     /** Returns whether {@code file} can be a generation that was unread, or was rotated since the cursors were saved. */
-    private boolean canBeNewGeneration(FileStatus file) {
+    boolean canBeNewGeneration(FileStatus file) {
+        return canHaveNewGenerations() && !precedesKnownGenerations(file) && !predatesCursors(file);
+    }
+
+    private boolean canHaveNewGenerations() {
         FileStatus live = listing.live();
         boolean isLiveUnrotated = live != null
                 && isLiveIntact
@@ -253,7 +311,7 @@ final class CursorMatcher {
                 .anyMatch(index -> index != liveIndex
                         && matches[index] == null
                         && cursors.get(index).isUnread());
-        return (!isLiveUnrotated || hasUnmatchedUnreadFile) && !precedesKnownGenerations(file);
+        return !isLiveUnrotated || hasUnmatchedUnreadFile;
     }
 
     /**

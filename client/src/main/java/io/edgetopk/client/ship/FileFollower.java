@@ -2,8 +2,10 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ship.FileCursor.Kind;
 import io.edgetopk.client.ship.RotationResolver.Entry;
+import io.edgetopk.client.ship.RotationResolver.Resolution;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +23,9 @@ final class FileFollower implements Closeable {
     /** Late writes to older rotated files are found at the next rotation or start. */
     private static final int WATCHED_FILE_COUNT = 8;
 
+    /** A smaller archive without content can be that of an empty log. */
+    private static final long MIN_REPORTED_ARCHIVE_SIZE = 1024;
+
     private final Path path;
     private final BatchSender sender;
     private final PositionFinder positionFinder;
@@ -29,7 +34,13 @@ final class FileFollower implements Closeable {
     /** In the order of the resolver's result. */
     private List<Generation> generations = new ArrayList<>();
 
+    /** A file of this log that has no rotated name, or is in another directory. */
+    private @Nullable FileStatus additionalFile;
+
+    /** Whether the cursors are still those of {@link FollowStart}, which knows nothing of runs without following. */
     private boolean isFirstRun;
+
+    private boolean hasPolledAllFiles;
     private boolean needsResolution = true;
     private @Nullable FileStatus lastUnreadLiveStatus;
 
@@ -73,8 +84,13 @@ final class FileFollower implements Closeable {
         }
     }
 
-    /** Completes the batch that an earlier run left in flight. */
-    FileFollower(Path path, BatchSender sender, PositionFinder positionFinder, ShipSettings settings)
+    /** Completes the batch that an earlier run left in flight. Without an earlier run it uses {@code initialCursors}. */
+    FileFollower(
+            Path path,
+            BatchSender sender,
+            List<FileCursor> initialCursors,
+            PositionFinder positionFinder,
+            ShipSettings settings)
             throws IOException {
         this.path = path;
         this.sender = sender;
@@ -84,23 +100,42 @@ final class FileFollower implements Closeable {
         isFirstRun = saved == null;
         if (saved != null) {
             sender.reportChangedFormat();
-            saved.cursors().forEach(cursor -> generations.add(new Generation(cursor, null, null)));
         }
+        (saved == null ? initialCursors : saved.cursors())
+                .forEach(cursor -> generations.add(new Generation(cursor, null, null)));
+    }
+
+    /** Returns whether no cursors have been saved for the site's log. */
+    boolean isFirstRun() {
+        return isFirstRun;
+    }
+
+    /** Treats {@code file} as a rotated file of this log. */
+    void addRotatedFile(FileStatus file) {
+        additionalFile = file;
     }
 
     /** Reads what the files hold now, including unterminated last lines. It returns even if they keep growing. */
     void readToEnd() throws IOException {
-        boolean hasBacklog = true;
-        while (hasBacklog) {
-            hasBacklog = hasBacklog();
-            hasBacklog &= poll();
-        }
-        for (Generation generation : generations) {
-            OpenFile file = generation.openFile;
-            if (file != null && !needsResolution && !pollFile(generation, file) && !needsResolution) {
-                shipLines(generation, file, true);
+        do {
+            boolean hasBacklog = true;
+            while (hasBacklog) {
+                hasBacklog = hasBacklog();
+                hasBacklog &= poll();
+                hasBacklog |= !hasPolledAllFiles;
             }
-        }
+            for (Generation generation : generations) {
+                OpenFile file = generation.openFile;
+                if (file != null && !needsResolution && !pollFile(generation, file) && !needsResolution) {
+                    shipLines(generation, file, true);
+                }
+            }
+        } while (needsResolution);
+    }
+
+    /** Returns whether the last poll shipped a chunk of each open file, rather than only resolving a rotation. */
+    boolean hasPolledAllFiles() {
+        return hasPolledAllFiles;
     }
 
     /** Reads at most one chunk of each file. Returns false if there was nothing to do. */
@@ -109,6 +144,7 @@ final class FileFollower implements Closeable {
         Generation live = getLiveGeneration();
         needsResolution |= live == null ? liveStatus != null : !live.isOpenAs(liveStatus);
         checkRotatedFiles();
+        hasPolledAllFiles = false;
         if (needsResolution) {
             return resolveFiles();
         }
@@ -126,6 +162,7 @@ final class FileFollower implements Closeable {
         if (live != null && live.openFile != null && liveStatus != null) {
             hasRead |= pollLiveFile(live, live.openFile, liveStatus);
         }
+        hasPolledAllFiles = !needsResolution;
         return hasRead || needsResolution;
     }
 
@@ -243,7 +280,7 @@ final class FileFollower implements Closeable {
     private boolean resolveFiles() throws IOException {
         needsResolution = true;
         Map<Integer, Long> openSizes = measureIntactFiles();
-        RotationListing listing = RotationListing.read(path);
+        RotationListing listing = readListing();
         List<Generation> previous = generations;
         var next = new ArrayList<Generation>();
         var notices = new ArrayList<String>();
@@ -253,10 +290,14 @@ final class FileFollower implements Closeable {
             }
             // The resolver reads the live file several times, so a truncation in between invalidates its result.
             ReadPosition liveEnd = liveFile == null ? ReadPosition.START : liveFile.sampleContent(liveFile.getSize());
-            for (Entry entry : RotationResolver.resolve(isFirstRun ? null : listCursors(), listing, openSizes)) {
+            Resolution resolution = RotationResolver.resolve(listCursors(), listing, openSizes, settings.format());
+            for (Entry entry : resolution.entries()) {
                 next.add(createGeneration(entry, listing, openSizes.containsKey(entry.previousIndex()), notices));
             }
-            if ((liveFile == null || liveFile.isIntact(liveEnd)) && listing.hasSameFiles(RotationListing.read(path))) {
+            if ((liveFile == null || liveFile.isIntact(liveEnd)) && listing.hasSameFiles(readListing())) {
+                if (resolution.ambiguity() != null) {
+                    throw new IOException(resolution.ambiguity());
+                }
                 generations = next;
                 needsResolution = false;
             }
@@ -272,6 +313,15 @@ final class FileFollower implements Closeable {
             sender.saveCursors(listCursors());
         }
         return !needsResolution;
+    }
+
+    private RotationListing readListing() throws IOException {
+        FileStatus current = additionalFile == null ? null : FileStatus.read(additionalFile.path());
+        if (current == null) {
+            return RotationListing.read(path);
+        }
+        return (Files.exists(path.resolveSibling(".")) ? RotationListing.read(path) : RotationListing.EMPTY)
+                .addRotatedFile(current);
     }
 
     private Map<Integer, Long> measureIntactFiles() throws IOException {
@@ -310,7 +360,6 @@ final class FileFollower implements Closeable {
         }
         if (cursor.kind() == Kind.EXCLUDED
                 && previous == null
-                && !isFirstRun
                 && cursor.position().hasContent()) {
             notices.add(file.path() + " is left out, as it is older than the followed files; ship it without --follow");
         } else if (cursor.kind() == Kind.EXCLUDED
@@ -319,27 +368,22 @@ final class FileFollower implements Closeable {
                 && file.size() > previous.cursor.fileSize()) {
             ReadPosition shipped = positionFinder.findShippedPosition(file);
             cursor = shipped.hasContent() ? FileCursor.create(Kind.ROTATED, file, file.size(), false, shipped) : cursor;
-        } else if (cursor.isUnread() && previous == null && file.size() > 0 && (!isLive || isFirstRun)) {
-            cursor = cursor.withPosition(findStartPosition(file, isLive));
+        } else if (cursor.kind() != Kind.EXCLUDED
+                && file.size() > 0
+                && (isFirstRun || (cursor.isUnread() && previous == null && !isLive))) {
+            ReadPosition shipped = positionFinder.findShippedPosition(file);
+            cursor = shipped.offset() > cursor.position().offset() ? cursor.withPosition(shipped) : cursor;
+        }
+        if (cursor.isUnread()
+                && !isLive
+                && cursor.contentSize() == 0
+                && file.size() >= MIN_REPORTED_ARCHIVE_SIZE
+                && (previous == null || !previous.cursor.hasMetadataOf(file))) {
+            notices.add(file.path() + " is incomplete or corrupt from its start; it is read when it changes");
         }
         boolean needsOpening = isLive || cursor.hasRemainingContent();
         return new Generation(
                 cursor, file, needsOpening ? new OpenFile(file, cursor.position(), settings.format()) : null);
-    }
-
-    /** With {@link ShipSettings#startsAtEnd}, the skipped lines are read for their number and their header. */
-    private ReadPosition findStartPosition(FileStatus status, boolean isLive) throws IOException {
-        ReadPosition shipped = positionFinder.findShippedPosition(status);
-        if (!isLive || !settings.startsAtEnd()) {
-            return shipped;
-        }
-        try (LogFile file = LogFile.open(status)) {
-            LineReader reader = file.createReader(shipped, settings.format());
-            while (reader.getPosition().offset() < status.size() && reader.readChunk()) {
-                reader.consumeBatches(false, batch -> {});
-            }
-            return reader.getPosition();
-        }
     }
 
     private @Nullable Generation getLiveGeneration() {

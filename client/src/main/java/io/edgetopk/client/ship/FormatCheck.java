@@ -36,17 +36,27 @@ final class FormatCheck implements RecordHandler {
     private long mismatchCount;
     private @Nullable Rejection lastCause;
 
+    static boolean hasRecord(Batch batch) {
+        var check = new FormatCheck();
+        check.parseBatch(batch);
+        return check.validCount > 0;
+    }
+
     /** A run without any valid line passes: it saves no position, and shows its rejections in the metrics. */
     void checkBatch(Batch batch) throws IOException {
         if (validCount >= SAMPLE_LINE_COUNT) {
             return;
         }
-        new RecordReader(batch.format(), List.of()).readLines(batch.bytes(), batch.start(), batch.end(), this);
+        parseBatch(batch);
         if (lastCause != null && validCount > 0 && mismatchCount > validCount) {
             throw new IOException(mismatchCount + " of the first " + (mismatchCount + validCount)
                     + " lines do not fit the format: " + lastCause.getDescription()
                     + ". Correct the options, or skip such lines with --allow-mismatches");
         }
+    }
+
+    private void parseBatch(Batch batch) {
+        new RecordReader(batch.format(), List.of()).readLines(batch.bytes(), batch.start(), batch.end(), this);
     }
 
     @Override

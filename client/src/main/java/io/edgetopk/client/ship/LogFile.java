@@ -118,6 +118,23 @@ final class LogFile implements Closeable {
         return scanContent(Long.MAX_VALUE, ReadPosition.FINGERPRINT_LENGTH).head();
     }
 
+    /** Parses the content before {@code endOffset}, up to {@link #SAMPLE_SIZE} bytes after any leading NULs. */
+    ContentSample parseSample(long endOffset, LogFormat format) throws IOException {
+        long start = scanContent(endOffset, 1).headOffset();
+        var text = new StringBuilder();
+        byte[] buffer = new byte[ReadPosition.FINGERPRINT_LENGTH];
+        long length = Math.min(SAMPLE_SIZE, endOffset - start);
+        try (InputStream content = openContent(start)) {
+            for (int count = 1; count > 0; ) {
+                count = content.readNBytes(buffer, 0, (int) Math.min(buffer.length, length - text.length()));
+                text.append(new String(buffer, 0, count, ISO_8859_1));
+            }
+        } catch (InvalidContentException e) {
+            // An archive that is being written has a sample too.
+        }
+        return ContentSample.parse(text.toString(), format);
+    }
+
     /** Returns a position with the fingerprint at {@code offset}, or at the end of an archive that is shorter. */
     ReadPosition readPosition(long offset) throws IOException {
         ReadPosition start = scanContent(offset, isCompressed() ? Integer.MAX_VALUE : ReadPosition.FINGERPRINT_LENGTH);
@@ -187,7 +204,9 @@ final class LogFile implements Closeable {
         byte[] buffer = new byte[SAMPLE_SIZE];
         try (InputStream content = openContent(0)) {
             while (position.offset() < endOffset && position.head().length() < headLength) {
-                int count = content.read(buffer, 0, (int) Math.min(buffer.length, endOffset - position.offset()));
+                // A decoder discards the bytes of the read that reaches the end of an incomplete archive.
+                int length = position.offset() < SAMPLE_SIZE ? ReadPosition.FINGERPRINT_LENGTH : buffer.length;
+                int count = content.read(buffer, 0, (int) Math.min(length, endOffset - position.offset()));
                 if (count < 0) {
                     break;
                 }

@@ -26,11 +26,11 @@ final class OneShotShipper {
     void shipStream(String name, InputStream input) throws IOException {
         var pipe = new PipeReader(input);
         try {
-            shipToEnd(
-                    name,
-                    new LineReader(pipe, ReadPosition.START, settings.format()),
-                    senders.createSender(name, null),
-                    null);
+            var reader = new LineReader(pipe, ReadPosition.START, settings.format());
+            BatchSender sender = senders.createSender(name, null);
+            if (!isStopped.getAsBoolean()) {
+                shipToEnd(name, reader, readChunk(reader, sender, null), sender, null);
+            }
         } finally {
             pipe.stop();
         }
@@ -39,26 +39,39 @@ final class OneShotShipper {
     /** Returns the number of skipped lines. */
     long shipFile(StateDirectory states, LogFile file, boolean again) throws IOException {
         Path path = file.getStatus().path();
-        String head = file.readHead();
-        try (Closeable unused = states.lockFileStates(head)) {
-            ShippedFileFinder finder = createFinder(states, file, head);
-            ShippedFile match = finder.findMatch();
-            BatchSender sender = senders.createSender(
-                    path.toString(), match == null ? states.createFileState(head) : match.stateFile());
-            sender.recoverState();
-            ReadPosition start =
-                    match == null || again ? ReadPosition.START : match.cursor().position();
-            if (match == null && !again) {
-                finder.checkNotShorterCopy();
-            } else if (match != null && !again) {
-                if (!match.source().equals(path)) {
-                    settings.reportNotice(path + " begins with the lines that were shipped as " + match.source());
+        while (!isStopped.getAsBoolean()) {
+            String head = file.readHead();
+            try (Closeable unused = states.lockFileStates(head)) {
+                ShippedFileFinder finder = createFinder(states, file, head);
+                ShippedFile match = finder.findMatch();
+                Path original = match == null && !again ? finder.findOriginal() : null;
+                if (original != null) {
+                    settings.reportNotice(path + " is left out, as it is a copy of shipped lines of " + original
+                            + " (--again counts it)");
+                    return 0;
                 }
-                sender.reportChangedFormat();
+                BatchSender sender = senders.createSender(
+                        path.toString(), match == null ? states.createFileState(head) : match.stateFile());
+                sender.recoverState();
+                ReadPosition start = match == null || again
+                        ? ReadPosition.START
+                        : match.cursor().position();
+                LineReader reader = file.createReader(start, settings.format());
+                boolean hasChunk = readChunk(reader, sender, file);
+                if (!file.readHead().equals(head)) {
+                    continue; // The first lines were written meanwhile, and the state is found by them.
+                }
+                if (match != null && !again) {
+                    if (!match.source().equals(path)) {
+                        settings.reportNotice(path + " begins with the lines that were shipped as " + match.source());
+                    }
+                    sender.reportChangedFormat();
+                }
+                shipToEnd(path.toString(), reader, hasChunk, sender, file);
+                return start.lineCount();
             }
-            shipToEnd(path.toString(), file.createReader(start, settings.format()), sender, file);
-            return start.lineCount();
         }
+        return 0;
     }
 
     /** Returns how much of a file {@link #shipFile} has shipped. Synchronized, as two threads cannot share a file lock. */
@@ -92,26 +105,36 @@ final class OneShotShipper {
                         stateFile, Path.of(state.source()), state.cursors().get(0)));
             }
         }
-        return new ShippedFileFinder(file, candidates);
+        return new ShippedFileFinder(file, candidates, settings.format());
     }
 
-    /** {@code file} is null for a stream. */
-    private void shipToEnd(String name, LineReader reader, BatchSender sender, @Nullable LogFile file)
-            throws IOException {
-        boolean hasChunk = true;
-        while (hasChunk && !isStopped.getAsBoolean()) {
-            try {
-                ReadPosition chunkStart = reader.getBufferEnd();
-                hasChunk = reader.readChunk();
-                if (file != null && !file.isIntact(chunkStart)) {
-                    throw new IOException("the file was truncated");
-                }
-            } catch (IOException e) {
-                sender.finish();
-                long lineCount = reader.getPosition().lineCount();
-                throw lineCount == 0 ? e : new IOException(e.getMessage() + " after line " + lineCount);
+    /** Returns false at the end of the input. {@code file} is null for a stream. */
+    private static boolean readChunk(LineReader reader, BatchSender sender, @Nullable LogFile file) throws IOException {
+        try {
+            ReadPosition chunkStart = reader.getBufferEnd();
+            boolean hasChunk = reader.readChunk();
+            if (file != null && !file.isIntact(chunkStart)) {
+                throw new IOException("the file was truncated");
             }
+            return hasChunk;
+        } catch (IOException e) {
+            sender.finish();
+            long lineCount = reader.getPosition().lineCount();
+            throw lineCount == 0 ? e : new IOException(e.getMessage() + " after line " + lineCount);
+        }
+    }
+
+    /** {@code hasFirstChunk} is the result of the first {@link #readChunk}. */
+    private void shipToEnd(
+            String name, LineReader reader, boolean hasFirstChunk, BatchSender sender, @Nullable LogFile file)
+            throws IOException {
+        boolean hasChunk = hasFirstChunk;
+        while (true) {
             sender.shipLines(name, reader, !hasChunk, position -> createCursors(file, position));
+            if (!hasChunk || isStopped.getAsBoolean()) {
+                break;
+            }
+            hasChunk = readChunk(reader, sender, file);
         }
         if (reader.getPosition().hasContent()) {
             sender.saveCursors(createCursors(file, reader.getPosition())); // The name or the inode can have changed.

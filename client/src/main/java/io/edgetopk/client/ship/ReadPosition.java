@@ -31,6 +31,10 @@ record ReadPosition(
         return !head.isEmpty();
     }
 
+    long getHeadEnd() {
+        return headOffset + head.length();
+    }
+
     /** Returns whether the last consumed line had no line feed yet. The rest of that line must be discarded. */
     boolean endsInsideLine() {
         return hasContent() && !tail.endsWith("\n");

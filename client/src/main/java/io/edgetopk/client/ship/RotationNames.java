@@ -60,12 +60,22 @@ final class RotationNames {
         return ARCHIVE_EXTENSION.matcher(path.toString()).find();
     }
 
-    static Path removeArchiveExtension(Path path) {
-        return Path.of(ARCHIVE_EXTENSION.matcher(path.toString()).replaceFirst(""));
+    /** Returns text, because a name that the locale cannot encode does not convert back to a path. */
+    static String removeArchiveExtension(Path path) {
+        return ARCHIVE_EXTENSION.matcher(path.toString()).replaceFirst("");
+    }
+
+    /** Returns whether the paths differ only in the values of their numbers, and in compression. */
+    static boolean haveSamePattern(Path first, Path second) {
+        return maskNumbers(first).equals(maskNumbers(second));
+    }
+
+    private static String maskNumbers(Path path) {
+        return removeArchiveExtension(path).replaceAll("[0-9]+", "0");
     }
 
     private static String removeNumbers(Path path) {
-        return NUMBER.matcher(removeArchiveExtension(path).toString()).replaceAll("");
+        return NUMBER.matcher(removeArchiveExtension(path)).replaceAll("");
     }
 
     private static String getSuffix(Path livePath, Path other) {

@@ -1,20 +1,24 @@
 package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ship.FileCursor.Kind;
+import io.edgetopk.records.LogFormat;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the cursors of a followed log for the present state of its directory. Every rotated file gets one, except a
- * copy that awaits the truncation of the live file. It changes nothing, and runs alike at the start and after a rotation.
+ * copy of another file. It changes nothing, and runs alike at the start and after a rotation.
  */
 final class RotationResolver {
-    /** Two months of daily rotations can be restored after their deletion was seen. Each cursor takes 2 KiB. */
-    private static final int MAX_MISSING_CURSOR_COUNT = 64;
+    /** A year of daily rotations can be restored after their deletion was seen. Each cursor takes 2 KiB. */
+    private static final int MAX_MISSING_CURSOR_COUNT = 400;
+
+    /** zstd decodes whole blocks, of up to 128 KiB. A larger archive without content is read, and reported as corrupt. */
+    private static final long MAX_UNDECODABLE_SIZE = 1 << 18;
 
     /**
      * One cursor of the result.
@@ -24,59 +28,77 @@ final class RotationResolver {
      */
     record Entry(FileCursor cursor, @Nullable FileStatus file, int previousIndex) {}
 
+    /**
+     * The result of a resolution.
+     *
+     * @param entries the missing generations, the rotated ones from oldest to newest, and the live one
+     * @param ambiguity if not null, the reason why {@code entries} must not be used
+     */
+    record Resolution(List<Entry> entries, @Nullable String ambiguity) {}
+
     private final List<FileCursor> cursors;
     private final RotationListing listing;
     private final CursorMatcher matcher;
+    private final CopyDetector copyDetector;
 
-    private RotationResolver(List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher) {
+    private RotationResolver(
+            List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher, CopyDetector copyDetector) {
+        this.copyDetector = copyDetector;
         this.cursors = cursors;
         this.listing = listing;
         this.matcher = matcher;
     }
 
     /**
-     * Returns the missing generations, the rotated ones from oldest to newest, and the live one.
+     * Assigns the files of {@code listing} to generations.
      *
      * @param saved null on the first run, which excludes the files that have been rotated already
      * @param openSizes the content size for the index of each cursor whose file is open and intact
      * @throws java.nio.file.NoSuchFileException if a file was renamed or deleted meanwhile
      */
-    static List<Entry> resolve(@Nullable List<FileCursor> saved, RotationListing listing, Map<Integer, Long> openSizes)
+    static Resolution resolve(
+            @Nullable List<FileCursor> saved, RotationListing listing, Map<Integer, Long> openSizes, LogFormat format)
             throws IOException {
         List<FileCursor> cursors = saved == null ? List.of() : saved;
         var matcher = new CursorMatcher(cursors, listing, openSizes);
         matcher.matchFiles();
-        return new RotationResolver(cursors, listing, matcher).createEntries(saved == null);
+        var copyDetector = new CopyDetector(cursors, listing, matcher, format);
+        if (saved != null) {
+            copyDetector.detectCopies();
+        }
+        matcher.matchUnreadFiles(copyDetector::isCopy);
+        return new Resolution(
+                new RotationResolver(cursors, listing, matcher, copyDetector).createEntries(saved == null),
+                copyDetector.getAmbiguity());
     }
 
     private List<Entry> createEntries(boolean isFirstRun) throws IOException {
-        var indexes = new HashMap<FileStatus, Integer>();
-        for (int index = 0; index < cursors.size(); index++) {
-            indexes.put(matcher.getMatch(index), index);
-        }
         var entries = new ArrayList<Entry>();
         boolean hasNewFile = false;
         for (FileStatus file : listing.rotated()) {
-            Integer index = indexes.get(file);
-            if (index != null) {
+            int index = matcher.getIndex(file);
+            if (index >= 0) {
                 entries.add(continueCursor(index, file));
-            } else if (!matcher.isCopyOfLiveFile(file)) {
-                boolean isExcluded = file.size() > 0 && (isFirstRun || matcher.precedesKnownGenerations(file));
+                hasNewFile |= cursors.get(index).isUnread()
+                        && !cursors.get(index).hasMetadataOf(file)
+                        && RotationNames.hasArchiveExtension(file.path());
+            } else if (!copyDetector.isCopy(file) && !matcher.isCopyOfLiveFile(file)) {
+                boolean isExcluded = file.size() > 0 && (isFirstRun || matcher.isOldGeneration(file));
                 entries.add(
                         isExcluded ? new Entry(excludeFile(file), file, -1) : createUnreadEntry(Kind.ROTATED, file));
                 hasNewFile |= !isExcluded && file.size() > 0;
             }
         }
         for (FileStatus file : listing.others()) {
-            Integer index = indexes.get(file);
-            if (index != null) {
+            int index = matcher.getIndex(file);
+            if (index >= 0) {
                 entries.add(continueCursor(index, file));
             }
         }
         FileStatus live = listing.live();
         if (live != null) {
-            Integer index = indexes.get(live);
-            entries.add(index == null ? createUnreadEntry(Kind.LIVE, live) : continueCursor(index, live));
+            int index = matcher.getIndex(live);
+            entries.add(index < 0 ? createUnreadEntry(Kind.LIVE, live) : continueCursor(index, live));
         }
         entries.addAll(0, listMissingEntries(entries, hasNewFile));
         return entries;
@@ -109,13 +131,16 @@ final class RotationResolver {
                 file.equals(listing.live()) ? Kind.LIVE : cursor.kind() == Kind.EXCLUDED ? Kind.EXCLUDED : Kind.ROTATED;
         ReadPosition position =
                 cursor.kind() == Kind.EXCLUDED && kind == Kind.LIVE ? ReadPosition.START : cursor.position();
-        if (cursor.hasMetadataOf(file) || cursor.isComplete() || kind == Kind.EXCLUDED) {
+        if (cursor.hasMetadataOf(file) || (cursor.isComplete() && !matcher.isMoved(index)) || kind == Kind.EXCLUDED) {
             return new Entry(
                     FileCursor.create(kind, file, cursor.contentSize(), cursor.isComplete(), position), file, index);
         }
         try (LogFile content = LogFile.open(file)) {
             if (matcher.isMatchShorter(index) && (cursor.kind() == Kind.LIVE || matcher.isOpenAndRotated(index))) {
                 return new Entry(FileCursor.createAtEnd(kind, file, content), file, -1);
+            }
+            if (cursor.isUnread() && isEmpty(file)) {
+                return new Entry(FileCursor.create(kind, file, 0, false, position), file, index);
             }
             long knownSize = matcher.getContentSize(index);
             boolean isArchiveOfKnownSize = content.isGzipOfSize(knownSize);
@@ -135,8 +160,17 @@ final class RotationResolver {
         }
     }
 
-    private static Entry createUnreadEntry(Kind kind, FileStatus file) {
-        long contentSize = file.size() == 0 ? 0 : FileCursor.UNKNOWN_SIZE;
+    /** An archive that has no decodable content yet must not be opened: it can become a copy before it is read. */
+    private boolean isEmpty(FileStatus file) throws IOException {
+        return file.size() == 0
+                || (file.size() < MAX_UNDECODABLE_SIZE
+                        && RotationNames.hasArchiveExtension(file.path())
+                        && Files.isReadable(file.path())
+                        && matcher.readHead(file).isEmpty());
+    }
+
+    private Entry createUnreadEntry(Kind kind, FileStatus file) throws IOException {
+        long contentSize = isEmpty(file) ? 0 : FileCursor.UNKNOWN_SIZE;
         return new Entry(FileCursor.create(kind, file, contentSize, false, ReadPosition.START), file, -1);
     }
 }

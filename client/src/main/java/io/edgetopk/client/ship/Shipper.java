@@ -24,7 +24,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the lines of logs to one site. Each line of a file counts once, across crashes of either end and across
@@ -109,7 +108,10 @@ public final class Shipper {
         try (LogFile file = LogFile.open(status)) {
             Path followedPath;
             try (Closeable unused = states.lockPath(path)) {
-                followedPath = again ? null : findFollowedPath(states, status);
+                followedPath = again
+                        ? null
+                        : FollowedLogFinder.findFollowedPath(
+                                states, file, factory.settings().format());
                 if (followedPath == null) {
                     progress = () -> Optional.of(new Progress(
                             givenPath,
@@ -121,7 +123,12 @@ public final class Shipper {
                     .reportNotice(givenPath + ": continuing " + followedPath + " and its rotations from where --follow"
                             + " stopped (--again counts the file from its start)");
             progress = Optional::empty;
-            runFollower(states, followedPath, this::finishFollowing);
+            runFollower(states, followedPath, List.of(), (follower, sender) -> {
+                if (!RotationNames.isRotationOf(followedPath, path) && !path.equals(followedPath)) {
+                    follower.addRotatedFile(status);
+                }
+                finishFollowing(follower, sender);
+            });
             return 0;
         }
     }
@@ -177,8 +184,16 @@ public final class Shipper {
 
     private void followFile(Path path) throws IOException {
         try {
-            runFollower(
-                    factory.openStateDirectory(), path, (follower, sender) -> pollUntilStopped(path, follower, sender));
+            var start = new FollowStart(factory, path);
+            start.recordFiles();
+            StateDirectory states = factory.openStateDirectory();
+            runFollower(states, path, start.loadCursors(), (follower, sender) -> {
+                while (follower.isFirstRun() && stopSignal.getCount() > 0) {
+                    follower.poll();
+                }
+                start.complete(states);
+                pollUntilStopped(path, follower, sender);
+            });
         } catch (IOException e) {
             throw new IOException("cannot follow " + path, e);
         }
@@ -193,7 +208,7 @@ public final class Shipper {
                 boolean hasRead = follower.poll();
                 boolean isBehind = hasRead && follower.hasBacklog();
                 backlogSizes.put(path, follower.getBacklogSize());
-                if (!isBehind) {
+                if (!isBehind && follower.hasPolledAllFiles()) {
                     lagReporter.markComplete(pollStartNs);
                 }
                 lagReporter.reportIfDue(sender.getProducerId());
@@ -212,11 +227,16 @@ public final class Shipper {
     }
 
     /** Runs {@code task} on a follower that continues the saved state of {@code path}. */
-    private void runFollower(StateDirectory states, Path path, FollowerTask task) throws IOException {
+    private void runFollower(StateDirectory states, Path path, List<FileCursor> initialCursors, FollowerTask task)
+            throws IOException {
         try (Closeable unused = states.lockPath(path)) {
             BatchSender sender = factory.createSender(path.toString(), states.getFollowState(path));
             try (var follower = new FileFollower(
-                    path, sender, status -> oneShotShipper.findShippedPosition(states, status), factory.settings())) {
+                    path,
+                    sender,
+                    initialCursors,
+                    status -> oneShotShipper.findShippedPosition(states, status),
+                    factory.settings())) {
                 task.run(follower, sender);
                 sender.finish();
             }
@@ -243,25 +263,6 @@ public final class Shipper {
             }
         }
         return paths.stream().distinct().toList();
-    }
-
-    /** Returns the followed path whose state covers the file, or null. */
-    private static @Nullable Path findFollowedPath(StateDirectory states, FileStatus status) throws IOException {
-        if (states.getFollowState(status.path()).load() != null) {
-            return status.path();
-        }
-        for (Path livePath : RotationNames.listLivePaths(status.path())) {
-            StateFile.Content content = states.getFollowState(livePath).load();
-            if (content != null
-                    && content.confirmed() != null
-                    && RotationResolver.resolve(content.confirmed().cursors(), RotationListing.read(livePath), Map.of())
-                            .stream()
-                            .noneMatch(entry -> entry.cursor().kind() == FileCursor.Kind.EXCLUDED
-                                    && entry.cursor().inode() == status.inode())) {
-                return livePath;
-            }
-        }
-        return null;
     }
 
     private static InterruptedIOException convertInterrupt() {

@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,37 @@ final class StateDirectory {
 
     StateFile getFollowState(Path source) {
         return new StateFile(resolveName("path " + source, STATE_EXTENSION), logId);
+    }
+
+    /** Returns the saved states of all followed paths. */
+    List<StateFile.State> listFollowStates() throws IOException {
+        List<Path> paths;
+        try (Stream<Path> entries = Files.list(root)) {
+            paths = entries.filter(path -> path.toString().endsWith(STATE_EXTENSION))
+                    .toList();
+        }
+        var states = new ArrayList<StateFile.State>();
+        for (Path path : paths) {
+            StateFile.Content content;
+            try {
+                content = new StateFile(path, logId).load();
+            } catch (NoSuchFileException e) {
+                continue; // The conversion of version 3 reads the log's directory.
+            }
+            if (content != null) {
+                Stream.of(content.confirmed(), content.pending())
+                        .filter(state -> state != null
+                                && resolveName("path " + state.source(), STATE_EXTENSION)
+                                        .equals(path))
+                        .forEach(states::add);
+            }
+        }
+        return states;
+    }
+
+    /** Returns the path of a further file that belongs to the followed path {@code source}. */
+    Path resolveFollowFile(Path source, String extension) {
+        return resolveName("path " + source, extension);
     }
 
     /** Waits for the lock of {@link #listFileStates}. It excludes other processes, and not other threads. */

@@ -145,11 +145,15 @@ final class StateFile {
         if (appends) {
             writeAndSync(path, bytes.toByteArray(), Set.of(APPEND));
         } else {
-            Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
-            writeAndSync(temporary, bytes.toByteArray(), Set.of(CREATE, WRITE, TRUNCATE_EXISTING));
-            Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-            syncDirectory(path.resolveSibling("."));
+            replaceAndSync(path, bytes.toByteArray());
         }
+    }
+
+    static void replaceAndSync(Path file, byte[] bytes) throws IOException {
+        Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
+        writeAndSync(temporary, bytes, Set.of(CREATE, WRITE, TRUNCATE_EXISTING));
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(file.resolveSibling("."));
     }
 
     private void encodeRecord(@Nullable State state, boolean isPending, ByteArrayOutputStream output) {

@@ -15,7 +15,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +68,17 @@ class RotationModelTest {
 
     private interface Step {
         void run() throws IOException;
+    }
+
+    private enum Scheme {
+        /** logrotate with {@code compress}. */
+        DESCENDING_INDEX,
+        /** Log4j 2, or a date of few digits. */
+        ASCENDING_INDEX,
+        /** Logback compresses from a temporary name. */
+        TEMPORARY_NAME,
+        /** logrotate with {@code olddir}. */
+        OTHER_DIRECTORY
     }
 
     static IntStream getSeeds() {
@@ -131,6 +146,148 @@ class RotationModelTest {
         }
         shipAllFiles();
         assertCountedOnce();
+    }
+
+    /** Histories in which names and inodes mislead: see {@link Scheme}, and the copies that an operator makes. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    void countsEachLineOnceWithCopiesAndOtherNames(int seed) throws IOException {
+        createModel(seed);
+        Scheme scheme = Scheme.values()[seed % Scheme.values().length];
+        if (scheme == Scheme.OTHER_DIRECTORY && header.equals(LONG_HEADER)) {
+            header = "header\n"; // Only its first KiB relates a partial copy to a file in an unknown directory.
+        }
+        boolean follows = scheme != Scheme.OTHER_DIRECTORY && seed / 4 % 4 != 3;
+        Step read = follows ? this::pollFollower : this::shipDirectory;
+        history.append("%s, follows=%s%n".formatted(scheme, follows));
+        if (follows) {
+            follower.pollUntilIdle();
+        }
+        for (int step = 0; step < STEP_COUNT / 2; step++) {
+            int action = random.nextInt(13);
+            switch (action) {
+                case 0, 1, 2 -> appendLines(step);
+                case 3, 4, 5 -> rotateLog(scheme, step, read);
+                case 6 -> follower.close();
+                case 7 -> log.copyTo(".2027-01-09-" + step);
+                case 8 -> decompressArchive();
+                case 9 -> {
+                    follower.close();
+                    log.relocateFiles();
+                }
+                case 10 -> {
+                    follower.close();
+                    shipDirectory();
+                }
+                default -> read.run();
+            }
+            history.append("step %d, action %d, %d counted: %s%n"
+                    .formatted(
+                            step,
+                            action,
+                            site.getKeys().size(),
+                            listDirectories().stream().map(Path::getFileName).toList()));
+        }
+        if (follows) {
+            follower.pollUntilIdle();
+            assertCountedOnce();
+            follower.close();
+        }
+        shipDirectory();
+        assertCountedOnce();
+    }
+
+    private void appendLines(int step) throws IOException {
+        String lines = (Files.size(log.getPath("")) == 0 ? header : "")
+                + IntStream.range(0, random.nextBoolean() ? 1 : 10)
+                        .mapToObj(part -> TestLog.createLines("line " + step + " " + part))
+                        .collect(Collectors.joining());
+        log.append(lines);
+        expected.append(lines);
+    }
+
+    /** Runs {@code concurrentStep} in half of the rotations, while the archive is incomplete. */
+    private void rotateLog(Scheme scheme, int step, Step concurrentStep) throws IOException {
+        String name = switch (scheme) {
+            case DESCENDING_INDEX -> ".1";
+            case ASCENDING_INDEX, OTHER_DIRECTORY -> "." + (step + 1);
+            case TEMPORARY_NAME -> ".2027-01-10." + step;
+        };
+        if (scheme == Scheme.DESCENDING_INDEX) {
+            for (int index = STEP_COUNT; index >= 1; index--) { // logrotate does not move a decompressed file.
+                if (Files.exists(log.getPath("." + index + ".gz"))) {
+                    Files.move(log.getPath("." + index + ".gz"), log.getPath("." + (index + 1) + ".gz"));
+                }
+            }
+        }
+        String plainName = scheme == Scheme.TEMPORARY_NAME ? name + "123.tmp" : name;
+        if (usesCopy && scheme != Scheme.TEMPORARY_NAME) {
+            log.copyTo(plainName);
+            log.truncate();
+        } else {
+            Files.move(log.getPath(""), log.getPath(plainName));
+            log.append("");
+        }
+        if (random.nextBoolean()) {
+            log.writePartialArchive(plainName, name + ".gz");
+            concurrentStep.run();
+        }
+        Path plain = log.getPath(plainName);
+        Path archive = Files.write(log.getPath(name + ".gz"), TestLog.gzip(Files.readAllBytes(plain)));
+        if (scheme == Scheme.TEMPORARY_NAME) {
+            log.touch(name + ".gz");
+        } else {
+            Files.setLastModifiedTime(archive, Files.getLastModifiedTime(plain));
+        }
+        Files.delete(plain);
+        if (scheme == Scheme.OTHER_DIRECTORY) {
+            Files.move(
+                    archive, Files.createDirectories(directory.resolve("old")).resolve(archive.getFileName()));
+        }
+    }
+
+    /** Acts as {@code gunzip}, {@code gunzip -k} or {@code zcat} with a redirection. */
+    private void decompressArchive() throws IOException {
+        String suffix = "." + (2 + random.nextInt(3));
+        Path archive = log.getPath(suffix + ".gz");
+        if (Files.exists(archive) && !Files.exists(log.getPath(suffix))) {
+            try (var content = new GZIPInputStream(Files.newInputStream(archive))) {
+                Files.copy(content, log.getPath(suffix));
+            }
+            Files.setLastModifiedTime(log.getPath(suffix), Files.getLastModifiedTime(archive));
+            switch (random.nextInt(3)) {
+                case 0 -> Files.delete(archive);
+                case 1 -> log.touch(suffix);
+                default -> {}
+            }
+        }
+    }
+
+    /** Ships each file in the order of a shell's glob. Only an incomplete archive or a partial copy can be refused. */
+    private void shipDirectory() throws IOException {
+        for (Path file : listDirectories()) {
+            try {
+                shipper.shipFile(file, false);
+            } catch (IOException e) {
+                history.append("%s: %s%n".formatted(file.getFileName(), e.getMessage()));
+                assertThat(e).as("%s", history).hasMessageMatching(".*(is incomplete|but is shorter|is another).*");
+                Matcher shippedCopy = Pattern.compile("from (.*2027-01-09-[0-9]+), but is another")
+                        .matcher(e.getMessage());
+                if (shippedCopy.find()) { // It can be another server's log, until the copy is removed.
+                    Files.delete(Path.of(shippedCopy.group(1)));
+                    shipDirectory();
+                    return;
+                }
+            }
+        }
+    }
+
+    private List<Path> listDirectories() throws IOException {
+        var files = new ArrayList<>(TestLog.listDirectory(log.getPath("").getParent()));
+        if (Files.exists(directory.resolve("old"))) {
+            files.addAll(TestLog.listDirectory(directory.resolve("old")));
+        }
+        return files;
     }
 
     private void createModel(int seed) throws IOException {

@@ -20,13 +20,19 @@ final class TestFollower implements Closeable {
     /** Starts from the saved state, unless it is running. */
     boolean poll() throws IOException {
         if (follower == null) {
+            var start = new FollowStart(factory, path);
+            start.recordFiles();
             StateDirectory states = factory.openStateDirectory();
             sender = factory.createSender(path.toString(), states.getFollowState(path));
             follower = new FileFollower(
                     path,
                     sender,
+                    start.loadCursors(),
                     status -> new OneShotShipper(factory, () -> false).findShippedPosition(states, status),
                     factory.settings());
+            boolean hasWork = follower.poll();
+            start.complete(states);
+            return hasWork;
         }
         return follower.poll();
     }

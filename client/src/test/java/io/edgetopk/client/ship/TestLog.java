@@ -12,7 +12,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -100,6 +102,48 @@ final class TestLog {
             Files.setLastModifiedTime(archive, Files.getLastModifiedTime(plain));
             Files.delete(plain);
         }
+    }
+
+    /** Writes the first half of the archive that {@link #compress} would write for {@code suffix}. */
+    void writePartialArchive(String suffix, String archiveSuffix) throws IOException {
+        byte[] archive = gzip(Files.readAllBytes(getPath(suffix)));
+        Files.write(getPath(archiveSuffix), Arrays.copyOf(archive, archive.length / 2));
+        touch(archiveSuffix);
+    }
+
+    /** Copies the live file as {@code cp} does. */
+    void copyTo(String suffix) throws IOException {
+        Files.copy(path, getPath(suffix));
+        touch(suffix);
+    }
+
+    /** Gives each file of the directory another inode, as {@code cp -a} to another disk does. */
+    void relocateFiles() throws IOException {
+        Path directory = path.getParent();
+        Path previous = Files.move(directory, directory.resolveSibling("previous"));
+        Files.createDirectory(directory);
+        List<Path> files = listDirectory(previous);
+        for (Path file : files) {
+            Path copy = Files.copy(file, directory.resolve(file.getFileName()));
+            Files.setLastModifiedTime(copy, Files.getLastModifiedTime(file));
+        }
+        for (Path file : files) {
+            Files.delete(file);
+        }
+        Files.delete(previous);
+    }
+
+    static List<Path> listDirectory(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    /** Returns 20 different lines, which are enough to identify a generation. */
+    static String createLines(String prefix) {
+        return IntStream.range(0, 20)
+                .mapToObj(index -> prefix + " " + Integer.toHexString((prefix + index).hashCode() * 0x9E3779B9) + "\n")
+                .collect(Collectors.joining());
     }
 
     /** Leaves modification times to the kernel, for a reader that could see one before {@link #touch} replaces it. */

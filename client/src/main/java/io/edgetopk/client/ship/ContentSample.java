@@ -1,0 +1,55 @@
+package io.edgetopk.client.ship;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.edgetopk.records.LogFormat;
+import io.edgetopk.records.ParsedRecord;
+import io.edgetopk.records.RecordHandler;
+import io.edgetopk.records.RecordReader;
+import io.edgetopk.records.Rejection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The records at the start of a log, which show whether another file that repeats them is a copy. Separate generations
+ * can have the same header, the same few keys, or one constant line.
+ */
+final class ContentSample implements RecordHandler {
+    private static final int MIN_UNTIMED_RECORD_COUNT = 10;
+
+    private final String[] lines;
+    private final Set<String> recordLines = new HashSet<>();
+    private int recordCount;
+    private boolean hasTime;
+
+    private ContentSample(String text) {
+        lines = text.split("\n", -1);
+    }
+
+    /** Parses the complete lines of {@code text}, which holds one byte a character. */
+    static ContentSample parse(String text, LogFormat format) {
+        var sample = new ContentSample(text);
+        new RecordReader(format, List.of()).readLines(text.getBytes(ISO_8859_1), 0, text.lastIndexOf('\n') + 1, sample);
+        return sample;
+    }
+
+    boolean hasTime() {
+        return hasTime;
+    }
+
+    /** Returns whether a writer is not expected to produce these records twice. */
+    boolean isDistinctive() {
+        return recordLines.size() > 1 && (hasTime || recordCount >= MIN_UNTIMED_RECORD_COUNT);
+    }
+
+    @Override
+    public void handleRecord(int line, ParsedRecord record) {
+        recordLines.add(lines[line - 1]);
+        recordCount++;
+        hasTime |= record.getTimeMs() != ParsedRecord.NO_TIME;
+    }
+
+    @Override
+    public void handleRejection(int line, Rejection cause) {}
+}

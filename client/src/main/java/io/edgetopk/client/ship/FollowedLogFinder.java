@@ -1,0 +1,64 @@
+package io.edgetopk.client.ship;
+
+import io.edgetopk.client.ship.FileCursor.Kind;
+import io.edgetopk.client.ship.LogFile.Match;
+import io.edgetopk.records.LogFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the followed log to which a file belongs, so that a run without following does not count it again. */
+final class FollowedLogFinder {
+    private FollowedLogFinder() {}
+
+    /** Returns the followed path whose state covers {@code file}, by its name or else by its content, or null. */
+    static @Nullable Path findFollowedPath(StateDirectory states, LogFile file, LogFormat format) throws IOException {
+        FileStatus status = file.getStatus();
+        if (states.getFollowState(status.path()).load() != null) {
+            return status.path();
+        }
+        for (Path livePath : RotationNames.listLivePaths(status.path())) {
+            StateFile.Content content = states.getFollowState(livePath).load();
+            if (content != null
+                    && content.confirmed() != null
+                    && RotationResolver.resolve(
+                                    content.confirmed().cursors(), RotationListing.read(livePath), Map.of(), format)
+                            .entries()
+                            .stream()
+                            .noneMatch(entry -> entry.cursor().kind() == Kind.EXCLUDED
+                                    && entry.cursor().inode() == status.inode())) {
+                return livePath;
+            }
+        }
+        String head = file.readHead();
+        for (StateFile.State state : states.listFollowStates()) {
+            for (FileCursor cursor : state.cursors()) {
+                if (cursor.kind() != Kind.EXCLUDED
+                        && cursor.position().head().regionMatches(0, head, 0, getCommonLength(cursor, head))
+                        && isGenerationOf(cursor, file, format)) {
+                    return Path.of(state.source());
+                }
+            }
+        }
+        return null;
+    }
+
+    private static int getCommonLength(FileCursor cursor, String head) {
+        return Math.min(cursor.position().head().length(), head.length());
+    }
+
+    private static boolean isGenerationOf(FileCursor cursor, LogFile file, LogFormat format) throws IOException {
+        FileStatus status = file.getStatus();
+        boolean isSameFile = cursor.inode() == status.inode() && cursor.createdNs() == status.createdNs();
+        ReadPosition position = cursor.position();
+        if (!position.hasContent()) {
+            return isSameFile;
+        }
+        Match match = file.compare(position);
+        return match != Match.NONE
+                && (isSameFile
+                        || file.parseSample(match == Match.FULL ? position.offset() : position.getHeadEnd(), format)
+                                .isDistinctive());
+    }
+}

@@ -1,0 +1,110 @@
+package io.edgetopk.client.ship;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.client.FakeSite.Fault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A position that is saved or reported follows from the site's acknowledgements. */
+class SavedPositionTest extends ShipTestBase {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsWhereTheFirstRunBeganToWaitForTheSite(boolean startsAtEnd) throws IOException {
+        configure("format=keys", startsAtEnd);
+        log.append("excluded\n");
+        log.rotateByRename();
+        log.append(A);
+        site.setAvailable(false);
+        for (String lines : List.of(B, C)) {
+            assertThatThrownBy(() -> shipper.followFiles(List.of(log.getPath(""))))
+                    .hasStackTraceContaining("503");
+            log.append(lines);
+            log.rotateByRename();
+            log.compress(".2");
+        }
+        site.setAvailable(true);
+        assertFollowed((startsAtEnd ? "" : A) + B + C);
+    }
+
+    @Test
+    void sendsANewSiteLogTheFilesThatWereRotatedDuringTheOutage() throws IOException {
+        log.append("finished\n");
+        assertFollowed("finished\n");
+        log.rotateByRename();
+        log.append(A);
+        assertFollowed("finished\n" + A);
+        follower.close();
+        for (String lines : List.of(B, C)) {
+            log.append(lines);
+            log.rotateByRename();
+            log.compress(".2");
+        }
+        site.replaceLog();
+        assertFollowed(A + B + C);
+        follower.close();
+        shipFile(".3.gz");
+        assertCounted(A + B + C + "finished\n");
+    }
+
+    @Test
+    void savesNoPositionForAHeaderAfterRejectedLines() throws IOException {
+        String header = "#Fields: sc-status cs-uri-stem\n";
+        configure("format=w3c&key_field=misspelled", false);
+        log.append(header + "200 /a\n");
+        assertFollowed("");
+        log.rotateByRename();
+        log.append(header);
+        assertFollowed("");
+        follower.close();
+        configure("format=w3c&key_part=path", false);
+        log.append("200 /b\n");
+        assertFollowed("/a\n/b\n");
+        assertThat(notices).noneMatch(notice -> notice.contains("has changed"));
+    }
+
+    /** After a failed sync, Linux keeps the appended record in its page cache, and never writes it. */
+    @Test
+    void continuesAfterARebootThatLosesARecordWhoseSyncFailed() throws IOException {
+        log.append(A);
+        follower.poll();
+        follower.poll();
+        assertCounted(A);
+        Path stateFile;
+        try (Stream<Path> files = Files.list(directory.resolve("state"))) {
+            stateFile = files.filter(path -> path.toString().endsWith(".state"))
+                    .findAny()
+                    .orElseThrow();
+        }
+        byte[] durableBytes = Files.readAllBytes(stateFile);
+        log.append(B);
+        site.setFaults(() -> Fault.REFUSE); // The batch of a record whose sync failed is not sent.
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("503");
+        follower.close();
+        site.setFaults(() -> Fault.NONE);
+
+        Path obstacle = Files.createDirectory(Path.of(stateFile + ".tmp")); // The disk still fails at the restart.
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("cannot write");
+        Files.delete(obstacle);
+        Files.write(stateFile, durableBytes);
+        assertFollowed(A + B);
+    }
+
+    @Test
+    void reportsNoProgressBeforeItsFirstBatchIsAcknowledged() throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        follower.close();
+        log.append(B);
+        site.setFaults(() -> Fault.REFUSE);
+        assertThatThrownBy(() -> shipper.followFiles(List.of(log.getPath("")))).hasStackTraceContaining("503");
+        assertThat(site.getSenderReports()).isNotEmpty().allMatch(report -> report.lagMs() == null);
+    }
+}
