@@ -107,7 +107,10 @@ public final class ClientOptions {
             return this;
         }
 
-        /** Limits one attempt. The default is 3 s for {@link TopKReader}, and 30 s for the other clients. */
+        /**
+         * Limits one attempt. The default is 3 s for {@link TopKReader}, and 30 s for the other clients. It doubles when
+         * a large batch times out, up to 30 s for each 64 KiB.
+         */
         public Builder requestTimeout(Duration requestTimeout) {
             if (requestTimeout.isNegative() || requestTimeout.isZero()) {
                 throw new IllegalArgumentException("requestTimeout=" + requestTimeout + " must be positive");

@@ -40,12 +40,18 @@ final class Endpoints {
     private static final long MAX_BACKOFF_MS = 1000;
     private static final long MAX_RETRY_AFTER_MS = 30_000;
 
+    /** An upload gets at most one default request timeout for this many bytes: 30 s for 64 KiB. */
+    private static final int BYTES_PER_TIMEOUT = 1 << 16;
+
     private final List<String> baseUrls;
     private final ClientOptions options;
     private final Duration requestTimeout;
 
     /** The server that is tried first. It changes only after a failure. */
     private final AtomicInteger preferredIndex = new AtomicInteger();
+
+    /** Grows while large bodies time out. A socket's buffers hide whether such an upload is slow or has stalled. */
+    private volatile int uploadTimeoutFactor = 1;
 
     interface Attempt<T> {
         T run(String baseUrl) throws IOException;
@@ -155,7 +161,9 @@ final class Endpoints {
     /** Sends {@code request} once, and parses the response body. */
     <T> T exchange(HttpRequest request, Class<T> type) throws IOException {
         HttpResponse<byte[]> response = await(
-                request.uri(), options.getHttpClient().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()));
+                request.uri(),
+                options.getHttpClient().sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()),
+                requestTimeout);
         return parseBody(request.uri(), openBody(response, new ByteArrayInputStream(response.body())), type);
     }
 
@@ -163,8 +171,24 @@ final class Endpoints {
     <T> T exchangeBulk(String method, String url, Map<String, String> headers, @Nullable ByteBuffer body, Class<T> type)
             throws IOException {
         URI uri = URI.create(url);
-        byte[] response = await(uri, BlockingExchange.start(options, method, uri, headers, body));
-        return parseBody(uri, new ByteArrayInputStream(response), type);
+        int maxFactor = body == null || options.requestTimeout != null ? 1 : body.remaining() / BYTES_PER_TIMEOUT;
+        int factor = Math.max(1, Math.min(maxFactor, uploadTimeoutFactor));
+        long startNs = System.nanoTime();
+        try {
+            byte[] response = await(
+                    uri,
+                    BlockingExchange.start(options, method, uri, headers, body),
+                    requestTimeout.multipliedBy(factor));
+            if (factor > 1 && System.nanoTime() - startNs < requestTimeout.toNanos() * factor / 4) {
+                uploadTimeoutFactor = factor / 2;
+            }
+            return parseBody(uri, new ByteArrayInputStream(response), type);
+        } catch (HttpTimeoutException e) {
+            if (maxFactor > factor) {
+                uploadTimeoutFactor = 2 * factor;
+            }
+            throw e;
+        }
     }
 
     private static <T> T parseBody(URI uri, InputStream body, Class<T> type) throws IOException {
@@ -203,15 +227,15 @@ final class Endpoints {
     }
 
     /** Unlike {@link HttpRequest#timeout()}, this timeout also covers a response body that stalls. */
-    private <T> T await(URI uri, CompletableFuture<T> response) throws IOException {
+    private <T> T await(URI uri, CompletableFuture<T> response, Duration timeout) throws IOException {
         try {
-            return response.get(requestTimeout.toNanos(), TimeUnit.NANOSECONDS);
+            return response.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException e) {
             throw e.getCause() instanceof ApiException refusal
                     ? refusal
                     : describeFailure(uri, Objects.requireNonNullElse(e.getCause(), e));
         } catch (TimeoutException e) {
-            throw new HttpTimeoutException(uri + ": no response within " + requestTimeout.toMillis() + " ms");
+            throw new HttpTimeoutException(uri + ": no response within " + timeout.toMillis() + " ms");
         } catch (InterruptedException e) {
             throw convertInterrupt();
         } finally {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class EndpointsTest {
@@ -39,5 +41,26 @@ class EndpointsTest {
                 }))
                 .isSameAs(untrusted);
         assertThat(attemptedUrls).containsExactly("https://c1.test", "https://c2.test");
+    }
+
+    @Test
+    void extendsTheDefaultTimeoutUntilASlowUploadSucceeds() throws IOException {
+        var timeout = Duration.ofMillis(200);
+        try (var server = new FakeServer(exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            try {
+                Thread.sleep(2 * timeout.toMillis());
+            } catch (InterruptedException e) {
+                throw Endpoints.convertInterrupt();
+            }
+            FakeServer.sendJson(exchange, 200, "saved");
+        })) {
+            var endpoints = new Endpoints(List.of(server.getUrl()), ClientOptions.createDefault(), timeout);
+            ByteBuffer body = ByteBuffer.allocate(4 << 20);
+            String response = endpoints.retry(
+                    Endpoints::isTransient,
+                    baseUrl -> endpoints.exchangeBulk("POST", baseUrl + "/", Map.of(), body, String.class));
+            assertThat(response).isEqualTo("saved");
+        }
     }
 }

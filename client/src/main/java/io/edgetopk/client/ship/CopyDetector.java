@@ -37,10 +37,18 @@ final class CopyDetector {
 
     /** Can move the matcher's cursors to other files. */
     void detectCopies() throws IOException {
-        for (int index : matcher.listStartedIndexes()) {
-            for (FileStatus file : listUnmatchedFiles()) {
+        for (boolean needsFingerprint : new boolean[] {true, false}) {
+            for (int index : matcher.listStartedIndexes()) {
                 if (matcher.getMatch(index) == null) {
-                    matchByContent(index, file);
+                    List<FileStatus> files = listUnmatchedFiles();
+                    if (needsFingerprint && cursors.get(index).kind() == Kind.LIVE) {
+                        files.addAll(listing.listTemporaryFiles());
+                    }
+                    for (FileStatus file : files) {
+                        if (matcher.getMatch(index) == null && matcher.getIndex(file) < 0) {
+                            matchByContent(index, file, needsFingerprint);
+                        }
+                    }
                 }
             }
         }
@@ -75,7 +83,7 @@ final class CopyDetector {
     }
 
     /** Continues a cursor whose file is gone in {@code file}, whatever its name and metadata. */
-    private void matchByContent(int index, FileStatus file) throws IOException {
+    private void matchByContent(int index, FileStatus file, boolean needsFingerprint) throws IOException {
         FileCursor cursor = cursors.get(index);
         ReadPosition position = cursor.position();
         boolean isLive = file.equals(listing.live());
@@ -85,6 +93,9 @@ final class CopyDetector {
             return;
         }
         Match match = LogFile.compare(file, position);
+        if (needsFingerprint != (match == Match.FULL)) {
+            return;
+        }
         ContentSample sample = parseSample(file, match == Match.FULL ? position.offset() : position.getHeadEnd());
         if (isLive && match == Match.FULL) {
             boolean isRelocated = cursor.kind() == Kind.LIVE

@@ -5,9 +5,15 @@ import io.edgetopk.client.ship.ShippedFileFinder.ShippedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +103,11 @@ final class OneShotShipper {
     /** The caller holds the lock of the states for {@code head}. */
     private ShippedFileFinder createFinder(StateDirectory states, LogFile file, String head) throws IOException {
         var candidates = new ArrayList<ShippedFile>();
-        for (StateFile stateFile : states.listFileStates(head)) {
+        var stateFiles = new HashMap<Path, StateFile>();
+        for (String relatedHead : listRelatedHeads(file, head)) {
+            states.listFileStates(relatedHead).forEach(stateFile -> stateFiles.put(stateFile.getPath(), stateFile));
+        }
+        for (StateFile stateFile : stateFiles.values()) {
             StateFile.State state = senders.createSender(file.getStatus().path().toString(), stateFile)
                     .recoverState();
             if (state != null && !state.cursors().isEmpty()) {
@@ -106,6 +116,29 @@ final class OneShotShipper {
             }
         }
         return new ShippedFileFinder(file, candidates, settings.format());
+    }
+
+    /** A copy that is shorter than a head finds the state of its original only by the head of that file. */
+    private static Set<String> listRelatedHeads(LogFile file, String head) throws IOException {
+        var heads = new HashSet<>(Set.of(head));
+        Path path = file.getStatus().path();
+        if (head.length() < ReadPosition.FINGERPRINT_LENGTH
+                && head.contains("\n")
+                && Files.isReadable(path.resolveSibling("."))) {
+            for (FileStatus other : RotationListing.read(path).listFiles()) {
+                if (RotationNames.isSameLog(path, other.path())
+                        && (other.size() >= ReadPosition.FINGERPRINT_LENGTH
+                                || RotationNames.hasArchiveExtension(other.path()))) {
+                    try (LogFile content = LogFile.open(other)) {
+                        heads.add(content.readHead());
+                    } catch (AccessDeniedException | NoSuchFileException e) {
+                        continue;
+                    }
+                }
+            }
+        }
+        heads.removeIf(otherHead -> !otherHead.startsWith(head));
+        return heads;
     }
 
     /** Returns false at the end of the input. {@code file} is null for a stream. */

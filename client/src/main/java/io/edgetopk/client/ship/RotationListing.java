@@ -75,6 +75,14 @@ record RotationListing(
                         hasBirthTimes);
     }
 
+    /** Returns the other files whose names begin with that of the live file, such as {@code access.log.1.tmp}. */
+    List<FileStatus> listTemporaryFiles() {
+        return others.stream()
+                .filter(file -> live != null
+                        && file.path().toString().startsWith(live.path().toString()))
+                .toList();
+    }
+
     List<FileStatus> listFiles() {
         return Stream.of(Stream.ofNullable(live), rotated.stream(), others.stream())
                 .flatMap(files -> files)

@@ -173,6 +173,16 @@ class RepeatedContentTest extends ShipTestBase {
         assertThat(notices).singleElement().asString().contains("access.log.1.gz is left out");
     }
 
+    @Test
+    void shipsNothingOfACopyThatIsShorterThanAFingerprint() throws IOException {
+        log.append(A);
+        log.copyTo(".2027-01-09");
+        log.append(MANY_LINES);
+        shipFile("");
+        shipFile(".2027-01-09");
+        assertCounted(A + MANY_LINES);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void continuesInAnArchiveInAnotherDirectory(boolean wasFollowed) throws IOException {

@@ -59,6 +59,7 @@ class RotationModelTest {
     private Random touchRandom;
 
     private int touchPercent;
+    private int minPartCount;
     private boolean canWriteLate;
     private TestLog log;
     private Shipper shipper;
@@ -154,11 +155,13 @@ class RotationModelTest {
     void countsEachLineOnceWithCopiesAndOtherNames(int seed) throws IOException {
         createModel(seed);
         Scheme scheme = Scheme.values()[seed % Scheme.values().length];
+        // Only a whole first KiB of records relates a partial copy to a file in another directory.
+        minPartCount = scheme == Scheme.OTHER_DIRECTORY ? 3 : 1;
         if (scheme == Scheme.OTHER_DIRECTORY && header.equals(LONG_HEADER)) {
-            header = "header\n"; // Only its first KiB relates a partial copy to a file in an unknown directory.
+            header = "header\n";
         }
         boolean follows = scheme != Scheme.OTHER_DIRECTORY && seed / 4 % 4 != 3;
-        Step read = follows ? this::pollFollower : this::shipDirectory;
+        Step read = follows ? () -> runWithoutAmbiguousCopies(this::pollFollower) : this::shipDirectory;
         history.append("%s, follows=%s%n".formatted(scheme, follows));
         if (follows) {
             follower.pollUntilIdle();
@@ -189,7 +192,7 @@ class RotationModelTest {
                             listDirectories().stream().map(Path::getFileName).toList()));
         }
         if (follows) {
-            follower.pollUntilIdle();
+            runWithoutAmbiguousCopies(follower::pollUntilIdle);
             assertCountedOnce();
             follower.close();
         }
@@ -199,7 +202,7 @@ class RotationModelTest {
 
     private void appendLines(int step) throws IOException {
         String lines = (Files.size(log.getPath("")) == 0 ? header : "")
-                + IntStream.range(0, random.nextBoolean() ? 1 : 10)
+                + IntStream.range(0, random.nextBoolean() ? minPartCount : 10)
                         .mapToObj(part -> TestLog.createLines("line " + step + " " + part))
                         .collect(Collectors.joining());
         log.append(lines);
@@ -267,7 +270,11 @@ class RotationModelTest {
     private void shipDirectory() throws IOException {
         for (Path file : listDirectories()) {
             try {
-                shipper.shipFile(file, false);
+                runWithoutAmbiguousCopies(() -> {
+                    if (Files.exists(file)) {
+                        shipper.shipFile(file, false);
+                    }
+                });
             } catch (IOException e) {
                 history.append("%s: %s%n".formatted(file.getFileName(), e.getMessage()));
                 assertThat(e).as("%s", history).hasMessageMatching(".*(is incomplete|but is shorter|is another).*");
@@ -279,6 +286,23 @@ class RotationModelTest {
                     return;
                 }
             }
+        }
+    }
+
+    /** Does what the message of a stopped follower says. The final counts show if the file was not a copy. */
+    private void runWithoutAmbiguousCopies(Step step) throws IOException {
+        try {
+            step.run();
+        } catch (IOException e) {
+            Matcher copy =
+                    Pattern.compile("(.*log\\.[0-9-]+) repeats the first lines").matcher(e.getMessage());
+            if (!copy.lookingAt()) {
+                throw e;
+            }
+            history.append(e.getMessage()).append('\n');
+            follower.close();
+            Files.delete(Path.of(copy.group(1)));
+            runWithoutAmbiguousCopies(step);
         }
     }
 
