@@ -8,6 +8,7 @@ import io.edgetopk.client.api.SiteStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +66,10 @@ public final class SiteClient {
     public IngestAck sendLines(
             @Nullable String logId, String producerId, long sequence, String query, byte[] bytes, int start, int end)
             throws IOException {
+        if (!Charset.defaultCharset().newEncoder().canEncode(producerId)) { // Two such ids could become equal.
+            throw new IllegalArgumentException(
+                    "producerId=" + producerId + " cannot be sent in the default charset " + Charset.defaultCharset());
+        }
         Map<String, String> headers =
                 new HashMap<>(Map.of("Producer-Id", producerId, "Producer-Sequence", Long.toString(sequence)));
         if (logId != null) {

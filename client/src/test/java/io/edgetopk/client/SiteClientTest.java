@@ -73,6 +73,15 @@ class SiteClientTest {
     }
 
     @Test
+    void refusesAProducerIdThatItsHeaderWouldChange() {
+        try (var site = new FakeSite()) {
+            assertThatThrownBy(() -> new SiteClient(site.getUrl(), OPTIONS).send("p\uD800", 1, new byte[] {'a'}))
+                    .isInstanceOf(IllegalArgumentException.class);
+            assertThat(site.getKeys()).isEmpty();
+        }
+    }
+
+    @Test
     void refusedTokenKeepsItsErrorCode() {
         try (var server = new FakeServer(exchange -> {
             exchange.getRequestBody().readAllBytes();

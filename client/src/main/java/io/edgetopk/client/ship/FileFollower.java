@@ -391,7 +391,7 @@ final class FileFollower implements Closeable {
         return last != null && last.cursor.kind() == Kind.LIVE ? last : null;
     }
 
-    private List<FileCursor> listCursors() {
+    List<FileCursor> listCursors() {
         var cursors = new ArrayList<FileCursor>();
         generations.forEach(generation -> cursors.add(generation.getCursor()));
         return cursors;

@@ -2,6 +2,7 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.SiteClient;
+import io.edgetopk.client.ship.FileCursor.Kind;
 import io.edgetopk.records.BinaryFormats;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,10 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -100,7 +102,7 @@ public final class Shipper {
      */
     public long shipFile(Path givenPath, boolean again) throws IOException {
         StateDirectory states = factory.openStateDirectory();
-        Path path = resolvePath(givenPath);
+        Path path = new DirectoryLink(givenPath).resolvePath();
         FileStatus status = FileStatus.read(path);
         if (status == null) {
             throw new NoSuchFileException(givenPath.toString());
@@ -136,6 +138,10 @@ public final class Shipper {
     /** The log is now shipped to its end, so the site should no longer miss its follower. */
     private void finishFollowing(FileFollower follower, BatchSender sender) throws IOException {
         follower.readToEnd();
+        forgetSender(sender);
+    }
+
+    private void forgetSender(BatchSender sender) throws IOException {
         try {
             factory.site().forgetSender(sender.getProducerId());
         } catch (ApiException e) {
@@ -150,13 +156,13 @@ public final class Shipper {
      * A file need not exist yet.
      */
     public void followFiles(List<Path> givenPaths) throws IOException {
-        List<Path> paths = resolveFollowedPaths(givenPaths);
+        List<Path> paths = checkFollowedPaths(givenPaths);
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             CompletionService<Path> tasks = new ExecutorCompletionService<>(executor);
             for (Path path : paths) {
                 var unused = tasks.submit(() -> {
-                    followFile(path);
+                    followFile(new DirectoryLink(path));
                     return path;
                 });
             }
@@ -182,33 +188,79 @@ public final class Shipper {
         }
     }
 
-    private void followFile(Path path) throws IOException {
+    private void followFile(DirectoryLink link) throws IOException {
+        Path path = link.resolvePath();
         try {
-            var start = new FollowStart(factory, path);
-            start.recordFiles();
-            StateDirectory states = factory.openStateDirectory();
-            runFollower(states, path, start.loadCursors(), (follower, sender) -> {
-                while (follower.isFirstRun() && stopSignal.getCount() > 0) {
-                    follower.poll();
-                }
-                start.complete(states);
-                pollUntilStopped(path, follower, sender);
-            });
+            followUntilMoved(link, path);
+            while (stopSignal.getCount() > 0) {
+                path = link.resolvePath();
+                followUntilMoved(link, path);
+            }
         } catch (IOException e) {
             throw new IOException("cannot follow " + path, e);
         }
     }
 
-    private void pollUntilStopped(Path path, FileFollower follower, BatchSender sender) throws IOException {
+    private void followUntilMoved(DirectoryLink link, Path path) throws IOException {
+        var start = new FollowStart(factory, path);
+        start.recordFiles();
+        StateDirectory states = factory.openStateDirectory();
+        Path previousPath = link.loadPreviousTarget(states, path);
+        List<FileCursor> cursors = previousPath == null ? List.of() : leaveDirectory(states, previousPath);
+        runFollower(states, path, cursors.isEmpty() ? start.loadCursors() : cursors, (follower, sender) -> {
+            while (follower.isFirstRun() && stopSignal.getCount() > 0) {
+                follower.poll();
+            }
+            if (!follower.isFirstRun()) {
+                start.complete(states);
+                link.saveTarget(states, path);
+                pollUntilStopped(link, path, follower, sender);
+            }
+        });
+    }
+
+    /** Ships the rest of the log at a link's previous target. Returns its cursors, as the new target can be a copy. */
+    private List<FileCursor> leaveDirectory(StateDirectory states, Path previousPath) throws IOException {
+        if (states.getFollowState(previousPath).load() == null) {
+            return List.of();
+        }
+        factory.settings().reportNotice("the directory's link has moved away from " + previousPath);
+        boolean exists = Files.exists(previousPath.resolveSibling("."));
+        var cursors = new ArrayList<FileCursor>();
+        runFollower(states, previousPath, List.of(), (follower, sender) -> {
+            if (exists) {
+                follower.readToEnd();
+            }
+            forgetSender(sender);
+            follower.listCursors().stream()
+                    .filter(cursor -> !exists || cursor.position().hasContent())
+                    .map(cursor -> exists && cursor.kind() == Kind.LIVE ? cursor.withKind(Kind.MISSING) : cursor)
+                    .forEach(cursors::add);
+        });
+        return cursors;
+    }
+
+    /** Also returns once {@code link} has pointed elsewhere for the time in which a rotated file gets late writes. */
+    private void pollUntilStopped(DirectoryLink link, Path path, FileFollower follower, BatchSender sender)
+            throws IOException {
         var lagReporter = new LagReporter(factory.site(), factory.settings(), path);
         try {
             boolean isStopped = false;
+            long lastLinkedNs = System.nanoTime();
             while (!isStopped) {
                 long pollStartNs = System.nanoTime();
+                boolean isLinked = !link.hasMovedFrom(path);
+                if (isLinked) {
+                    lastLinkedNs = pollStartNs;
+                } else if (pollStartNs - lastLinkedNs
+                        > factory.settings().rotationWait().toNanos()) {
+                    backlogSizes.remove(path);
+                    return;
+                }
                 boolean hasRead = follower.poll();
                 boolean isBehind = hasRead && follower.hasBacklog();
                 backlogSizes.put(path, follower.getBacklogSize());
-                if (!isBehind && follower.hasPolledAllFiles()) {
+                if (isLinked && !isBehind && follower.hasPolledAllFiles()) {
                     lagReporter.markComplete(pollStartNs);
                 }
                 lagReporter.reportIfDue(sender.getProducerId());
@@ -243,17 +295,19 @@ public final class Shipper {
         }
     }
 
-    private List<Path> resolveFollowedPaths(List<Path> givenPaths) throws IOException {
-        var paths = new ArrayList<Path>();
+    /** Returns one given path for each log. */
+    private List<Path> checkFollowedPaths(List<Path> givenPaths) throws IOException {
+        var givenPathsByPath = new LinkedHashMap<Path, Path>();
         for (Path givenPath : givenPaths) {
-            Path path = resolvePath(givenPath);
+            Path path = new DirectoryLink(givenPath).resolvePath();
             if (!Files.exists(path)) {
                 factory.settings().reportNotice(path + " does not exist yet");
             } else if (!Files.isRegularFile(path)) {
                 throw new IOException("cannot follow " + givenPath + ": not a regular file");
             }
-            paths.add(path);
+            givenPathsByPath.putIfAbsent(path, givenPath);
         }
+        Set<Path> paths = givenPathsByPath.keySet();
         for (Path path : paths) {
             for (Path other : paths) {
                 if (RotationNames.isRotationOf(path, other)) {
@@ -262,16 +316,11 @@ public final class Shipper {
                 }
             }
         }
-        return paths.stream().distinct().toList();
+        return List.copyOf(givenPathsByPath.values());
     }
 
     private static InterruptedIOException convertInterrupt() {
         Thread.currentThread().interrupt();
         return new InterruptedIOException("interrupted");
-    }
-
-    /** Resolves the directory only: the file can be absent, or a symbolic link that moves at each rotation. */
-    private static Path resolvePath(Path path) throws IOException {
-        return path.toAbsolutePath().resolveSibling(".").toRealPath().resolve(Objects.toString(path.getFileName(), ""));
     }
 }

@@ -34,6 +34,7 @@ abstract class ShipTestBase {
     TestFollower follower;
 
     final List<String> notices = new CopyOnWriteArrayList<>();
+    Duration rotationWait = Duration.ofHours(1);
     TestLog log;
     Shipper shipper;
 
@@ -49,11 +50,7 @@ abstract class ShipTestBase {
                 site.getUrl(),
                 ClientOptions.builder().retryTimeout(Duration.ZERO).build());
         var settings = new ShipSettings(
-                LogFormat.fromQuery(formatQuery),
-                directory.resolve("state"),
-                Duration.ofHours(1),
-                startsAtEnd,
-                notices::add);
+                LogFormat.fromQuery(formatQuery), directory.resolve("state"), rotationWait, startsAtEnd, notices::add);
         shipper = new Shipper(client, settings);
         follower = new TestFollower(client, settings, log.getPath(""));
     }
