@@ -1,11 +1,14 @@
 # Sends an nginx access log to the local site. Needs Vector 0.56 or later.
 #
-# No line is lost, but a batch counts twice if its reply is lost or Vector crashes before its checkpoint.
+# Rotate with delaycompress. Lines are lost if the log is rotated twice while Vector is down.
+# A batch counts twice if its reply is lost or Vector crashes before its checkpoint.
 # Do not add a lua transform: it acknowledges lines to the file source before the site has them.
 sources:
   access_log:
     type: file
-    include: [/var/log/nginx/access.log]
+    # Vector closes a file that has left this list at its end, before nginx reopens its log. It recognizes a
+    # renamed file by its first line. The first run also sends an existing access.log.1.
+    include: [/var/log/nginx/access.log, /var/log/nginx/access.log.1]
     max_line_bytes: 1048576 # By default a line over 100 KiB is discarded.
 
 sinks:

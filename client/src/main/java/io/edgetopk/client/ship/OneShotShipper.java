@@ -132,7 +132,7 @@ final class OneShotShipper {
                     try (LogFile content = LogFile.open(other)) {
                         heads.add(content.readHead());
                     } catch (AccessDeniedException | NoSuchFileException e) {
-                        continue;
+                        // Only a readable file can be compared with the copy.
                     }
                 }
             }
