@@ -8,6 +8,7 @@ import io.edgetopk.client.api.SiteStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,10 @@ public final class SiteClient {
     public SiteClient(URI url, ClientOptions options) {
         this.url = url;
         this.endpoints = new Endpoints(List.of(url), options, DEFAULT_REQUEST_TIMEOUT);
+    }
+
+    public URI getUrl() {
+        return url;
     }
 
     public SiteStatus getStatus() throws IOException {
@@ -61,6 +66,10 @@ public final class SiteClient {
     public IngestAck sendLines(
             @Nullable String logId, String producerId, long sequence, String query, byte[] bytes, int start, int end)
             throws IOException {
+        if (!Charset.defaultCharset().newEncoder().canEncode(producerId)) { // Two such ids could become equal.
+            throw new IllegalArgumentException(
+                    "producerId=" + producerId + " cannot be sent in the default charset " + Charset.defaultCharset());
+        }
         Map<String, String> headers =
                 new HashMap<>(Map.of("Producer-Id", producerId, "Producer-Sequence", Long.toString(sequence)));
         if (logId != null) {
