@@ -571,6 +571,7 @@ paths:
       operationId: setReplicas
       tags: [coordinator]
       summary: Change the Raft membership
+      description: A new address for an existing id gets 409. Repeat the request after 504, as while the history is copied.
       security: [{adminToken: []}]
       requestBody:
         required: true
@@ -675,6 +676,7 @@ paths:
       operationId: checkReadiness
       tags: [site, coordinator, mirror]
       summary: Check that the node can do its job
+      description: A site waits for the leader to confirm its start, and a coordinator for its copy of the history.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Text"}
@@ -908,7 +910,7 @@ components:
       required: [key, count_min, count_max, sites]
       properties:
         key: {type: string}
-        total: {$ref: "#/components/schemas/Count", description: "The sum of all keys' counts. Here and below, a site of release 0.2 can leave it absent."}
+        total: {$ref: "#/components/schemas/Count", description: "The sum of all keys' counts. Here and below, a site that last reported with release 0.2 can leave it absent."}
         count_min: {$ref: "#/components/schemas/Count"}
         count_max: {$ref: "#/components/schemas/Count"}
         sites:

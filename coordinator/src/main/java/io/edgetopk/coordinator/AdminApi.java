@@ -61,11 +61,14 @@ final class AdminApi {
     void addRoutes(Router router) {
         router.addAsyncRoute("POST", "/v1/admin/init", AccessScope.ADMIN, this::initializeCluster)
                 .addAsyncRoute("POST", "/v1/admin/sites/{id}/retire", AccessScope.ADMIN, this::retireSite)
+                .discardBody()
                 .addAsyncRoute("POST", "/v1/admin/sites/{id}/reset", AccessScope.ADMIN, this::resetSite)
+                .discardBody()
                 .addAsyncRoute("PUT", "/v1/admin/rankings/{name}", AccessScope.ADMIN, this::putRanking)
                 .addAsyncRoute("DELETE", "/v1/admin/rankings/{name}", AccessScope.ADMIN, this::deleteRanking)
                 .addAsyncRoute("POST", "/v1/admin/replicas", AccessScope.ADMIN, this::setReplicas)
-                .addRoute("POST", "/v1/admin/force-recovery", AccessScope.ADMIN, request -> forceRecovery());
+                .addRoute("POST", "/v1/admin/force-recovery", AccessScope.ADMIN, request -> forceRecovery())
+                .discardBody();
     }
 
     private CompletableFuture<Response> initializeCluster(Request request) {

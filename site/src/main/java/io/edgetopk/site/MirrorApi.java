@@ -35,7 +35,8 @@ final class MirrorApi {
 
     void register(Router router, Metrics metrics) {
         router.addRoute("GET", "/v1/mirrors", AccessScope.READ, request -> Response.ofJson(200, Json.toBytes(status)))
-                .addAsyncRoute("POST", "/v1/admin/mirrors/skip", AccessScope.ADMIN, request -> requestSkip());
+                .addAsyncRoute("POST", "/v1/admin/mirrors/skip", AccessScope.ADMIN, request -> requestSkip())
+                .discardBody();
         metrics.addGauge(
                 "edgetopk_site_mirror_in_sync",
                 "1 if the mirror is connected and at most 2 s behind.",

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader null while no leader is known
  * @param clusterId 16 hexadecimal digits, or null before initialization
  * @param version the latest answer that this replica has applied, or null
- * @param notReadyReason why this replica serves no answer, or null
+ * @param notReadyReason why {@code /readyz} gives 503, or null
  * @param wan the traffic on this replica's site links
  * @param statistics the leader's, if it is reachable
  * @param replicas every member, this one included. The figures of the others are about a second old.

@@ -230,9 +230,6 @@ public final class ReplicatedState {
         if (level > featureLevel && level >= 3) {
             rankings.invalidateAll();
         }
-        if (featureLevel < 4 && level >= 4) {
-            rankings.invalidateAll(); // The scopes have the capacities of level 3.
-        }
         featureLevel = Math.max(featureLevel, level);
     }
 

@@ -162,6 +162,7 @@ final class ReportApplier {
                 RankingState ranking = findRanking(report, index);
                 if (ranking != null && computeAddedUnits(report, index) > 0) {
                     ranking.entryShare -= ranking.entryShare / 2;
+                    ranking.needsVerification = true; // A restored snapshot would have scopes of the new share.
                 }
             }
         }
