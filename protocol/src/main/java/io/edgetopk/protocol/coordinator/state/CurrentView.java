@@ -41,7 +41,7 @@ public final class CurrentView {
         Answer source = findSource(scope);
         if (source != null && (answer == null || answer.scope() != scope || source.version() != sourceVersion)) {
             long nextVersion = Math.max(answer == null ? 0 : answer.version() + 1, minVersion);
-            setAnswer(source, scope, featureLevel < 3 ? source.version() : nextVersion);
+            setAnswer(source, scope, featureLevel < 3 ? source.version() : nextVersion, featureLevel);
         }
     }
 
@@ -54,10 +54,10 @@ public final class CurrentView {
     }
 
     /** The publications are restored already. */
-    void readSnapshot(BitReader reader) {
+    void readSnapshot(BitReader reader, int featureLevel) {
         if (reader.readBoolean()) {
             Scope scope = reader.readEnum(Scope.class);
-            setAnswer(Objects.requireNonNull(findSource(scope)), scope, reader.readLong());
+            setAnswer(Objects.requireNonNull(findSource(scope)), scope, reader.readLong(), featureLevel);
         }
     }
 
@@ -105,15 +105,17 @@ public final class CurrentView {
         return Objects.requireNonNull(publications.get(scope)).getAnswer();
     }
 
-    private void setAnswer(Answer source, Scope scope, long version) {
+    /** The source is blocked only while a rebuilt cluster has no prefix. It is then exact, and all its sites are stale. */
+    private void setAnswer(Answer source, Scope scope, long version, int featureLevel) {
+        boolean omitsBlockage = featureLevel > 3 && source.status() == Answer.Status.BLOCKED;
         sourceVersion = source.version();
         answer = new Answer(
                 version,
                 source.k(),
-                source.status(),
+                omitsBlockage ? Answer.Status.DEGRADED : source.status(),
                 source.asOfEpochMs(),
-                source.blockedBy(),
-                source.blockedReason(),
+                omitsBlockage ? List.of() : source.blockedBy(),
+                omitsBlockage ? null : source.blockedReason(),
                 source.ranking(),
                 source.sites(),
                 source.excludedSites(),

@@ -68,7 +68,7 @@ final class RankingSnapshotCodec {
             readPublication(reader, ranking.prefixPublication, formatVersion);
         }
         if (formatVersion > 2) {
-            ranking.currentView.readSnapshot(reader);
+            ranking.currentView.readSnapshot(reader, formatVersion);
         } else {
             ranking.currentView.update(formatVersion, 0);
         }

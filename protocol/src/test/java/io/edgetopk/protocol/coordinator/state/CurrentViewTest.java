@@ -41,6 +41,18 @@ final class CurrentViewTest {
         assertThat(updateView()).isEqualTo(Scope.REACHABLE);
     }
 
+    @Test
+    void viewOfARebuiltClusterWithoutAPrefixIsDegradedWhileItsSourceIsBlocked() {
+        setAnswer(reachable, Status.LIVE, 1000, createSite(10, false));
+        assertThat(updateView()).isEqualTo(Scope.REACHABLE);
+
+        setAnswer(reachable, Status.BLOCKED, 2000, createSite(10, true));
+
+        assertThat(updateView()).isEqualTo(Scope.REACHABLE);
+        assertThat(view.getAnswer().status()).isEqualTo(Status.DEGRADED);
+        assertThat(view.getAnswer().sites()).allMatch(Answer.Site::stale);
+    }
+
     private Scope updateView() {
         view.update(FormatVersion.LATEST, 1);
         return view.getAnswer().scope();
@@ -53,7 +65,18 @@ final class CurrentViewTest {
     private static void setAnswer(Publication publication, Status status, long asOfEpochMs, Answer.Site site) {
         publication.restore(
                 new Publication.Proof(1, asOfEpochMs, List.of(), Map.of(), 0),
-                new Answer(1, 1, status, asOfEpochMs, List.of(), null, List.of(), List.of(site), List.of(), 0, null),
+                new Answer(
+                        asOfEpochMs,
+                        1,
+                        status,
+                        asOfEpochMs,
+                        List.of(),
+                        null,
+                        List.of(),
+                        List.of(site),
+                        List.of(),
+                        0,
+                        null),
                 Long.MAX_VALUE);
     }
 }
