@@ -21,6 +21,7 @@ two generations leave the same directory, and `ship` stops. It also stops at a l
 
 **Wrong guesses**, found by the tests:
 - That a copy need only be compared with files that are not copies. With two dated copies of one generation, `ship` stopped needlessly.
+- That a file with the cursor's inode number was renamed. After a move of the directory a copy reused it, and `ship` stopped needlessly in 2 of 130 seeds.
 - That a decoder returns what it has of an incomplete archive. It discards the read that meets the end, so an archive of under 64 KiB of lines had no head.
 
 **Cost.** A copy is compared with its original in each resolution, which decompresses an archive. 400 cursors of vanished files are kept instead of 64, at about 2 KiB

@@ -17,5 +17,6 @@ counts again, as does one with a constant first KiB.
 
 **Cost.** Each file loads the states of all followed logs, and a file under 1 KiB reads the heads of its log's other files. This was not timed. A file that
 repeats distinctive lines of another log is refused without `--again`: it can be a backup, or a second server that logged the same health checks.
+`ShipSamplesIT` has such samples, and therefore gives each its own state directory.
 
 **Tests.** `RepeatedContentTest` and `RotationModelTest.countsEachLineOnceWithCopiesAndOtherNames`.

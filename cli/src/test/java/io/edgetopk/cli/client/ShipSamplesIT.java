@@ -231,7 +231,9 @@ class ShipSamplesIT {
     private int runShip(String name, String options) throws IOException {
         var arguments = new ArrayList<>(List.of("ship"));
         if (!options.contains("--state-dir")) {
-            arguments.addAll(List.of("--state-dir", directory.resolve("state").toString()));
+            // Some samples have equal lines, which one state directory would take for a copy.
+            arguments.addAll(
+                    List.of("--state-dir", directory.resolve("state-" + name).toString()));
         }
         for (Matcher argument = ARGUMENT.matcher(options); argument.find(); ) {
             String text = argument.group(argument.group(1) == null ? 0 : 1);

@@ -139,7 +139,9 @@ final class CopyDetector {
         FileCursor cursor = cursors.get(index);
         boolean isDistinctive = parseSample(other, Long.MAX_VALUE).isDistinctive();
         boolean hasCursorInode = other.inode() == cursor.inode();
-        if (isLive ? hasCursorInode && listing.rotated().contains(other) : canBeSeparate(file, other)) {
+        if (isLive
+                ? matcher.hasSameInode(index, other) && listing.rotated().contains(other)
+                : canBeSeparate(file, other)) {
             if (isDistinctive && reportsAmbiguity) {
                 reportAmbiguity(file, "begins with all lines of " + other.path());
             }

@@ -279,7 +279,7 @@ final class CursorMatcher {
     }
 
     /** The inode of an open file cannot have been reused. */
-    private boolean hasSameInode(int index, FileStatus file) {
+    boolean hasSameInode(int index, FileStatus file) {
         FileCursor cursor = cursors.get(index);
         return file.inode() == cursor.inode()
                 && (openSizes.containsKey(index)
