@@ -14,6 +14,10 @@ same sample as one that knew the time throughout.
 **Not chosen.** Discarding the states of a term that ended before its time was known would leave that minute without a sample, and a query
 would get one that is a minute older. Such states keep their leader's stamp, limited to the known times around them.
 
-**Cost.** A replica holds up to 15 s of published answers while the time is unknown.
+**Incomplete at first.** I dropped every state older than 15 s, believing that the view cannot change while no site is reachable. A model
+testing the fix showed that its flags do: the stored answer was the `live` one from before the election. States with unchanged versions are
+now skipped, and the latest 16 are kept at any age.
 
-**Tests.** `HistorySamplerTest.storesTheViewOfANewTermWhoseTimeWasUnknownAtTheMinute` and `storesTheViewOfATermThatEndedBeforeItsTimeWasKnown`.
+**Cost.** A replica holds 15 s of published answers, or 16 states, while the time is unknown.
+
+**Tests.** `HistorySamplerTest.storesTheViewOfANewTermWhoseTimeWasUnknownAtTheMinute` and the two tests after it.

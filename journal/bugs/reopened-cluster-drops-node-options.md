@@ -11,6 +11,9 @@ present command.
 **Fix.** Version 2 of that file stores all three. An option that is given again replaces its stored list. `--exact-counts` is stored apart
 from the coordinators' arguments, so giving one of the two does not drop the other.
 
+**Regression.** A model testing the fix found that one mistyped argument was stored too, and failed every later start. Arguments are stored only
+once the nodes run (`ClusterCommandIT.doesNotStoreAnArgumentThatANodeRejects`).
+
 **Cost.** A directory of an earlier release has no stored options, so its first reopening must still give them.
 
 **Test.** `ClusterLayoutTest.reopeningKeepsTheArgumentsOfTheNodesUnlessOthersAreGiven`.

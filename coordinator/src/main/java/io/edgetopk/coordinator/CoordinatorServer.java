@@ -52,7 +52,7 @@ public final class CoordinatorServer implements Closeable {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final RecentStates recentStates = new RecentStates();
     private final CoordinatorProtocolDriver driver;
-    private final RaftReplica replica;
+    final RaftReplica replica;
     private final ConsistentReader reader;
     private final StreamHub streams;
     private final AnswerHistory answerHistory;

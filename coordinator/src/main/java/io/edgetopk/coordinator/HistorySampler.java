@@ -18,6 +18,9 @@ final class HistorySampler {
     /** Bounds the memory of {@link #untimed}. The time stays unknown for longer only while no site confirms it. */
     private static final long MAX_UNTIMED_MS = 15_000;
 
+    /** This many are kept at any age. While no site is reachable, fewer versions than that are published. */
+    private static final int MIN_UNTIMED_COUNT = 16;
+
     interface SampleConsumer {
         void acceptSample(PublishedRanking ranking, long timeMs, PublishedAnswer answer);
     }
@@ -70,9 +73,19 @@ final class HistorySampler {
             untimed.clear();
             advanceTo(new TimedState(current, time.getAsLong()), consumer);
         } else if (current.featureLevel() > 3 && !current.isFromSnapshot()) {
-            long leaderMs = current.clock().getLeaderTimeMs();
-            untimed.removeIf(state -> Math.abs(leaderMs - state.clock().getLeaderTimeMs()) > MAX_UNTIMED_MS);
-            untimed.add(current);
+            addUntimedState(current);
+        }
+    }
+
+    private void addUntimedState(AppliedState state) {
+        if (untimed.isEmpty()
+                || !untimed.get(untimed.size() - 1).collectVersions().equals(state.collectVersions())) {
+            untimed.add(state);
+        }
+        long leaderMs = state.clock().getLeaderTimeMs();
+        while (untimed.size() > MIN_UNTIMED_COUNT
+                && Math.abs(leaderMs - untimed.get(0).clock().getLeaderTimeMs()) > MAX_UNTIMED_MS) {
+            untimed.remove(0);
         }
     }
 

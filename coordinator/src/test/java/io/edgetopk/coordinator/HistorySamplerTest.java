@@ -50,6 +50,18 @@ class HistorySamplerTest {
     }
 
     @Test
+    void storesTheViewOfANewTermWhoseTimeStaysUnknownForLong() {
+        applyEntries(50_000, 55_000);
+        states.term++;
+        states.isReachable = false;
+        applyEntries(57_000, 100_000);
+        states.isReachable = true;
+        applyEntries(101_000);
+
+        assertThat(samples).containsExactly("57000 at 60000");
+    }
+
+    @Test
     void level3StoresWhatRelease03Stores() {
         states.featureLevel = 3;
         applyEntries(50_000, 55_000);

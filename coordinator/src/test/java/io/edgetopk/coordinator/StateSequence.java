@@ -25,6 +25,7 @@ final class StateSequence {
     List<Answer.Site> sites = List.of(createSite("s1", Answer.SiteState.ACTIVE, START_MS));
     int wireVersion = 3;
     boolean hasLog = true;
+    boolean isReachable = true;
     boolean isRosterComplete = true;
     int featureLevel = 4;
     long term = 1;
@@ -45,8 +46,8 @@ final class StateSequence {
     /** The answers' version is {@code elapsedMs}, the true time since {@link #START_MS}. */
     void applyEntry(long elapsedMs) {
         List<RegisteredSite> registered = new ArrayList<>();
-        sites.forEach(site -> registered.add(
-                new RegisteredSite(site.id(), site.state(), true, hasLog, wireVersion, -leaderErrorMs, Map.of())));
+        sites.forEach(site -> registered.add(new RegisteredSite(
+                site.id(), site.state(), isReachable, hasLog, wireVersion, -leaderErrorMs, Map.of())));
         Map<String, ClosingPeriod> closings = new TreeMap<>();
         if (closing != null) {
             RankingStatus status = closing.isDue()

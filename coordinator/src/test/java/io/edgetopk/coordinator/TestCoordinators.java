@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.transport.Addresses;
@@ -75,6 +76,10 @@ final class TestCoordinators implements AutoCloseable {
                             new CoordinatorSettings(2, true, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES)));
             startServer(id);
         }
+    }
+
+    RaftReplica getReplica(String id) {
+        return servers.get(id).replica;
     }
 
     String getRaftAddress(String id) {

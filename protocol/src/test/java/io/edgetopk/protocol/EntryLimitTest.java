@@ -125,6 +125,20 @@ class EntryLimitTest {
         assertThat(countEntries("second", "s1")).isGreaterThan(MAX_TRACKED_ENTRIES / 3 * 3 / 4);
     }
 
+    @Test
+    void lostSitesThatHoldMoreThanALoweredLimitLeaveRoomForTheOthers() {
+        cluster.sites.subList(1, 3).forEach(cluster::disconnect);
+        cluster.runFor(3000);
+        cluster.settings = new CoordinatorSettings(1, false, MAX_TRACKED_ENTRIES / 3);
+        cluster.failOver();
+        cluster.sites.get(0).add("rising", 1_000_000);
+
+        cluster.runFor(8000);
+
+        assertThat(cluster.getReachableAnswer().status()).isEqualTo(Answer.Status.LIVE);
+        assertThat(cluster.getReachableAnswer().ranking().get(0).key()).isEqualTo(Key.of("rising"));
+    }
+
     private static void delayReads(TestSite site, int delayMs) {
         site.slowRanking = "first";
         site.readDelayMs = delayMs;

@@ -169,6 +169,26 @@ class NewContentScenarioTest {
     }
 
     @Test
+    void mergedSiteKeepsNoEntries() {
+        blockByRetiredSite();
+        assertThat(cluster.coordinator
+                        .getCertificate("default", last.id)
+                        .orElseThrow()
+                        .entries())
+                .isNotEmpty();
+
+        first.mergedSites.add(last);
+        cluster.runFor(2500);
+
+        assertCurrent();
+        assertThat(cluster.coordinator
+                        .getCertificate("default", last.id)
+                        .orElseThrow()
+                        .entries())
+                .isEmpty();
+    }
+
+    @Test
     void logThatIsMergedTwiceBlocksTheRanking() {
         blockByRetiredSite();
         first.mergedSites.add(last);

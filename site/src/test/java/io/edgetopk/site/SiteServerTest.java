@@ -195,6 +195,18 @@ class SiteServerTest extends SiteFixture {
     }
 
     @Test
+    void runningSiteAcknowledgesWhileItReachesOnlyAFollower() throws Exception {
+        TestCoordinator follower = startCoordinator("c2", Optional.of(leader.getAddress()));
+        startSite(createSettings("data", leader.getAddress(), follower.getAddress()));
+        waitUntilReady();
+        leader.close();
+        await().atMost(TIMEOUT).until(() -> !getStatus().has("leader"));
+        await().during(Duration.ofSeconds(4))
+                .atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(postEvents("", "a").status()).isEqualTo(200));
+    }
+
+    @Test
     void restartedSiteRefusesEventsUntilALeaderConfirmsIt() throws Exception {
         startReadySite();
         stopSite();

@@ -59,7 +59,7 @@ public final class ClusterDirectory implements AutoCloseable {
             directory.certificates.issueMissing(
                     NodeRole.MIRROR,
                     directory.getMirrors().stream().map(NodeSpec::id).toList());
-            layout.saveTo(root);
+            layout.withStoredArguments(root).saveTo(root);
             return directory;
         } catch (IOException | RuntimeException e) {
             lockChannel.close();

@@ -54,7 +54,7 @@ record ClusterLayout(
     static ClusterLayout resolve(ClusterSettings settings) throws IOException {
         Path file = settings.dataDirectory().resolve(FILE_NAME);
         boolean exists = Files.exists(file);
-        ClusterLayout stored = exists ? JsonFiles.readJson(file, ClusterLayout.class) : DEFAULT;
+        ClusterLayout stored = readStored(file);
         if (stored.formatVersion < 1 || stored.formatVersion > FORMAT_VERSION) {
             throw new IOException(
                     file + " has format_version=" + stored.formatVersion + ", expected 1 to " + FORMAT_VERSION);
@@ -95,6 +95,22 @@ record ClusterLayout(
                 settings.coordinatorArguments().isEmpty()
                         ? stored.coordinatorArguments
                         : settings.coordinatorArguments());
+    }
+
+    /** New arguments are stored only once the nodes have accepted them. */
+    ClusterLayout withStoredArguments(Path dataDirectory) throws IOException {
+        ClusterLayout stored = readStored(dataDirectory.resolve(FILE_NAME));
+        return new ClusterLayout(
+                formatVersion,
+                siteCount,
+                coordinatorCount,
+                mirrorCount,
+                k,
+                basePort,
+                initialized,
+                exactCounts,
+                stored.siteArguments,
+                stored.coordinatorArguments);
     }
 
     void saveTo(Path dataDirectory) throws IOException {
@@ -145,6 +161,10 @@ record ClusterLayout(
         return IntStream.concat(coordinatorPorts, IntStream.range(getSitePort(0), getMirrorPort(siteCount, 0)))
                 .boxed()
                 .toList();
+    }
+
+    private static ClusterLayout readStored(Path file) throws IOException {
+        return Files.exists(file) ? JsonFiles.readJson(file, ClusterLayout.class) : DEFAULT;
     }
 
     private static void checkRange(String option, int value, int min, int max) {

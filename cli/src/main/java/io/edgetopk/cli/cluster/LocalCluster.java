@@ -120,6 +120,7 @@ public final class LocalCluster implements AutoCloseable {
         for (NodeSpec coordinator : coordinatorSpecs) {
             waitUntil(STEP_TIMEOUT, () -> probe.checkAnswer(coordinator, siteSpecs, site -> true));
         }
+        directory.markInitialized(); // This also stores the nodes' new arguments.
         waitUntilFresh(coordinatorSpecs.get(0), siteSpecs);
         manifest = new ClusterManifest(toManifestNodes(coordinators), toManifestNodes(sites), toManifestNodes(mirrors));
         synchronized (this) {

@@ -231,9 +231,9 @@ class ShipSamplesIT {
     private int runShip(String name, String options) throws IOException {
         var arguments = new ArrayList<>(List.of("ship"));
         if (!options.contains("--state-dir")) {
-            // Some samples have equal lines, which one state directory would take for a copy.
-            arguments.addAll(
-                    List.of("--state-dir", directory.resolve("state-" + name).toString()));
+            // This sample starts with the lines of no-format-combined, which would be refused as its copy.
+            String stateName = name.equals("gzip-then-plain") ? "state-" + name : "state";
+            arguments.addAll(List.of("--state-dir", directory.resolve(stateName).toString()));
         }
         for (Matcher argument = ARGUMENT.matcher(options); argument.find(); ) {
             String text = argument.group(argument.group(1) == null ? 0 : 1);

@@ -93,6 +93,7 @@ class SecondProcessIT extends FaultTestBase {
                 .until(() -> cluster.fetchResource("s1", "/v1/status", Map.class)
                         .get("ready")
                         .equals(true));
+        restartLoad(() -> {}, siteIds);
         load.waitUntilLive();
         return fork;
     }

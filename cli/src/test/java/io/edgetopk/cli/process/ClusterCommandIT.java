@@ -163,6 +163,17 @@ class ClusterCommandIT {
         }
     }
 
+    @Test
+    void doesNotStoreAnArgumentThatANodeRejects() throws Exception {
+        try (ProgramRun cluster =
+                startCluster("--sites", 1, "--coordinators", 1, "--base-port", 0, "--site-arg=--lable=a=b")) {
+            assertThat(cluster.waitForExit()).isNotZero();
+        }
+        try (ProgramRun cluster = startCluster("--base-port", 0)) {
+            assertThat(waitForManifest(cluster).sites()).hasSize(1);
+        }
+    }
+
     private ProgramRun startCluster(Object... options) throws IOException {
         return startEdgetopk(
                 directory,

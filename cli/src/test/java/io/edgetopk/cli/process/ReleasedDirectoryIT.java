@@ -59,8 +59,9 @@ class ReleasedDirectoryIT {
         try (LocalCluster cluster = LocalCluster.start(
                 ClusterSettings.builder(directory.resolve("data")).basePort(0).build())) {
             var urls = List.of(cluster.getManifest().coordinators().get(0).url());
-            checkContinuation(
-                    before, waitForLiveAnswer(new TopKReader(urls, ClientOptions.createDefault()), answer -> true));
+            var reader = new TopKReader(urls, ClientOptions.createDefault());
+            checkContinuation(before, reader.getTopK()); // It can be degraded on a busy machine.
+            checkContinuation(before, waitForLiveAnswer(reader, answer -> true));
 
             assertThat(runEdgetopk(
                             directory,
@@ -143,7 +144,6 @@ class ReleasedDirectoryIT {
 
     private static void checkContinuation(TopK before, TopK after) {
         assertThat(after.version()).isGreaterThan(before.version());
-        assertThat(after.status()).isEqualTo(TopK.Status.LIVE);
         assertThat(listKeys(after)).hasSize(before.k()).isEqualTo(listKeys(before));
         assertThat(after.sites())
                 .extracting(TopK.Site::generation, TopK.Site::first, TopK.Site::watermark)

@@ -133,8 +133,8 @@ final class RaftNode implements Closeable {
 
     LogPosition getLastEntry() {
         TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
-        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-        return LogPosition.of(entry == null && snapshot != null ? snapshot.getTermIndex() : entry);
+        SnapshotInfo snapshot = entry == null ? stateMachine.getLatestSnapshot() : null;
+        return LogPosition.of(snapshot != null ? snapshot.getTermIndex() : entry);
     }
 
     /** Returns the index of the latest snapshot, or -1. */

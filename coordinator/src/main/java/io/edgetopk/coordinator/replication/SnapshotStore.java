@@ -59,6 +59,12 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         FileUtils.deleteFully(installationDirectory);
     }
 
+    /** Ratis passes null if its search found no file, and fails on that if the first snapshot was published meanwhile. */
+    @Override
+    public @Nullable SingleFileSnapshotInfo updateLatestSnapshot(@Nullable SingleFileSnapshotInfo info) {
+        return info == null ? null : super.updateLatestSnapshot(info);
+    }
+
     /** An installation renames the snapshot directory, renames the new one into place, and deletes the old. It can stop after each. */
     private static void restoreReplacedDirectory(RaftStorageDirectory storage) throws IOException {
         File directory = storage.getStateMachineDir();

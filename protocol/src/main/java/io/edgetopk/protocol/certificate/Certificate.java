@@ -368,6 +368,22 @@ public record Certificate(
                 digest);
     }
 
+    /** Returns a certificate of the same events that tracks no key, so that its border is their total. */
+    public Certificate withoutEntries() {
+        return new Certificate(
+                formatVersion,
+                coverage,
+                0,
+                0,
+                planEpoch,
+                Limits.NONE,
+                new Backlog(coverage.total(), null, 0, false),
+                nextHandle,
+                List.of(),
+                namedKeys,
+                digest);
+    }
+
     /** Returns a draft with the rules of {@code plan}. A draft states nothing until {@link #apply} completes it. */
     public Certificate adopt(Plan plan) {
         Map<Key, Integer> handles = findHandles(plan.newKeys());

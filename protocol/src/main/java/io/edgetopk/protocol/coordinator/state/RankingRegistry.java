@@ -82,7 +82,7 @@ public final class RankingRegistry {
                 .toArray();
         int[] shares = featureLevel > 3
                 ? EntryGrants.grantShares(
-                        options.maxTrackedEntries(),
+                        getEffectiveLimit(),
                         List.copyOf(getAll()),
                         demands,
                         dueEntries.stream().mapToInt(entries::indexOf).sorted().toArray())
@@ -124,8 +124,28 @@ public final class RankingRegistry {
 
     /** Returns how many more units the certificates may take. It is negative after the limit has been lowered. */
     long getFreeUnits() {
-        return options.maxTrackedEntries()
-                - getAll().stream().mapToLong(RankingState::getCapacityUnits).sum();
+        return getEffectiveLimit() - sumCapacityUnits();
+    }
+
+    /**
+     * The certificates exceed the limit only after it has been lowered. Unreachable sites cannot shrink theirs, so the
+     * reachable ones then keep at least half of the limit.
+     */
+    private int getEffectiveLimit() {
+        int limit = options.maxTrackedEntries();
+        if (sumCapacityUnits() <= limit) {
+            return limit;
+        }
+        long lostUnits = getAll().stream()
+                .flatMap(ranking -> ranking.sites.values().stream())
+                .filter(site -> !site.isReachable())
+                .mapToLong(site -> site.certificate.getCapacityUnits())
+                .sum();
+        return (int) Math.min(Integer.MAX_VALUE, Math.max(limit, lostUnits + limit / 2));
+    }
+
+    private long sumCapacityUnits() {
+        return getAll().stream().mapToLong(RankingState::getCapacityUnits).sum();
     }
 
     public long getNextExpiryMs() {

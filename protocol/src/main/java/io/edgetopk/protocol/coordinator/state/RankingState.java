@@ -275,13 +275,17 @@ public final class RankingState {
 
     /**
      * A merged site's offsets would stay in the totals of the dormant keys for ever. Without them its certificate is no
-     * longer true, so {@link #discardMergedSites} must precede any later use of it.
+     * longer true, so {@link #discardMergedSites} must precede any later use of it. Its entries would count against
+     * the limit for ever, so they go too.
      */
-    private void removeOffsetsOfMergedSites() {
+    private void removeOffsetsOfMergedSites(int featureLevel) {
         for (MergedSites.Merge merge : MergedSites.find(sites.values()).merges().values()) {
             if (!merge.merged().isReachable()) {
                 merge.merged().endStream();
                 dormantKeys.removeHolder(merge.merged().getId());
+                if (featureLevel > 3 && !merge.merged().certificate.entries().isEmpty()) {
+                    merge.merged().certificate = merge.merged().certificate.withoutEntries();
+                }
             }
         }
     }
@@ -341,7 +345,7 @@ public final class RankingState {
         needsVerification = false;
         if (changed) {
             if (context.featureLevel() > 2) {
-                removeOffsetsOfMergedSites();
+                removeOffsetsOfMergedSites(context.featureLevel());
             }
             verifyScopes(context.settings(), context.featureLevel());
             Map<String, Publication.Position> positions = Publication.capturePositions(allScope);
