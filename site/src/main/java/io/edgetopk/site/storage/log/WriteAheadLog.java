@@ -102,8 +102,7 @@ public final class WriteAheadLog implements Closeable {
             }
         }
         truncateTornFrame();
-        syncedPosition = endPosition;
-        commitMark.update(syncedPosition);
+        markSynced();
     }
 
     public long getEndPosition() {
@@ -159,8 +158,7 @@ public final class WriteAheadLog implements Closeable {
         disk.renameFile(temporaryName, name);
         switchToSegment(disk.openFile(name));
         endPosition += length;
-        syncedPosition = endPosition;
-        commitMark.update(syncedPosition);
+        markSynced();
         reportWriteResult(null);
         return true;
     }
@@ -181,11 +179,10 @@ public final class WriteAheadLog implements Closeable {
         if (syncedPosition < endPosition) {
             try {
                 lastSegment.sync();
+                markSynced();
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot sync the log at position=" + endPosition, e);
             }
-            syncedPosition = endPosition;
-            commitMark.update(syncedPosition);
         }
     }
 
@@ -248,6 +245,12 @@ public final class WriteAheadLog implements Closeable {
         try (commitMark) {
             lastSegment.close();
         }
+    }
+
+    /** The frames must be durable first: a mark above a torn frame would make it look damaged. */
+    private void markSynced() throws IOException {
+        commitMark.writeAndSync(endPosition);
+        syncedPosition = endPosition;
     }
 
     /** Logs the first of consecutive failures, and the success that ends them. */
