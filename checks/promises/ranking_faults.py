@@ -11,9 +11,10 @@ from api import call_node, get_json
 from cluster import LAUNCHER, wait_until
 from faults import Faults, FaultTable, drain_producers
 from history import Interval, Json, RankingLifetime
-from rankings import DEFINITIONS
+from rankings import DEFINITIONS, parse_time_ms
 
 LONGER_THAN_WINDOW_SECONDS = 14.0  # Than that of the ranking `recent`, with its step and the 2 s limit.
+CLOCK_TOLERANCE_MS = 2000
 INHERITED_FAULTS = ("kill", "pause", "leader with", "follower with", "retire")
 
 
@@ -69,12 +70,27 @@ class RankingFaults(Faults):
             lifetime = self.create_ranking("changing", definition, is_undisturbed=inject_fault is None)
             thread.join()
             self.cluster.wait_until_ready()
-            wait_until(lambda: self.get_ranking("changing").get("status") == "live", "a live answer of the new ranking")
+            wait_until(partial(self.is_adopted, lifetime), "a live answer of the new ranking")
             time.sleep(2.0)
             thread = self.start_fault(inject_fault)
             self.delete_ranking(lifetime)
             thread.join()
             self.cluster.wait_until_ready()
+
+    def is_adopted(self, lifetime: RankingLifetime) -> bool:
+        """The answer is live, except for the sites that a fault made omit a batch from after the creation."""
+        answer = self.get_ranking(lifetime.name)
+        if answer.get("status") != "degraded" or lifetime.is_adoption_promised:
+            return answer.get("status") == "live"
+        deadline_ms = parse_time_ms(answer["created_at"]) + CLOCK_TOLERANCE_MS
+
+        def has_adoption_gap(site: Json) -> bool:
+            log_id = (site["id"], site["generation"])
+            replies = (batch.reply for batch in self.history.batches if (batch.site, batch.generation) == log_id)
+            return any(reply and reply["watermark"] < site["first"] and reply["time_ms"] > deadline_ms for reply in replies)
+
+        stale_sites = [site for site in answer["sites"] if site["stale"] and site["state"] != "retired"]
+        return all("window_start" in site and site["reachable"] and has_adoption_gap(site) for site in stale_sites)
 
     def start_fault(self, inject_fault: Callable[[], None] | None) -> threading.Thread:
         thread = threading.Timer(self.random.uniform(0.0, 0.02), inject_fault or (lambda: None))

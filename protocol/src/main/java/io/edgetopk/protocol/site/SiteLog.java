@@ -10,6 +10,11 @@ public interface SiteLog extends LogMetadata {
      */
     void saveRegistrationAndSync(Registration registration);
 
+    /** Does the same for a catalog that arrives during a session, whose adoption the creator of a ranking waits for. */
+    default void saveCatalogUpdateAndSync(Registration registration) {
+        saveRegistrationAndSync(registration);
+    }
+
     /**
      * Seals a cut of one ranking, at the batch boundary that covers every acknowledged event and only saved ones. No
      * read of the ranking's previous cut is running.

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.message.Message.CatalogUpdate;
 import io.edgetopk.protocol.message.Message.CountReply;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +44,11 @@ public record TaskRunner(
         } else if (task instanceof StoreTask.SealCut seal) {
             return new TaskResult.CutSealed(seal, log.sealCut(seal.rankingId(), seal.windowStartMs()));
         } else if (task instanceof StoreTask.SaveRegistration save) {
-            log.saveRegistrationAndSync(save.registration());
+            if (save.answer() instanceof CatalogUpdate) {
+                log.saveCatalogUpdateAndSync(save.registration());
+            } else {
+                log.saveRegistrationAndSync(save.registration());
+            }
         } else {
             log.saveClockCorrection(((StoreTask.SaveClockCorrection) task).correction());
         }

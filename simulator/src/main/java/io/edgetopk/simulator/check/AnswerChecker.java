@@ -43,7 +43,9 @@ public final class AnswerChecker {
         this.keys = keys;
         RankingCatalog.Entry builtIn = RankingCatalog.INITIAL.entries().get(0);
         checkers.put(
-                builtIn.id(), new RankingInvariants(expectedLogs, keys, clocks, builtIn.id(), builtIn.definition()));
+                builtIn.id(),
+                new RankingInvariants(
+                        expectedLogs, keys, clocks, builtIn.id(), builtIn.definition(), builtIn.createdAtMs()));
     }
 
     /** Checks {@code protocol} after it has applied {@code entry}, which is at {@code index}. Returns true for the first replica that does. */
@@ -117,7 +119,9 @@ public final class AnswerChecker {
 
     private RankingInvariants getChecker(RankingStatus ranking) {
         return checkers.computeIfAbsent(
-                ranking.id(), id -> new RankingInvariants(expectedLogs, keys, clocks, id, ranking.definition()));
+                ranking.id(),
+                id -> new RankingInvariants(
+                        expectedLogs, keys, clocks, id, ranking.definition(), ranking.createdAtMs()));
     }
 
     /** Versions under a name do not go back when it is deleted and created again. */

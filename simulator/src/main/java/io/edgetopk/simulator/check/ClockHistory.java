@@ -113,10 +113,15 @@ public final class ClockHistory {
     /** Returns whether clocks excuse a stale flag in {@code window} on a site, which counts the logs of {@code logSiteIds}. */
     boolean excusesStaleFlag(String siteId, Collection<String> logSiteIds, Window window, long windowStartMs) {
         long epochMs = getTrueEpochMs() - getMaxHiddenErrorMs(siteId);
-        long earliestStartMs = window.getStartMs(epochMs - 2 * TOLERANCE_MS);
+        long earliestStartMs = getEarliestStartMs(siteId, window);
         boolean hasMistimedEvents = logSiteIds.stream().anyMatch(id -> getClock(id).mistimedUntilMs >= earliestStartMs);
         return !window.isAllTime()
                 && (mayDisagree(siteId) || hasMistimedEvents || startsAheadAt(epochMs, window, windowStartMs));
+    }
+
+    /** Returns the earliest start of {@code window} that the site's current stale flag can refer to. */
+    long getEarliestStartMs(String siteId, Window window) {
+        return window.getStartMs(getTrueEpochMs() - getMaxHiddenErrorMs(siteId) - 2 * TOLERANCE_MS);
     }
 
     /** Returns whether wrong clocks have moved {@code windowStartMs} past the start that the true time gives. */

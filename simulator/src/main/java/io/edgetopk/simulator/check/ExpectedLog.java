@@ -37,13 +37,15 @@ public final class ExpectedLog {
         private final int index;
         private final List<Event> events;
         private final long watermark;
+        private final long timeMs;
         private long acknowledgedAtUs = NEVER;
 
-        private Batch(int branchId, int index, List<Event> events, long watermark) {
+        private Batch(int branchId, int index, List<Event> events, long watermark, long timeMs) {
             this.branchId = branchId;
             this.index = index;
             this.events = events;
             this.watermark = watermark;
+            this.timeMs = timeMs;
         }
 
         public List<Event> getEvents() {
@@ -76,7 +78,7 @@ public final class ExpectedLog {
 
     public ExpectedLog(String siteId) {
         this.siteId = siteId;
-        var root = new Batch(0, 0, List.of(), 0);
+        var root = new Batch(0, 0, List.of(), 0, 0);
         batchesByWatermark.put(0L, root);
         branches.add(new Branch(new ArrayList<>(List.of(root)), new ArrayList<>()));
     }
@@ -91,14 +93,15 @@ public final class ExpectedLog {
     }
 
     /** Appends a batch whose size {@link #findUnusedSize} has returned. */
-    public Batch addBatch(List<Event> events) {
+    public Batch addBatch(List<Event> events, long timeMs) {
         Branch branch = getCurrent();
         branch.events().addAll(events);
         var batch = new Batch(
                 branches.size() - 1,
                 branch.batches().size(),
                 events,
-                branch.events().size());
+                branch.events().size(),
+                timeMs);
         branch.batches().add(batch);
         batchesByWatermark.put(batch.watermark, batch);
         return batch;
@@ -184,6 +187,14 @@ public final class ExpectedLog {
                 .limit(savedWatermark)
                 .skip(watermark)
                 .anyMatch(event -> event.timeMs() >= timeMs);
+    }
+
+    /** Returns the latest time that the site gave to a batch before the position {@code first}, or 0. */
+    long getMaxBatchTimeMsBefore(long first, long watermark) {
+        return branches.get(findBatch(watermark).branchId).batches().stream()
+                .takeWhile(batch -> batch.watermark < first)
+                .mapToLong(batch -> batch.timeMs)
+                .reduce(0, Math::max);
     }
 
     /** Returns an event that a wrong clock has moved across {@code windowStartMs} from further than {@code toleranceMs}. */

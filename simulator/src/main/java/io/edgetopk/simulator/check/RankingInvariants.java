@@ -48,12 +48,13 @@ public final class RankingInvariants {
             List<Key> keys,
             ClockHistory clocks,
             int id,
-            RankingDefinition definition) {
+            RankingDefinition definition,
+            long createdAtMs) {
         this.id = id;
         this.expectedLogs = expectedLogs;
         this.keys = keys;
         this.definition = definition;
-        windowInvariants = new WindowInvariants(definition.window(), expectedLogs, clocks);
+        windowInvariants = new WindowInvariants(definition.window(), createdAtMs, expectedLogs, clocks);
         Map<Key, Integer> keyIds = new HashMap<>();
         keys.forEach(key -> keyIds.put(key, keyIds.size()));
         expectedLogs
@@ -289,7 +290,7 @@ public final class RankingInvariants {
         }
     }
 
-    /** Returns whether wrong clocks excuse a stale flag on {@code site}, which {@code answer} lists. */
+    /** Returns whether wrong clocks or a late adoption excuse a stale flag on {@code site}, which {@code answer} lists. */
     public boolean excusesStaleFlag(Answer answer, Answer.Site site) {
         return windowInvariants.excusesStaleFlag(answer, site);
     }

@@ -7,8 +7,11 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Checks one ranking's window against the true time, whatever the wall clocks show. */
-record WindowInvariants(Window window, Map<String, ExpectedLog> expectedLogs, ClockHistory clocks) {
+record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog> expectedLogs, ClockHistory clocks) {
     private static final long FRESHNESS_BOUND_MS = AnswerChecker.FRESHNESS_BOUND_US / 1000;
+
+    /** A site logs the times of its batches to within this. */
+    private static final long BATCH_TIME_RESOLUTION_MS = 1000;
 
     /** Checks {@code answer}, which a client can read at the true time {@code epochMs}. */
     void checkAnswer(Answer answer, long epochMs) {
@@ -33,7 +36,17 @@ record WindowInvariants(Window window, Map<String, ExpectedLog> expectedLogs, Cl
     boolean excusesStaleFlag(Answer answer, Answer.Site site) {
         List<String> logSiteIds =
                 listCountedLogs(answer, site).stream().map(Answer.Site::id).toList();
-        return clocks.excusesStaleFlag(site.id(), logSiteIds, window, site.windowStartMs());
+        return clocks.excusesStaleFlag(site.id(), logSiteIds, window, site.windowStartMs())
+                || listCountedLogs(answer, site).stream().anyMatch(log -> hasAdoptionGap(site, log));
+    }
+
+    /** Returns whether the window at {@code site} omits a batch that {@code log} saved over 2 s after the creation. */
+    private boolean hasAdoptionGap(Answer.Site site, Answer.Site log) {
+        long timeMs = Objects.requireNonNull(expectedLogs.get(log.id()))
+                .getMaxBatchTimeMsBefore(log.first(), log.watermark());
+        return !window.isAllTime()
+                && timeMs > createdAtMs + FRESHNESS_BOUND_MS
+                && timeMs + BATCH_TIME_RESOLUTION_MS > clocks.getEarliestStartMs(site.id(), window);
     }
 
     /**

@@ -46,7 +46,7 @@ final class Liveness {
         this.context = context;
     }
 
-    /** Returns whether each ranking's answer lists every running site with its labels, and none as stale without a wrong clock. */
+    /** Returns whether each ranking's answer lists every running site with its labels, and none as stale without a wrong clock or a late adoption. */
     boolean isLive() {
         return holdsForAll(ranking -> getProgressingAnswer(ranking)
                 .filter(answer -> listSelectedSiteIds(ranking).stream()

@@ -46,6 +46,11 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
     }
 
     @Override
+    public void saveCatalogUpdateAndSync(Registration registration) {
+        log.saveCatalogUpdateAndSync(registration);
+    }
+
+    @Override
     public Cut sealCut(int rankingId, long windowStartMs) {
         Cut cut = log.sealCut(rankingId, windowStartMs);
         cutHandler.accept(cut);

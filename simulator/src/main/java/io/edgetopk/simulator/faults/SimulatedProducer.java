@@ -41,7 +41,7 @@ final class SimulatedProducer {
             List<Event> events = Stream.generate(eventSupplier)
                     .limit(expectedLog.findUnusedSize(minSize))
                     .toList();
-            ExpectedLog.Batch batch = expectedLog.addBatch(events);
+            ExpectedLog.Batch batch = expectedLog.addBatch(events, timeMs);
             boolean isTimeWrong = ClockHistory.isMistimed(timeErrorMs);
             if (isTimeWrong) {
                 expectedLog.recordTimeError(batch, timeErrorMs);

@@ -41,6 +41,16 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
                 timeMs < untilMs ? untilMs : timeMs + RESOLUTION_MS);
     }
 
+    /** Returns whether a batch is known to be later than {@code timeMs}. */
+    boolean hasBatchAfter(long timeMs) {
+        return Math.max(checkedMs, untilMs - RESOLUTION_MS) > timeMs;
+    }
+
+    /** Returns an upper bound on the time of the latest batch, or 0 if the log has no times. */
+    long getMaxTimeMs() {
+        return equals(NONE) ? 0 : Math.max(checkedMs + RESOLUTION_MS, untilMs) - 1;
+    }
+
     /** Adds the unchecked times to {@code correction} unless they lie between the checked time and the present. */
     ClockCorrection extendCorrection(ClockCorrection correction) {
         if (untilMs == 0 || (fromMs >= checkedMs - TOLERANCE_MS && untilMs <= correction.latestTimeMs())) {

@@ -73,6 +73,11 @@ final class CommitGroup implements SenderStates {
         return futureEventCount;
     }
 
+    /** Returns the times of the log's batches after this group. */
+    BatchTimes getBatchTimes() {
+        return batchTimes == null ? state.getBatchTimes() : batchTimes;
+    }
+
     /** See {@link BatchTimes}. */
     void markClockChecked() {
         isClockChecked = true;
@@ -244,7 +249,7 @@ final class CommitGroup implements SenderStates {
     }
 
     private void writeBatchTime(long timeMs) {
-        BatchTimes previous = batchTimes == null ? state.getBatchTimes() : batchTimes;
+        BatchTimes previous = getBatchTimes();
         BatchTimes next = previous.addTime(timeMs, isClockChecked);
         if (!next.equals(previous)) {
             LogRecords.writeBatchTimes(records, next);

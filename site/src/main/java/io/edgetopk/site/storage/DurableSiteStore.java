@@ -6,6 +6,7 @@ import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteWriter;
@@ -235,15 +236,12 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public void saveRegistrationAndSync(Registration registration) {
-        checkNoUnwrittenBatch();
-        List<RankingCounts> previous = List.copyOf(counts.getRankings());
-        if (!trySaveRecord(output -> LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1))) {
-            return;
-        }
-        projections = ActiveProjections.collectFrom(counts.getRankings());
-        if (!counts.getRankings().containsAll(previous)) {
-            spillPolicy.handleRankingDeleted();
-        }
+        saveRegistration(registration, AdoptionGaps.CLOCK_TOLERANCE_MS);
+    }
+
+    @Override
+    public void saveCatalogUpdateAndSync(Registration registration) {
+        saveRegistration(registration, AdoptionGaps.CATALOG_UPDATE_TOLERANCE_MS);
     }
 
     @Override
@@ -321,6 +319,25 @@ final class DurableSiteStore implements SiteStore {
     @Override
     public void close() throws IOException {
         logged.close();
+    }
+
+    /** One frame has the registration and its gaps, so that no crash leaves an incomplete ranking unmarked. */
+    private void saveRegistration(Registration registration, long toleranceMs) {
+        checkNoUnwrittenBatch();
+        List<RankingCounts> previous = List.copyOf(counts.getRankings());
+        Map<Integer, WindowDamage> gaps =
+                new AdoptionGaps(state, group.getBatchTimes(), toleranceMs).findGaps(registration);
+        boolean isSaved = trySaveRecord(output -> {
+            LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1);
+            gaps.forEach((number, damage) -> LogRecords.writeWindowDamage(output, number, damage));
+        });
+        if (!isSaved) {
+            return;
+        }
+        projections = ActiveProjections.collectFrom(counts.getRankings());
+        if (!counts.getRankings().containsAll(previous)) {
+            spillPolicy.handleRankingDeleted();
+        }
     }
 
     private RankingCounts getRanking(int rankingId) {

@@ -75,9 +75,7 @@ public final class Counts implements Closeable {
     /** Deletes the rankings that {@code catalog} lacks, and adopts its new ones from the position {@code first} on. */
     public void applyCatalog(RankingCatalog catalog, long first) {
         for (RankingCounts ranking : List.copyOf(getRankings())) {
-            if (catalog.allEntries().stream()
-                    .noneMatch(entry -> entry.getCountsId() == ranking.getRankingId()
-                            && entry.definition().countsSameEvents(ranking.getDefinition()))) {
+            if (catalog.allEntries().stream().noneMatch(ranking::hasCountsOf)) {
                 ranking.closeTables();
                 rankingsByNumber.remove(ranking.getNumber());
                 retainedTotalsByNumber.remove(ranking.getNumber());
@@ -85,12 +83,29 @@ public final class Counts implements Closeable {
             }
         }
         for (RankingCatalog.Entry entry : catalog.allEntries()) {
-            findById(entry.getCountsId())
-                    .ifPresentOrElse(
-                            ranking -> ranking.updateDefinition(entry.definition()),
-                            () -> addRanking(
-                                    nextNumber++, entry.getCountsId(), new RankingTotals(entry.definition(), first)));
+            findByEntry(entry).ifPresent(ranking -> ranking.updateDefinition(entry.definition()));
         }
+        findNewEntries(catalog).forEach((number, entry) -> {
+            addRanking(number, entry.getCountsId(), new RankingTotals(entry.definition(), first));
+            nextNumber = number + 1;
+        });
+    }
+
+    public Optional<RankingCounts> findByEntry(RankingCatalog.Entry entry) {
+        return getRankings().stream()
+                .filter(ranking -> ranking.hasCountsOf(entry))
+                .findAny();
+    }
+
+    /** Returns the entries that {@link #applyCatalog} would adopt, by the numbers that they would get. */
+    public Map<Integer, RankingCatalog.Entry> findNewEntries(RankingCatalog catalog) {
+        Map<Integer, RankingCatalog.Entry> entriesByNumber = new LinkedHashMap<>();
+        for (RankingCatalog.Entry entry : catalog.allEntries()) {
+            if (findByEntry(entry).isEmpty()) {
+                entriesByNumber.put(nextNumber + entriesByNumber.size(), entry);
+            }
+        }
+        return entriesByNumber;
     }
 
     /** Returns the runs of all rankings, including deleted ones that the saved snapshot may name. */

@@ -2,6 +2,7 @@ package io.edgetopk.site.storage.count;
 
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.ClockCorrection;
@@ -236,6 +237,15 @@ public final class RankingCounts {
 
     public int getRankingId() {
         return rankingId;
+    }
+
+    /** Returns the start of the newest pane with a count, or 0. */
+    public long getNewestPaneStartMs() {
+        return totals.getNewestPaneStartMs();
+    }
+
+    boolean hasCountsOf(RankingCatalog.Entry entry) {
+        return entry.getCountsId() == rankingId && entry.definition().countsSameEvents(getDefinition());
     }
 
     /** Takes a definition that counts the same events. A later closing period drops the counts of those before it. */

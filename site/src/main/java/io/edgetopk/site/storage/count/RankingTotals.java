@@ -197,7 +197,7 @@ public final class RankingTotals {
         if (definition.window().isAllTime() || correction.untilMs() < 0) {
             return Optional.empty();
         }
-        long newestPane = paneTotals.isEmpty() ? 0 : definition.window().getPaneStartMs(paneTotals.lastKey());
+        long newestPane = getNewestPaneStartMs();
         if (newestPane
                 > Math.max(correction.latestTimeMs(), Math.max(correction.untilMs(), damage.mistimedUntilMs()))) {
             return Optional.of(new WindowDamage(0, newestPane, 0));
@@ -205,6 +205,10 @@ public final class RankingTotals {
         return correction.untilMs() == 0 || (eventCounts.equals(EventCounts.ZERO) && !hasUnappliedBatch)
                 ? Optional.empty()
                 : Optional.of(new WindowDamage(Math.max(0, correction.fromMs()), correction.untilMs(), 0));
+    }
+
+    long getNewestPaneStartMs() {
+        return paneTotals.isEmpty() ? 0 : definition.window().getPaneStartMs(paneTotals.lastKey());
     }
 
     /** Returns 0 for a pane that has no count, has expired or was discarded. */
@@ -296,7 +300,7 @@ public final class RankingTotals {
         boolean isReported = scope.firstPane() < scope.endPane();
         long endMs = closing.getEndMs();
         if (damage.isMistimedAt(closing.startMs()) || damage.isMistimedAt(endMs)) {
-            endMs = closing.getPaneEndMs(endMs); // Some events may belong to another period.
+            endMs = closing.getPaneEndMs(endMs); // Some events may be missing, or belong to another period.
         }
         return new Coverage(
                 Math.min(first, watermark + 1),

@@ -5,7 +5,8 @@ import io.edgetopk.site.storage.disk.ByteWriter;
 
 /**
  * The starts at which a window's counts cannot be trusted. A wrong clock has moved events within the times {@code
- * mistimedFromMs..mistimedUntilMs}, which matters only while the start divides that range.
+ * mistimedFromMs..mistimedUntilMs}, which matters only while the start divides that range. Events that are
+ * missing up to some time have the same effect as a range from 0 to that time.
  *
  * @param overflowEndMs events before this time were left out, because the total would have passed its limit
  */

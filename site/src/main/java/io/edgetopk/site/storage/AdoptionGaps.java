@@ -1,0 +1,63 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.WindowDamage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds the windows that a log adopts too late: it has saved events that they should count, and cannot add them.
+ *
+ * @param batchTimes includes a group that waits for a mirror
+ * @param toleranceMs a batch that is at most this much later than a ranking's creation time precedes the creation
+ */
+record AdoptionGaps(StoreState state, BatchTimes batchTimes, long toleranceMs) {
+    /** How far a site's clock can be ahead of the leader's while they agree. */
+    static final long CLOCK_TOLERANCE_MS = 2000;
+
+    /** How long the creation of a ranking waits for the sites that have a session. */
+    static final long CATALOG_UPDATE_TOLERANCE_MS = 15_000;
+
+    /** Returns the damage of each such window of {@code next}, by the number that its ranking will get. */
+    Map<Integer, WindowDamage> findGaps(Registration next) {
+        Map<Integer, WindowDamage> gapsByNumber = new LinkedHashMap<>();
+        RankingCatalog catalog = next.getCountedRankings();
+        state.getCounts().findNewEntries(catalog).forEach((number, entry) -> {
+            long untilMs = findGapEndMs(catalog, entry);
+            if (untilMs > 0) {
+                gapsByNumber.put(number, new WindowDamage(0, untilMs, 0));
+            }
+        });
+        return gapsByNumber;
+    }
+
+    /** Returns a time in or after the last pane of {@code entry} that lacks events, or 0 if none does. */
+    private long findGapEndMs(RankingCatalog catalog, RankingCatalog.Entry entry) {
+        RankingCounts calendar = findCalendarCounts(catalog, entry).orElse(null);
+        if (calendar != null && entry.definition().window() instanceof Window.Closing closing) {
+            // Release 0.2 logs no batch times, and a period before the window's start has left no pane.
+            long countedUntilMs = Math.max(calendar.getNewestPaneStartMs(), calendar.getWindowStartMs() - 1);
+            long untilMs = Math.max(countedUntilMs, batchTimes.getMaxTimeMs());
+            return untilMs >= closing.startMs() ? untilMs : 0;
+        }
+        boolean wasSelected = state.getHistory()
+                .getRegistration()
+                .filter(previous -> entry.definition().selectsSite(previous.labels()))
+                .isPresent();
+        boolean isLate = entry.createdAtMs() != RankingCatalog.UNKNOWN_TIME
+                && batchTimes.hasBatchAfter(entry.createdAtMs() + toleranceMs);
+        return wasSelected && isLate && !entry.definition().window().isAllTime() ? batchTimes.getMaxTimeMs() : 0;
+    }
+
+    /** Returns the counts of the ranking whose closing entry is {@code entry}, if the log has them already. */
+    private Optional<RankingCounts> findCalendarCounts(RankingCatalog catalog, RankingCatalog.Entry entry) {
+        return catalog.listRankings().stream()
+                .filter(ranking -> catalog.findClosingEntry(ranking.name()).equals(Optional.of(entry)))
+                .findAny()
+                .flatMap(state.getCounts()::findByEntry);
+    }
+}
