@@ -59,6 +59,7 @@ final class BatchSubmitter {
             Request request, IngestOptions options, Function<ActiveProjections, ByteBuffer> bodyReader) {
         long startNanos = System.nanoTime();
         Optional<ProducerStamp> producer = ProducerStamp.fromRequest(request);
+        Optional<ProducerStamp> sequencedProducer = producer.filter(stamp -> !options.isDryRun());
         ActiveProjections active = sink.getProjections();
         Supplier<CompletableFuture<Outcome>> retry = () -> submitBody(request, options, bodyReader);
         BatchBuilder parsed;
@@ -68,16 +69,18 @@ final class BatchSubmitter {
             if (error.getStatus() != 400) {
                 throw error;
             }
-            return confirmRejection(request, active, () -> CompletableFuture.failedFuture(error), retry);
+            return confirmRejection(
+                    request, sequencedProducer, active, () -> CompletableFuture.failedFuture(error), retry);
         }
         EventBatch batch = parsed.getBatch();
         if (batch.getEventCount() == 0 && parsed.getRejections().getCount() > 0) {
-            return confirmRejection(request, active, () -> recordRejection(parsed.getRejections(), options), retry);
+            return confirmRejection(
+                    request, sequencedProducer, active, () -> recordRejection(parsed.getRejections(), options), retry);
         } else if (options.isDryRun()) {
             batch.markDryRun();
         }
         boolean isRetrySafe = producer.isPresent() || options.sourceFields() != null;
-        producer.ifPresent(stamp -> batch.setProducer(stamp.id(), stamp.sequence(), stamp.bodyFingerprint()));
+        sequencedProducer.ifPresent(stamp -> setProducer(batch, stamp));
         return sink.submitBatch(batch)
                 .exceptionallyCompose(
                         failure -> CompletableFuture.failedFuture(isRetrySafe ? failure : forbidRetry(failure)))
@@ -97,18 +100,36 @@ final class BatchSubmitter {
     /**
      * Senders drop a rejected batch, and what is valid depends on the rankings. So {@code rejection} applies only if the
      * writer accepts events and has the projections {@code active}. An empty dry run asks it, and fails as a batch would.
+     * It also finds the batch if {@code producer} has saved it under other rankings.
      */
     private CompletableFuture<Outcome> confirmRejection(
             Request request,
+            Optional<ProducerStamp> producer,
             ActiveProjections active,
             Supplier<CompletableFuture<Outcome>> rejection,
             Supplier<CompletableFuture<Outcome>> retry) {
         var probe = new EventBatch();
         probe.markDryRun();
+        producer.ifPresent(stamp -> setProducer(probe, stamp));
         return sink.submitBatch(probe)
                 .thenComposeAsync(
-                        result -> (sink.getProjections().equals(active) ? rejection : retry).get(),
+                        result -> {
+                            if (result instanceof AppendResult.Saved saved && saved.duplicate()) {
+                                duplicateBatches.increment();
+                                return CompletableFuture.completedFuture(
+                                        new Outcome(saved, new RejectedRecords(), 0, Map.of()));
+                            } else if (result instanceof AppendResult.Refused refused
+                                    && producer.isPresent()
+                                    && refused.reason() != AppendResult.Reason.SEQUENCE_CONFLICT) {
+                                throw createError(refused); // The batch may have been saved.
+                            }
+                            return (sink.getProjections().equals(active) ? rejection : retry).get();
+                        },
                         request.getExecutor());
+    }
+
+    private static void setProducer(EventBatch batch, ProducerStamp stamp) {
+        batch.setProducer(stamp.id(), stamp.sequence(), stamp.bodyFingerprint());
     }
 
     private CompletableFuture<Outcome> recordRejection(RejectedRecords rejections, IngestOptions options) {

@@ -86,8 +86,7 @@ final class CommitGroup implements SenderStates {
     void addBatch(EventBatch batch, Consumer<AppendResult> callback) throws IOException {
         batch.setOutcomes(RankingOutcomes.computeAll(batch, state));
         if (batch.isDryRun()) {
-            long watermark = getEndWatermark();
-            addResult(new AppendResult.Saved(watermark + 1, watermark, false, 0, batch.getTimeMs()), callback);
+            addResult(resolveDryRun(batch), callback);
             return;
         }
         String producerId = batch.getProducerId();
@@ -133,6 +132,18 @@ final class CommitGroup implements SenderStates {
         batchTimes = null;
         recordCount = 0;
         futureEventCount = 0;
+    }
+
+    /** A dry run with a sequence that its producer has used gets the result of a retry. */
+    private AppendResult resolveDryRun(EventBatch batch) throws IOException {
+        String producerId = batch.getProducerId();
+        if (producerId != null) {
+            var producer = new ProducerState(getState(Sender.forProducer(producerId)));
+            if (batch.getSequence() <= producer.getLastSequence()) {
+                return resolveRetry(producer, batch);
+            }
+        }
+        return new AppendResult.Saved(getEndWatermark() + 1, getEndWatermark(), false, 0, batch.getTimeMs());
     }
 
     private AppendResult writeProducerBatch(EventBatch batch, String producerId) throws IOException {
