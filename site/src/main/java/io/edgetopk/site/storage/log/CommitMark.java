@@ -8,14 +8,19 @@ import io.edgetopk.site.storage.disk.DiskFile;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.Closeable;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A lower bound on the synced log position, which tells a damaged last frame from a torn one.
  *
- * <p>It is overwritten and synced after each sync of the log, so it covers every acknowledged frame.
+ * <p>It is overwritten after each sync and is not synced itself. It is therefore exact after a process crash, and as
+ * old as the kernel's last writeback after a power loss.
  */
 public final class CommitMark implements Closeable {
     public static final String FILE_NAME = "commit-mark";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(CommitMark.class);
 
     private final StoreDirectory directory;
     private final long logId;
@@ -26,7 +31,7 @@ public final class CommitMark implements Closeable {
         this.directory = directory;
         this.logId = logId;
         Disk disk = directory.getDisk();
-        file = disk.listFiles().contains(FILE_NAME) ? disk.openFile(FILE_NAME) : createFile(disk);
+        file = disk.listFiles().contains(FILE_NAME) ? disk.openFile(FILE_NAME) : disk.createFile(FILE_NAME);
     }
 
     /** Returns the position, or 0 if the file is empty or torn. */
@@ -35,23 +40,20 @@ public final class CommitMark implements Closeable {
         return payload == null ? 0 : payload.readLong();
     }
 
-    void writeAndSync(long syncedPosition) throws IOException {
+    void update(long syncedPosition) {
         buffer.clear();
         int start = Blocks.beginBlock(buffer);
         buffer.writeLong(syncedPosition);
         Blocks.endBlock(buffer, start, logId, directory.getFormatVersion());
-        directory.writeFile(file, 0, buffer.getBytes(), buffer.getSize());
-        file.sync();
+        try {
+            directory.writeFile(file, 0, buffer.getBytes(), buffer.getSize());
+        } catch (IOException e) {
+            LOGGER.debug("cannot write {}; the previous position remains a valid lower bound", FILE_NAME, e);
+        }
     }
 
     @Override
     public void close() throws IOException {
         file.close();
-    }
-
-    private static DiskFile createFile(Disk disk) throws IOException {
-        disk.createFile(FILE_NAME).close();
-        disk.syncDirectory();
-        return disk.openFile(FILE_NAME);
     }
 }

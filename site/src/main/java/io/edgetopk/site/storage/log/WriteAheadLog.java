@@ -102,7 +102,8 @@ public final class WriteAheadLog implements Closeable {
             }
         }
         truncateTornFrame();
-        markSynced();
+        syncedPosition = endPosition;
+        commitMark.update(syncedPosition);
     }
 
     public long getEndPosition() {
@@ -158,7 +159,8 @@ public final class WriteAheadLog implements Closeable {
         disk.renameFile(temporaryName, name);
         switchToSegment(disk.openFile(name));
         endPosition += length;
-        markSynced();
+        syncedPosition = endPosition;
+        commitMark.update(syncedPosition);
         reportWriteResult(null);
         return true;
     }
@@ -179,10 +181,11 @@ public final class WriteAheadLog implements Closeable {
         if (syncedPosition < endPosition) {
             try {
                 lastSegment.sync();
-                markSynced();
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot sync the log at position=" + endPosition, e);
             }
+            syncedPosition = endPosition;
+            commitMark.update(syncedPosition);
         }
     }
 
@@ -245,12 +248,6 @@ public final class WriteAheadLog implements Closeable {
         try (commitMark) {
             lastSegment.close();
         }
-    }
-
-    /** The frames must be durable first: a mark above a torn frame would make it look damaged. */
-    private void markSynced() throws IOException {
-        commitMark.writeAndSync(endPosition);
-        syncedPosition = endPosition;
     }
 
     /** Logs the first of consecutive failures, and the success that ends them. */
