@@ -11,8 +11,8 @@
   Keys past 1 GiB in one request get 413 instead of an arithmetic error.
 - **Other attempts:** a limit on all key bytes of a batch would be simpler, but would refuse large batches of known keys,
   which add nothing. Raising the mirror's constant would have left the copies.
-- **Cost:** one more sync for each 2 MiB of new keys in a group. A batch past the two limits must be divided, which `ship`
-  and the Java producer do by themselves.
+- **Cost:** a group with over 2 MiB of new keys takes [a segment of its own](refused-batch-fills-disk.md). A batch past the two
+  limits must be divided, which `ship` and the Java producer do by themselves.
 - **Tests:** `LargeFrameTest`, which sends a frame of 270 MB within a heap of 400 MiB,
   `IngestQueueTest.batchWithOver64MbOfNewKeysIsRefusedWith413` and `BatchLimitsTest`. In both original cases, a site that was
   stuck on 0.3.0 recovered after the upgrade, with the batch saved.

@@ -14,7 +14,6 @@ import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.log.WriteAheadLog;
 import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.table.KeyArena;
-import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -415,23 +414,47 @@ final class DurableSiteStore implements SiteStore {
         }
     }
 
-    /** Writes the keys that are not logged yet, and then {@code records}, all of which are in the last frame. */
+    /**
+     * Writes the keys that are not logged yet, and then {@code records}, all of which are in the last frame. Several
+     * frames are appended atomically, as one segment, so that a failure leaves none of them on the disk.
+     */
     private boolean tryWriteFrame(ByteWriter records) {
-        KeyDictionary keys = counts.getDictionary();
-        KeyArena.Cursor unloggedKeys = keys.openCursor(loggedKeyCount);
-        do {
-            writeFailed = !tryAppendFrame(output -> {
-                LogRecords.writeKeys(output, unloggedKeys, KEY_BYTES_PER_FRAME, keyBuffer);
-                if (unloggedKeys.getRemainingCount() == 0) {
-                    output.writeBytes(records.getBytes(), 0, records.getSize());
+        KeyArena.Cursor unloggedKeys = counts.getDictionary().openCursor(loggedKeyCount);
+        Consumer<ByteWriter> payloadWriter = output -> {
+            LogRecords.writeKeys(output, unloggedKeys, KEY_BYTES_PER_FRAME, keyBuffer);
+            if (unloggedKeys.getRemainingCount() == 0) {
+                output.writeBytes(records.getBytes(), 0, records.getSize());
+            }
+        };
+        encodeFrame(log.getEndPosition(), payloadWriter);
+        writeFailed = !(unloggedKeys.getRemainingCount() == 0
+                ? tryAppendFrame()
+                : tryAppendFrames(unloggedKeys, payloadWriter));
+        if (!writeFailed) {
+            markKeysLogged();
+        }
+        return !writeFailed;
+    }
+
+    /** Appends {@link #frame}, and further frames from {@code payloadWriter} until it has consumed {@code keys}. */
+    private boolean tryAppendFrames(KeyArena.Cursor keys, Consumer<ByteWriter> payloadWriter) {
+        try {
+            return log.tryAppendSegment(segment -> {
+                long length = 0;
+                while (true) {
+                    logged.getDirectory().writeFile(segment, length, frame.getBytes(), frame.getSize());
+                    length += frame.getSize();
+                    if (keys.getRemainingCount() == 0) {
+                        return length;
+                    }
+                    encodeFrame(log.getEndPosition() + length, payloadWriter);
                 }
             });
-            if (writeFailed) {
-                return false;
-            }
-            loggedKeyCount = keys.getKeyCount() - unloggedKeys.getRemainingCount();
-        } while (unloggedKeys.getRemainingCount() > 0);
-        return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot add a log segment at position=" + log.getEndPosition(), e);
+        } finally {
+            frame.clear();
+        }
     }
 
     private void markKeysLogged() {
@@ -454,12 +477,22 @@ final class DurableSiteStore implements SiteStore {
     }
 
     private boolean tryAppendFrame(Consumer<ByteWriter> payloadWriter) {
-        int start = Blocks.beginBlock(frame);
-        payloadWriter.accept(frame);
-        Blocks.endBlock(frame, start, log.getTag(log.getEndPosition()), Blocks.FORMAT_VERSION);
+        encodeFrame(log.getEndPosition(), payloadWriter);
+        return tryAppendFrame();
+    }
+
+    private boolean tryAppendFrame() {
         boolean written = log.tryAppend(frame.getBytes(), 0, frame.getSize());
         frame.clear();
         return written;
+    }
+
+    /** Replaces the content of {@link #frame} with a frame for the log position {@code position}. */
+    private void encodeFrame(long position, Consumer<ByteWriter> payloadWriter) {
+        frame.clear();
+        int start = Blocks.beginBlock(frame);
+        payloadWriter.accept(frame);
+        Blocks.endBlock(frame, start, log.getTag(position), Blocks.FORMAT_VERSION);
     }
 
     private void applyRecords(ByteWriter records) {

@@ -98,6 +98,44 @@ final class DiskFailureTest {
                 .containsExactlyInAnyOrder("a=1", refusedKey + "=1", "b=1");
     }
 
+    /** The keys take three frames, of which only the first fits. */
+    @Test
+    void refusedBatchOfSeveralFramesTakesNoDiskSpace() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        fixture.commitKeys("a");
+        long usedBytes = fixture.disk.getUsedBytes();
+        MirroredLog.Point end = fixture.store.getEnd();
+        fixture.disk.setCapacityBytes(usedBytes + (3 << 20));
+
+        StoreFixture.assertRefused(fixture.commitKeys(createRandomKeys(1, 40_000, 200)), AppendResult.Reason.DISK_FULL);
+        assertThat(fixture.disk.getUsedBytes()).isEqualTo(usedBytes);
+        fixture.finishTasks();
+        assertThat(fixture.disk.getUsedBytes()).isEqualTo(usedBytes);
+        assertThat(fixture.store.getEnd()).isEqualTo(end);
+
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(1);
+        assertThat(fixture.getCount("a")).isEqualTo(1);
+    }
+
+    @Test
+    void batchOfSeveralFramesIsSavedOnceWhenSpaceReturns() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        List<String> keys = createRandomKeys(1, 40_000, 200);
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + (3 << 20));
+        StoreFixture.assertRefused(fixture.commitKeys(keys), AppendResult.Reason.DISK_FULL);
+
+        fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+        assertThat(fixture.commitKeys(keys)).isEqualTo(new AppendResult.Saved(1, 40_000, false, 0, 0));
+        fixture.commitKeys("b");
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.store.getWatermark()).isEqualTo(40_001);
+        for (String key : List.of(keys.get(0), keys.get(39_999), "b")) {
+            assertThat(fixture.getCount(key)).isEqualTo(1);
+        }
+    }
+
     @Test
     void spillWaitsForSpaceWithinTheMemoryLimit() throws IOException {
         var fixture = new StoreFixture(StoreSettings.forMemoryLimit(StoreSettings.MIN_MEMORY_LIMIT_BYTES));

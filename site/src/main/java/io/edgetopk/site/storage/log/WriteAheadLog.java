@@ -44,6 +44,11 @@ public final class WriteAheadLog implements Closeable {
         void handleFrame(ByteReader payload) throws IOException;
     }
 
+    public interface SegmentWriter {
+        /** Writes whole frames to the empty file {@code segment}, and returns their length in bytes. */
+        long writeFrames(DiskFile segment) throws IOException;
+    }
+
     private final StoreDirectory directory;
     private final Disk disk;
     private final long logId;
@@ -140,16 +145,25 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
+    /** See {@link #tryAppendSegment(SegmentWriter)}. */
+    public boolean tryAppendSegment(byte[] frames, int offset, int length) throws IOException {
+        return tryAppendSegment(segment -> {
+            directory.writeFile(segment, 0, frames, offset, length);
+            return length;
+        });
+    }
+
     /**
      * Appends many frames as a new segment, which gets its name only when it is synced, so none of them can be torn.
      * Returns false, with the log unchanged, if the write fails.
      */
-    public boolean tryAppendSegment(byte[] frames, int offset, int length) throws IOException {
+    public boolean tryAppendSegment(SegmentWriter writer) throws IOException {
         sync();
         String name = getSegmentName(endPosition);
         String temporaryName = name + BlockFileWriter.TEMPORARY_SUFFIX;
+        long length;
         try (DiskFile segment = disk.createFile(temporaryName)) {
-            directory.writeFile(segment, 0, frames, offset, length);
+            length = writer.writeFrames(segment);
             segment.sync();
         } catch (IOException e) {
             reportWriteResult(e);
