@@ -6,6 +6,7 @@ import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.Blocks;
 import io.edgetopk.site.storage.disk.ByteWriter;
@@ -13,7 +14,6 @@ import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.log.WriteAheadLog;
 import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.table.KeyArena;
-import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -235,15 +235,12 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public void saveRegistrationAndSync(Registration registration) {
-        checkNoUnwrittenBatch();
-        List<RankingCounts> previous = List.copyOf(counts.getRankings());
-        if (!trySaveRecord(output -> LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1))) {
-            return;
-        }
-        projections = ActiveProjections.collectFrom(counts.getRankings());
-        if (!counts.getRankings().containsAll(previous)) {
-            spillPolicy.handleRankingDeleted();
-        }
+        saveRegistration(registration, AdoptionGaps.CLOCK_TOLERANCE_MS);
+    }
+
+    @Override
+    public void saveCatalogUpdateAndSync(Registration registration) {
+        saveRegistration(registration, AdoptionGaps.CATALOG_UPDATE_TOLERANCE_MS);
     }
 
     @Override
@@ -323,6 +320,25 @@ final class DurableSiteStore implements SiteStore {
         logged.close();
     }
 
+    /** One frame has the registration and its gaps, so that no crash leaves an incomplete ranking unmarked. */
+    private void saveRegistration(Registration registration, long toleranceMs) {
+        checkNoUnwrittenBatch();
+        List<RankingCounts> previous = List.copyOf(counts.getRankings());
+        Map<Integer, WindowDamage> gaps =
+                new AdoptionGaps(state, group.getBatchTimes(), toleranceMs).findGaps(registration);
+        boolean isSaved = trySaveRecord(output -> {
+            LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1);
+            gaps.forEach((number, damage) -> LogRecords.writeWindowDamage(output, number, damage));
+        });
+        if (!isSaved) {
+            return;
+        }
+        projections = ActiveProjections.collectFrom(counts.getRankings());
+        if (!counts.getRankings().containsAll(previous)) {
+            spillPolicy.handleRankingDeleted();
+        }
+    }
+
     private RankingCounts getRanking(int rankingId) {
         int countsId = getRegistration().stream()
                 .flatMap(registration -> registration.catalog().allEntries().stream())
@@ -398,23 +414,47 @@ final class DurableSiteStore implements SiteStore {
         }
     }
 
-    /** Writes the keys that are not logged yet, and then {@code records}, all of which are in the last frame. */
+    /**
+     * Writes the keys that are not logged yet, and then {@code records}, all of which are in the last frame. Several
+     * frames are appended atomically, as one segment, so that a failure leaves none of them on the disk.
+     */
     private boolean tryWriteFrame(ByteWriter records) {
-        KeyDictionary keys = counts.getDictionary();
-        KeyArena.Cursor unloggedKeys = keys.openCursor(loggedKeyCount);
-        do {
-            writeFailed = !tryAppendFrame(output -> {
-                LogRecords.writeKeys(output, unloggedKeys, KEY_BYTES_PER_FRAME, keyBuffer);
-                if (unloggedKeys.getRemainingCount() == 0) {
-                    output.writeBytes(records.getBytes(), 0, records.getSize());
+        KeyArena.Cursor unloggedKeys = counts.getDictionary().openCursor(loggedKeyCount);
+        Consumer<ByteWriter> payloadWriter = output -> {
+            LogRecords.writeKeys(output, unloggedKeys, KEY_BYTES_PER_FRAME, keyBuffer);
+            if (unloggedKeys.getRemainingCount() == 0) {
+                output.writeBytes(records.getBytes(), 0, records.getSize());
+            }
+        };
+        encodeFrame(log.getEndPosition(), payloadWriter);
+        writeFailed = !(unloggedKeys.getRemainingCount() == 0
+                ? tryAppendFrame()
+                : tryAppendFrames(unloggedKeys, payloadWriter));
+        if (!writeFailed) {
+            markKeysLogged();
+        }
+        return !writeFailed;
+    }
+
+    /** Appends {@link #frame}, and further frames from {@code payloadWriter} until it has consumed {@code keys}. */
+    private boolean tryAppendFrames(KeyArena.Cursor keys, Consumer<ByteWriter> payloadWriter) {
+        try {
+            return log.tryAppendSegment(segment -> {
+                long length = 0;
+                while (true) {
+                    logged.getDirectory().writeFile(segment, length, frame.getBytes(), frame.getSize());
+                    length += frame.getSize();
+                    if (keys.getRemainingCount() == 0) {
+                        return length;
+                    }
+                    encodeFrame(log.getEndPosition() + length, payloadWriter);
                 }
             });
-            if (writeFailed) {
-                return false;
-            }
-            loggedKeyCount = keys.getKeyCount() - unloggedKeys.getRemainingCount();
-        } while (unloggedKeys.getRemainingCount() > 0);
-        return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot add a log segment at position=" + log.getEndPosition(), e);
+        } finally {
+            frame.clear();
+        }
     }
 
     private void markKeysLogged() {
@@ -437,12 +477,22 @@ final class DurableSiteStore implements SiteStore {
     }
 
     private boolean tryAppendFrame(Consumer<ByteWriter> payloadWriter) {
-        int start = Blocks.beginBlock(frame);
-        payloadWriter.accept(frame);
-        Blocks.endBlock(frame, start, log.getTag(log.getEndPosition()), Blocks.FORMAT_VERSION);
+        encodeFrame(log.getEndPosition(), payloadWriter);
+        return tryAppendFrame();
+    }
+
+    private boolean tryAppendFrame() {
         boolean written = log.tryAppend(frame.getBytes(), 0, frame.getSize());
         frame.clear();
         return written;
+    }
+
+    /** Replaces the content of {@link #frame} with a frame for the log position {@code position}. */
+    private void encodeFrame(long position, Consumer<ByteWriter> payloadWriter) {
+        frame.clear();
+        int start = Blocks.beginBlock(frame);
+        payloadWriter.accept(frame);
+        Blocks.endBlock(frame, start, log.getTag(position), Blocks.FORMAT_VERSION);
     }
 
     private void applyRecords(ByteWriter records) {
