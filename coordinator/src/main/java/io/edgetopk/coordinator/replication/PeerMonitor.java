@@ -9,13 +9,22 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Probes the other replicas, keeps their latest reports, and renews the connections to one that returns. */
+/** Probes the other replicas, keeps their latest reports, and renews the connections that are dead. */
 final class PeerMonitor {
     /** After a silence this long, a connection is assumed to be dead or in a long reconnect backoff. */
     private static final long OUTAGE_MS = 2_000;
+
+    /** Ratis's own timeout of a request. */
+    private static final long MIN_CHANNEL_TIMEOUT_MS = 3_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
 
@@ -26,6 +35,7 @@ final class PeerMonitor {
     private final Map<String, ReplicaReport> reports = new ConcurrentHashMap<>();
     private final Map<String, Long> silentSinceMs = new HashMap<>();
     private final Set<String> downIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> channelCheckIds = ConcurrentHashMap.newKeySet();
 
     PeerMonitor(ReplicaSettings settings, RaftNode node, PeerClient client, Executor blockingExecutor) {
         this.settings = settings;
@@ -88,6 +98,7 @@ final class PeerMonitor {
         String id = report.id();
         downIds.remove(id);
         if (reports.put(id, report) != null) {
+            startChannelCheck(id);
             return;
         }
         LOG.info(
@@ -98,12 +109,54 @@ final class PeerMonitor {
         Long sinceMs = silentSinceMs.remove(id);
         boolean wasOutage = sinceMs != null && MonotonicClock.getNowMs() - sinceMs >= OUTAGE_MS;
         blockingExecutor.execute(() -> {
-            // If the leader has reconnected by itself, a reset would interrupt the follower's catch-up.
-            if (wasOutage && node.isAlive() && !node.isReplicatingTo(id, OUTAGE_MS)) {
-                node.resetConnections(id);
+            if (wasOutage) {
+                resetUnusedConnections(id);
             }
             node.warmUpVotePath(id);
         });
+    }
+
+    /**
+     * Ratis's channels have no keepalive, and a follower's are idle until an election. A call on each keeps it in a
+     * firewall's connection table, and detects one that was dropped without a reset.
+     */
+    private void startChannelCheck(String id) {
+        if (channelCheckIds.add(id)) {
+            blockingExecutor.execute(() -> {
+                try {
+                    if (node.findChannels(id).stream().anyMatch(channel -> isChannelSilent(channel, id))
+                            && reports.containsKey(id)) {
+                        resetUnusedConnections(id);
+                    }
+                } finally {
+                    channelCheckIds.remove(id);
+                }
+            });
+        }
+    }
+
+    /** A refusal is a reply too. Blocks. */
+    private boolean isChannelSilent(ManagedChannel channel, String id) {
+        long timeoutMs = Math.max(MIN_CHANNEL_TIMEOUT_MS, settings.getRequestTimeoutMs());
+        channel.resetConnectBackoff();
+        try {
+            ClientCalls.blockingUnaryCall(
+                    channel,
+                    PeerMethods.READ,
+                    CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS),
+                    id);
+            return false;
+        } catch (StatusRuntimeException e) {
+            return e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
+        }
+    }
+
+    /** If the leader has a working connection, a reset would interrupt the follower's catch-up. Blocks. */
+    private void resetUnusedConnections(String id) {
+        if (node.isAlive() && !node.isReplicatingTo(id, OUTAGE_MS)) {
+            LOG.info("Renewing the Raft connections to replica {}", id);
+            node.resetConnections(id);
+        }
     }
 
     private void recordSilence(String id, String address, Throwable error) {

@@ -7,6 +7,7 @@ import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +138,11 @@ final class RaftNode implements Closeable {
         return LogPosition.of(entry == null && snapshot != null ? snapshot.getTermIndex() : entry);
     }
 
+    /** Returns the index of the last entry that is synced to the disk. */
+    long getFlushIndex() {
+        return division.getRaftLog().getFlushIndex();
+    }
+
     /** Returns the index of the latest snapshot, or -1. */
     long getSnapshotIndex() {
         SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
@@ -246,19 +252,27 @@ final class RaftNode implements Closeable {
         electionSwitch.becomeFollowerIf(DivisionInfo::isLeader, reason);
     }
 
-    /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
-    void resetConnections(String peerId) {
-        // Ratis would wait 3 s for the open streams of each of its two channels.
+    /** Returns the channels of Ratis's votes and appends to {@code peerId}, or none if it does not know that peer. Blocks. */
+    List<ManagedChannel> findChannels(String peerId) {
         try {
             Object peerClient = ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc())
                     .getProxies()
                     .getProxy(RaftPeerId.valueOf(peerId));
-            for (Field channel : channelFields) {
-                ((ManagedChannel) channel.get(peerClient)).shutdownNow();
+            var channels = new ArrayList<ManagedChannel>();
+            for (Field field : channelFields) {
+                channels.add((ManagedChannel) field.get(peerClient));
             }
+            return channels;
         } catch (IOException | IllegalAccessException | RuntimeException e) {
-            LOG.debug("Cannot abort the connections to replica {}", peerId, e);
+            LOG.debug("Ratis has no channels to replica {}", peerId, e);
+            return List.of();
         }
+    }
+
+    /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
+    void resetConnections(String peerId) {
+        // Ratis would wait 3 s for the open streams of each of its two channels.
+        findChannels(peerId).forEach(ManagedChannel::shutdownNow);
         server.getServerRpc().handleException(RaftPeerId.valueOf(peerId), new IOException("peer restarted"), true);
     }
 

@@ -221,7 +221,7 @@ public final class RaftReplica implements Closeable {
         Leadership current = getLeadership();
         return current.leaderId() == null
                         || !recovery.isRecovered()
-                        || diskSpace.findShortage().isPresent()
+                        || role.findDiskFault().isPresent()
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : limitRead(readIndex.awaitReadPoint(current.term(), current.leaderId()));
     }
@@ -289,8 +289,7 @@ public final class RaftReplica implements Closeable {
 
     /** Only Raft's own requests are Protocol Buffers messages, so probes still pass on a full disk. */
     private Optional<String> findRefusal(Object request) {
-        return diskSpace
-                .findShortage()
+        return role.findDiskFault()
                 .filter(reason -> request instanceof MessageLite)
                 .map(reason -> "replica " + settings.id() + " " + reason)
                 .or(() -> gate.findRefusal(request));
@@ -323,8 +322,7 @@ public final class RaftReplica implements Closeable {
 
     /** Returns why no request can be sent to a leader. */
     private Optional<String> findNoLeaderReason(Leadership current) {
-        return diskSpace
-                .findShortage()
+        return role.findDiskFault()
                 .or(recovery::getWaitReason)
                 .or(() -> isLeaving() ? Optional.of("is being removed from the group") : Optional.empty())
                 .or(() -> current.leaderId() == null
@@ -381,7 +379,7 @@ public final class RaftReplica implements Closeable {
             });
         }
         FeatureLevels.findGroupLevel(self, reports).ifPresent(stateMachine::handleGroupFeatureLevel);
-        checkProgress(self, reports);
+        watchdog.checkProgress(node.getAppliedIndex(), fetchExpectedIndex(), MonotonicClock.getNowMs());
         candidacyGuard.handleReports(self, reports.values());
         recovery.handleReports(self, reports, startMs);
         if (!recovery.isRecovered()) {
@@ -401,13 +399,23 @@ public final class RaftReplica implements Closeable {
         Futures.onCompletion(awaitBarrier(), ignored -> {}, error -> LOG.debug("A barrier failed", error));
     }
 
-    private void checkProgress(ReplicaReport self, Map<String, ReplicaReport> peers) {
+    /**
+     * Returns an index that this replica will apply if it is healthy, or -1. For a follower that is not the end of the
+     * leader's log, which the leader may be unable to commit. Blocks.
+     */
+    long fetchExpectedIndex() {
         Leadership current = getLeadership();
-        ReplicaReport leader =
-                findNoLeaderReason(current).isPresent() ? null : peers.getOrDefault(current.leaderId(), self);
-        long leaderLastIndex =
-                leader != null && leader.isLeader() ? leader.lastEntry().index() : -1;
-        watchdog.checkProgress(node.getAppliedIndex(), leaderLastIndex, MonotonicClock.getNowMs());
+        String leaderId = current.leaderId();
+        if (leaderId == null || findNoLeaderReason(current).isPresent()) {
+            return -1;
+        }
+        if (current.isSelf()) {
+            return node.getLastEntry().index();
+        }
+        ReplicaReport leader = monitor.getReports().get(leaderId);
+        return leader != null && leader.lastEntry().index() > node.getAppliedIndex()
+                ? readIndex.fetchLeaderIndex(current.term(), leaderId)
+                : -1;
     }
 
     /** An executor would end the periodic task silently. */

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.replication;
 import io.edgetopk.coordinator.replication.PeerMethods.ReadState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -79,6 +80,14 @@ final class ReadIndex {
                             .thenApply(ignored ->
                                     Optional.of(new ReadPoint(index, new LeaderTime(term, leader.monotonicMs()))));
                 });
+    }
+
+    /** Returns the index of the last command that {@code leaderId} has applied in {@code term}, or -1 if it does not say. Blocks. */
+    long fetchLeaderIndex(long term, String leaderId) {
+        return confirmTerm(leaderId, node.getMembership().collectMembers(), term)
+                .thenApply(state -> Objects.requireNonNullElse(state.lastCommandIndex(), -1L))
+                .exceptionally(error -> -1L)
+                .join();
     }
 
     /** Completes once enough members, with the leader, are a majority that is not past {@code term}. */

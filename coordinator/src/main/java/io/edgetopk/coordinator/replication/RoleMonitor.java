@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the replica's role, and corrects it where Ratis does not: it starts and pauses elections, and steps down on a
- * full disk. It polls, because Ratis has no callback for a follower's loss of its leader.
+ * full or stalled disk. It polls, because Ratis has no callback for a follower's loss of its leader.
  */
 final class RoleMonitor {
     /** Adds about 1% to a failover. */
@@ -19,6 +19,7 @@ final class RoleMonitor {
     private final RaftNode node;
     private final CandidacyGuard candidacyGuard;
     private final DiskSpaceMonitor diskSpace;
+    private final LogSyncMonitor logSync = new LogSyncMonitor();
     private final BiConsumer<Leadership, Leadership> onChange;
     private volatile Leadership leadership = Leadership.NONE;
     private long lastPollMs;
@@ -43,15 +44,25 @@ final class RoleMonitor {
         return leadership;
     }
 
+    /** Returns why the replica must not write, or empty. Thread-safe. */
+    Optional<String> findDiskFault() {
+        return diskSpace.findShortage().or(logSync::findStall);
+    }
+
     /** Call it on one thread. Blocks. */
     void pollRole() {
         if (!node.isAlive()) {
             throw new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed");
         }
         diskSpace.refresh();
-        Optional<String> shortage = diskSpace.findShortage();
-        candidacyGuard.updateElections(shortage.isEmpty());
-        shortage.ifPresent(node::stepDown);
+        logSync.checkProgress(
+                node.getFlushIndex(),
+                node.getLastEntry().index(),
+                leadership.isSelf() && node.getMembership().current().size() > 1,
+                MonotonicClock.getNowMs());
+        Optional<String> diskFault = findDiskFault();
+        candidacyGuard.updateElections(diskFault.isEmpty());
+        diskFault.ifPresent(node::stepDown);
         detectLeaderFailure();
 
         Leadership previous = leadership;

@@ -125,7 +125,7 @@ class AppendGuardTest {
         CompletableFuture<AppendEntriesReplyProto> first;
         CompletableFuture<AppendEntriesReplyProto> second;
         // This monitor holds the log's thread at its next write, until a truncation and two appends are queued.
-        synchronized (readField(readField(follower.getDivision().getRaftLog(), "fileLogWorker"), "writeTasks")) {
+        synchronized (TestGroup.getLogWriteMonitor(follower)) {
             var unused = sendEntries(1, 99, 1, 1);
             first = sendEntries(2, -1, 1, 1);
             second = sendEntries(2, 0, 100, 70_000);
@@ -142,7 +142,7 @@ class AppendGuardTest {
         sendEntries(1, -1, 1, 1).get();
         CompletableFuture<AppendEntriesReplyProto> queued;
         CompletableFuture<InstallSnapshotReplyProto> installation;
-        synchronized (readField(readField(follower.getDivision().getRaftLog(), "fileLogWorker"), "writeTasks")) {
+        synchronized (TestGroup.getLogWriteMonitor(follower)) {
             var unused = sendEntries(1, 0, 1, 1);
             queued = sendEntries(1, 1, 1, 1);
             await().until(() -> follower.getLastEntry().equals(new LogPosition(1, 2)));
@@ -216,12 +216,6 @@ class AppendGuardTest {
         pendingReplies.add(reply);
         appendStream.onNext(request.build());
         return reply;
-    }
-
-    private static Object readField(Object owner, String name) throws ReflectiveOperationException {
-        var field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field.get(owner);
     }
 
     private RaftRpcRequestProto.Builder createHeader() {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,40 @@ class DiskFaultTest {
         }
     }
 
+    @Test
+    void leaderWithAStalledDiskIsReplacedAndResumes() throws Exception {
+        String leader = group.awaitLeader();
+        List<String> followers = group.getOtherPeers(leader);
+        synchronized (group.getLogWriteMonitor(leader)) {
+            blockLogThread(leader);
+            group.writeValue(followers.get(0), "one disk is stalled");
+            assertThat(group.readValues(followers.get(1))).contains("one disk is stalled");
+        }
+        assertThat(group.readValues(leader)).contains("one disk is stalled");
+        IDS.forEach(id -> assertThat(group.getStateMachine(id).fatalErrors).isEmpty());
+    }
+
+    @Test
+    void followerIsNotExpectedToApplyWhatAStalledLeaderCannotCommit() throws Exception {
+        String leader = group.awaitLeader();
+        RaftReplica follower = group.getReplica(group.getOtherPeers(leader).get(0));
+        synchronized (group.getLogWriteMonitor(leader)) {
+            blockLogThread(leader);
+            long syncedIndex =
+                    group.getReplica(leader).createReport().lastEntry().index();
+            long term = group.getReplica(leader).getLeadership().term();
+            var unused = group.getReplica(leader).proposeCommand(new byte[] {1});
+            // After an election, which a busy machine can cause, the entry may be committed.
+            BooleanSupplier hasTermEnded = () -> follower.createReport().term() > term;
+            await().atMost(TestGroup.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> hasTermEnded.getAsBoolean()
+                            || follower.getPeerReports().get(leader).lastEntry().index() > syncedIndex);
+            assertThat(follower.fetchExpectedIndex())
+                    .matches(index -> index <= syncedIndex || hasTermEnded.getAsBoolean());
+        }
+    }
+
     /** RATIS-2645. A directory in place of its temporary file fails each write of the term. */
     @Test
     void candidatesThatFailedToWriteTheirTermHoldAnotherElection() throws Exception {
@@ -82,5 +120,15 @@ class DiskFaultTest {
 
         group.writeValue(followers.get(0), "after the fault");
         assertThat(group.readValues(followers.get(1))).containsExactly("after the fault");
+    }
+
+    /** The caller holds the log's write monitor, which the log's thread takes only after it has synced an entry. */
+    private void blockLogThread(String id) throws ReflectiveOperationException {
+        int monitorHash = System.identityHashCode(group.getLogWriteMonitor(id));
+        var unused = group.getReplica(id).proposeCommand(new byte[] {0});
+        await().atMost(TestGroup.TIMEOUT)
+                .until(() -> Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false, 0))
+                        .map(ThreadInfo::getLockInfo)
+                        .anyMatch(lock -> lock != null && lock.getIdentityHashCode() == monitorHash));
     }
 }

@@ -11,6 +11,7 @@ import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -47,6 +48,8 @@ final class TestGroup implements AutoCloseable {
     private final Set<String> appendBlockedIds = ConcurrentHashMap.newKeySet();
     private final Set<String> changeBlockedIds = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
+    private final Map<List<String>, Connection> voteConnections = new ConcurrentHashMap<>();
+    private final Set<Connection> droppedConnections = ConcurrentHashMap.newKeySet();
     private int electionTimeoutMs = ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS;
     private long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
     private List<String> peerIds = List.of();
@@ -203,6 +206,26 @@ final class TestGroup implements AutoCloseable {
         appendBlockedIds.remove(target);
     }
 
+    /** Discards all further calls on the connection that carries the vote requests of {@code source} to {@code target}. */
+    void dropVoteConnection(String source, String target) {
+        droppedConnections.add(retryUntilSuccess(() -> voteConnections.get(List.of(source, target))));
+    }
+
+    /** Returns the monitor that the log's thread of {@code id} takes at each write. Holding it stalls the log. */
+    Object getLogWriteMonitor(String id) throws ReflectiveOperationException {
+        return getLogWriteMonitor((RaftNode) readField(getReplica(id), "node"));
+    }
+
+    static Object getLogWriteMonitor(RaftNode node) throws ReflectiveOperationException {
+        return readField(readField(node.getDivision().getRaftLog(), "fileLogWorker"), "writeTasks");
+    }
+
+    private static Object readField(Object owner, String name) throws ReflectiveOperationException {
+        var field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
+    }
+
     void healPartitions() {
         changeBlockedIds.clear();
         appendBlockedIds.clear();
@@ -257,6 +280,8 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
+    private record Connection(SocketAddress clientAddress, String targetId) {}
+
     /** Fails every request to one replica that comes from a blocked peer. */
     private final class Partition implements ServerInterceptor {
         private final String targetId;
@@ -269,6 +294,13 @@ final class TestGroup implements AutoCloseable {
         public <Q, R> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
             List<String> direction = List.of(getCallerId(call), targetId);
+            var connection = new Connection(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR), targetId);
+            if (droppedConnections.contains(connection)) {
+                return new ServerCall.Listener<>() {};
+            }
+            if (call.getMethodDescriptor().getBareMethodName().equals("requestVote")) {
+                voteConnections.put(direction, connection);
+            }
             return new RequestFilter(request -> findRefusal(request, direction)).interceptCall(call, headers, next);
         }
 
