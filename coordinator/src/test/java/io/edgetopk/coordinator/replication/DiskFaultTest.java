@@ -81,10 +81,11 @@ class DiskFaultTest {
             blockLogThread(leader);
             long syncedIndex =
                     group.getReplica(leader).createReport().lastEntry().index();
-            long term = group.getReplica(leader).getLeadership().term();
+            Leadership initial = group.getReplica(leader).getLeadership();
             var unused = group.getReplica(leader).proposeCommand(new byte[] {1});
             // After an election, which a busy machine can cause, the entry may be committed.
-            BooleanSupplier hasTermEnded = () -> follower.createReport().term() > term;
+            BooleanSupplier hasTermEnded =
+                    () -> !initial.isSelf() || follower.createReport().term() > initial.term();
             await().atMost(TestGroup.TIMEOUT)
                     .ignoreExceptions()
                     .until(() -> hasTermEnded.getAsBoolean()
@@ -125,10 +126,11 @@ class DiskFaultTest {
     /** The caller holds the log's write monitor, which the log's thread takes only after it has synced an entry. */
     private void blockLogThread(String id) throws ReflectiveOperationException {
         int monitorHash = System.identityHashCode(group.getLogWriteMonitor(id));
-        var unused = group.getReplica(id).proposeCommand(new byte[] {0});
-        await().atMost(TestGroup.TIMEOUT)
-                .until(() -> Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false, 0))
-                        .map(ThreadInfo::getLockInfo)
-                        .anyMatch(lock -> lock != null && lock.getIdentityHashCode() == monitorHash));
+        await().atMost(TestGroup.TIMEOUT).until(() -> {
+            var unused = group.getReplica(id).submitCommand(new byte[] {0});
+            return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false, 0))
+                    .map(ThreadInfo::getLockInfo)
+                    .anyMatch(lock -> lock != null && lock.getIdentityHashCode() == monitorHash);
+        });
     }
 }

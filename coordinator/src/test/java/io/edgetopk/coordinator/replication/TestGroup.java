@@ -208,16 +208,23 @@ final class TestGroup implements AutoCloseable {
 
     /** Discards all further calls on the connection that carries the vote requests of {@code source} to {@code target}. */
     void dropVoteConnection(String source, String target) {
-        droppedConnections.add(retryUntilSuccess(() -> voteConnections.get(List.of(source, target))));
+        droppedConnections.add(retryUntilSuccess(() -> {
+            getNode(source).warmUpVotePath(target);
+            return voteConnections.get(List.of(source, target));
+        }));
     }
 
     /** Returns the monitor that the log's thread of {@code id} takes at each write. Holding it stalls the log. */
     Object getLogWriteMonitor(String id) throws ReflectiveOperationException {
-        return getLogWriteMonitor((RaftNode) readField(getReplica(id), "node"));
+        return getLogWriteMonitor(getNode(id));
     }
 
     static Object getLogWriteMonitor(RaftNode node) throws ReflectiveOperationException {
         return readField(readField(node.getDivision().getRaftLog(), "fileLogWorker"), "writeTasks");
+    }
+
+    private RaftNode getNode(String id) throws ReflectiveOperationException {
+        return (RaftNode) readField(getReplica(id), "node");
     }
 
     private static Object readField(Object owner, String name) throws ReflectiveOperationException {
