@@ -109,6 +109,49 @@ final class LeaderSearchTest {
         assertThat(notices).containsExactly(new FollowerNotice(99, ""), new FollowerNotice(99, "c4"));
     }
 
+    @Test
+    void relayThatStaysSilentAfterAFollowersProbeIsGivenUp() {
+        markLeaderLinkAsRelayed();
+        sendProbe(FIRST_FOLLOWER);
+        assertSessionEndsAt(START_MS + 10_000);
+    }
+
+    @Test
+    void relayToADeposedLeaderIsGivenUp() {
+        markLeaderLinkAsRelayed();
+        sendNotice(FIRST_FOLLOWER, 99, "c4");
+        assertSessionEndsAt(START_MS + 10_000);
+    }
+
+    @Test
+    void directLinkAndRelayThatDeliversAFrameAreKept() {
+        sendProbe(FIRST_FOLLOWER);
+        listProbedLinksUntil(START_MS + 20_000);
+        assertThat(site.getLeaderLinkId()).hasValue(leaderLinkId);
+
+        markLeaderLinkAsRelayed();
+        sendProbe(FIRST_FOLLOWER);
+        sendProbe(leaderLinkId);
+        listProbedLinksUntil(START_MS + 40_000);
+        assertThat(site.getLeaderLinkId()).hasValue(leaderLinkId);
+    }
+
+    private void markLeaderLinkAsRelayed() {
+        site.handleConnected(leaderLinkId, "c1", true);
+    }
+
+    private void sendProbe(long linkId) {
+        site.handleMessage(linkId, MessageCodec.encode(new Probe()), START_MS);
+    }
+
+    private void assertSessionEndsAt(long expectedMs) {
+        listProbedLinksUntil(expectedMs - 1);
+        assertThat(site.getLeaderLinkId()).hasValue(leaderLinkId);
+        listProbedLinksUntil(expectedMs);
+        assertThat(site.getLeaderLinkId()).isEmpty();
+        assertThat(site.needsRelay(REPLICA_COUNT, expectedMs + 1500)).isTrue();
+    }
+
     private void announceElection() {
         sendNotice(FIRST_FOLLOWER, 99, "");
     }

@@ -1,6 +1,8 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
+import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Resume;
 import java.util.ArrayList;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <table>
  *   <caption>States</caption>
  *   <tr><th>state<th>entered when<th>probes all links<th>tries a relay
- *   <tr><td>SEARCHING<td>the site starts, or the leader's link ends or denies that it leads<td>yes<td>yes
+ *   <tr><td>SEARCHING<td>the site starts, or the leader's link ends, denies that it leads or is a silent relay<td>yes<td>yes
  *   <tr><td>REFUSED<td>a leader answers a hello, and the site cannot report to it<td>yes<td>no
  *   <tr><td>REPORTING<td>a leader opens a session<td>no<td>no
  *   <tr><td>OUTDATED<td>another replica names a later term; the site keeps reporting<td>yes<td>yes
@@ -29,6 +31,9 @@ final class LeaderLocator {
 
     /** How long the site waits for a leader to which it probably has a direct link, and which may only be busy. */
     private static final long LINKED_LEADER_RELAY_DELAY_MS = 10_000;
+
+    /** As long as the leader waits for a report, so that a relay is not replaced while a slow report can still arrive. */
+    private static final long SUSPECTED_RELAY_TIMEOUT_MS = 10_000;
 
     private static final long PROBE_INTERVAL_MS = 2000;
 
@@ -61,6 +66,9 @@ final class LeaderLocator {
 
     /** The notice of the highest term since the leader's last answer, with its leader once one has named it. */
     private @Nullable FollowerNotice election;
+
+    /** When the site gives up the relayed link of its session, unless the leader sends a frame on it. */
+    private long relayDeadlineMs = Long.MAX_VALUE;
 
     private long nextProbeMs;
     private long nextIdleProbeMs;
@@ -145,6 +153,7 @@ final class LeaderLocator {
         sessionNumber = newSessionNumber;
         hasLostDirectLeaderLink = false;
         election = null;
+        relayDeadlineMs = Long.MAX_VALUE;
         scheduleProbes(nowMs);
     }
 
@@ -163,12 +172,31 @@ final class LeaderLocator {
         }
     }
 
-    long getNextDeadlineMs() {
-        return Math.min(nextProbeMs, nextIdleProbeMs);
+    /**
+     * The kernel of a paused relay acknowledges every report, and the leader's close waits in that process. The only signs
+     * are the probe of another follower, which has applied the site's unreachability, and a later term.
+     */
+    void recordMessage(long linkId, Message message, long nowMs) {
+        if (!hasSession() || !isRelayed(leaderLinkId)) {
+            return;
+        }
+        if (linkId == leaderLinkId) {
+            relayDeadlineMs = Long.MAX_VALUE;
+        } else if (message instanceof Probe
+                || (message instanceof FollowerNotice notice && notice.term() > leaderTerm)) {
+            relayDeadlineMs = Math.min(relayDeadlineMs, nowMs + SUSPECTED_RELAY_TIMEOUT_MS);
+        }
     }
 
-    /** Returns the links that are due for a probe. */
+    long getNextDeadlineMs() {
+        return Math.min(relayDeadlineMs, Math.min(nextProbeMs, nextIdleProbeMs));
+    }
+
+    /** Returns the links that are due for a probe. A silent relay starts a search, which probes all of them. */
     List<Long> takeDueProbes(long nowMs) {
+        if (nowMs >= relayDeadlineMs) {
+            startSearch(State.SEARCHING, nowMs);
+        }
         List<Long> linkIds = new ArrayList<>();
         if (nowMs >= nextProbeMs) {
             scheduleProbes(nowMs);
@@ -213,6 +241,9 @@ final class LeaderLocator {
             nextProbeMs = nowMs;
         }
         state = newState;
+        if (!hasSession()) {
+            relayDeadlineMs = Long.MAX_VALUE;
+        }
     }
 
     private void scheduleProbes(long nowMs) {

@@ -217,6 +217,7 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     private void dispatch(long linkId, Message message, long nowMs, Output output) {
+        locator.recordMessage(linkId, message, nowMs);
         if (message instanceof Resume resume) {
             handleResume(linkId, resume, nowMs, output);
         } else if (message instanceof Refusal refusal) {
