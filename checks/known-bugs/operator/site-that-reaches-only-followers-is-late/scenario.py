@@ -1,0 +1,17 @@
+"""A firewall drops a site's packets to and from the leader, while it reaches both followers."""
+
+from cluster import run_scenario, wait_until
+from faults import drop_packets, find_leader, measure_delay
+
+
+def check_delay(cluster, _):
+    cluster.add_proxies("s1")  # A follower relays to the leader's own port, which must stay open.
+    cluster.start_cluster({"s1": []})
+    wait_until("a delay below 2 s with every link", lambda: measure_delay(cluster, "c1") < 2)
+    port = cluster.get_proxy_port("s1", find_leader(cluster))
+    drop_packets(f"th dport {port}", f"th sport {port}")
+    delay_s = measure_delay(cluster, "c1")
+    return delay_s <= 2, f"expected: a delay of at most 2 s; actual: {delay_s:.1f} s"
+
+
+run_scenario(check_delay, coordinator_count=3)

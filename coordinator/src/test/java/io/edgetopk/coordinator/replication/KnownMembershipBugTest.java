@@ -1,0 +1,68 @@
+package io.edgetopk.coordinator.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An open bug. The test asserts its symptom, so a fix must replace it with one that expects a leader. */
+@Tag("system")
+class KnownMembershipBugTest {
+    private static final int ELECTION_TIMEOUT_MS = 2_000;
+
+    /** The new replica has the longest log, and a follower that has not heard of it refuses its vote. */
+    @Test
+    void knownBugThreeOfFourReplicasElectNoLeaderAfterAnInterruptedAddition(@TempDir Path directory) throws Exception {
+        try (var group = new TestGroup(directory)) {
+            group.setElectionTimeoutMs(ELECTION_TIMEOUT_MS);
+            group.startGroup("a", "b", "c");
+            String leader = group.awaitLeader();
+            String informed = group.getOtherPeers(leader).get(0);
+            String uninformed = group.getOtherPeers(leader).get(1);
+            List<String> members = List.of("a", "b", "c", "d");
+            group.startJoiningReplica("d", members);
+            group.blockAppendsAtChange(uninformed);
+            group.getReplica(leader)
+                    .setMembers(group.getAddresses(members))
+                    .handle((result, failure) -> result)
+                    .get();
+            group.blockAppends(informed);
+            var unused = group.getReplica(leader).submitCommand("only at d".getBytes(UTF_8));
+            await().atMost(TestGroup.TIMEOUT).until(() -> !isLeader(group, leader));
+            group.stopReplica(leader);
+            assumeTrue(
+                    getLastIndex(group, "d") > getLastIndex(group, informed)
+                            && getLastIndex(group, informed) > getLastIndex(group, uninformed)
+                            && !group.getReplica(uninformed)
+                                    .createReport()
+                                    .collectMembers()
+                                    .containsKey("d"),
+                    "an election has disturbed the set-up");
+
+            group.healPartitions();
+            await().during(Duration.ofMillis(8 * ELECTION_TIMEOUT_MS))
+                    .atMost(TestGroup.TIMEOUT)
+                    .until(() -> Stream.of(informed, uninformed, "d").noneMatch(id -> isLeader(group, id)));
+
+            group.startReplica(leader);
+            group.writeValue(informed, "value");
+            assertThat(group.readValues(informed)).contains("value");
+        }
+    }
+
+    private static boolean isLeader(TestGroup group, String id) {
+        return group.getReplica(id).getLeadership().isSelf();
+    }
+
+    private static long getLastIndex(TestGroup group, String id) {
+        return group.getReplica(id).createReport().lastEntry().index();
+    }
+}
