@@ -35,6 +35,13 @@ final class KnownWanLimitsTest {
     }
 
     @Test
+    void knownBugLeaderFailureMakesAnswersLate() {
+        Scenario scenario = createScenario("leader-killed", 25, 40, 15);
+        scenario.rankings.removeIf(ranking -> !ranking.name().equals("default"));
+        assertThat(measureMaxDelaySeconds(scenario)).isGreaterThan(PROMISED_DELAY_SECONDS);
+    }
+
+    @Test
     void knownBugAnswersAreLateAfterSitesRestart() {
         Scenario scenario = createScenario("sites-power-loss", 10, 40, 15);
         scenario.roundTripsMs = List.of(300);
