@@ -7,6 +7,16 @@ one, and counted a copied log again.
 
 **Fix.** `DirectoryLink` saves the last target. After a move the follower ships the old log to its end, and starts the new one from the old cursors, so that a copy continues.
 
+A model testing the clients then showed the same cause for a directory that is moved and replaced by a link: the restart counted the live log again.
+
+**Faults of the first fix**, found by a model testing it:
+
+- It left the old log `--rotation-wait` after the move, while nginx still wrote to it: about 110 of 500 lines counted. The wait is idle time, and needs a new log.
+- Two links that were swapped ended the process with `OverlappingFileLockException`. Each thread claims its real path, and stays there while the link's target is claimed.
+- After a move from an empty log, `--from-end` applied again, because an empty list of cursors stood for a first run.
+
+A target that lasts less than `--rotation-wait` is still not read.
+
 **Cost.** Each poll resolves the directory. The new log waits for `--rotation-wait`, which the site sees as lag. A move while a shipper of 0.3.0 or earlier was the last to
 run is not known.
 

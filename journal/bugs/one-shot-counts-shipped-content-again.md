@@ -7,6 +7,7 @@ Found by a model testing the clients and connectors.
 | `ship access.log*` while gzip writes an archive | A match needed all shipped bytes | A shorter file is left out if it is a prefix of the original, and refused if that is gone |
 | `olddir` with `compress` | A new inode needed the same directory | The directory is ignored once the original is gone, and the name too for distinctive content |
 | A followed log is rotated to `access.1.log` | Follow states were found only by name | All follow states are searched by inode and content, and the follower reads the file's rest |
+| A file gets its last lines during the run, and is then moved to another directory | Its other time and its lack of growth were taken for a reused inode | Distinctive content on the same inode continues the cursor |
 | The first lines arrive just after the empty file was opened | The state was named by the head that was read first | The head is read again after the first chunk, and a change restarts the lookup |
 
 Each counted lines twice; only the first gave an error, afterwards.
@@ -19,4 +20,4 @@ counts again, as does one with a constant first KiB.
 repeats distinctive lines of another log is refused without `--again`: it can be a backup, or a second server that logged the same health checks.
 `ShipSamplesIT` has such samples, and therefore gives each its own state directory.
 
-**Tests.** `RepeatedContentTest` and `RotationModelTest.countsEachLineOnceWithCopiesAndOtherNames`.
+**Tests.** `RepeatedContentTest`, `SavedPositionTest.continuesAFileThatGrewDuringTheRunAndWasMoved` and `RotationModelTest.countsEachLineOnceWithCopiesAndOtherNames`.

@@ -100,9 +100,9 @@ final class Endpoints {
      * @throws IOException the first failure that is not retryable, or the last when the retry timeout has expired
      */
     <T> T retry(Predicate<IOException> isRetryable, Attempt<T> attempt) throws IOException {
-        long startNs = System.nanoTime();
+        long firstFailureNs = 0;
         long backoffMs = MIN_BACKOFF_MS;
-        while (true) {
+        for (boolean isFirstRound = true; ; isFirstRound = false) {
             IOException roundFailure = null;
             int untrustedCount = 0;
             int firstIndex = preferredIndex.get();
@@ -123,7 +123,10 @@ final class Endpoints {
                 }
             }
             Objects.requireNonNull(roundFailure);
-            long remainingMs = options.retryTimeout.toMillis() - (System.nanoTime() - startNs) / 1_000_000;
+            long nowNs = System.nanoTime();
+            // The retry timeout starts after the first round, because one request timeout can be as long.
+            firstFailureNs = isFirstRound ? nowNs : firstFailureNs;
+            long remainingMs = options.retryTimeout.toMillis() - (nowNs - firstFailureNs) / 1_000_000;
             if (remainingMs <= 0) {
                 throw roundFailure;
             }

@@ -2,6 +2,7 @@ package io.edgetopk.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.URI;
@@ -41,6 +42,23 @@ class EndpointsTest {
                 }))
                 .isSameAs(untrusted);
         assertThat(attemptedUrls).containsExactly("https://c1.test", "https://c2.test");
+    }
+
+    @Test
+    void retriesAfterAnAttemptThatOutlastsTheRetryTimeout() throws IOException {
+        var options =
+                ClientOptions.builder().retryTimeout(Duration.ofMillis(10)).build();
+        var endpoints = new Endpoints(List.of(URI.create("https://c1.test")), options, Duration.ofSeconds(1));
+        List<String> attemptedUrls = new ArrayList<>();
+        endpoints.retry(Endpoints::isTransient, url -> {
+            attemptedUrls.add(url);
+            if (attemptedUrls.size() == 1) {
+                await().pollDelay(Duration.ofMillis(50)).forever().until(() -> true);
+                throw new IOException("no response");
+            }
+            return url;
+        });
+        assertThat(attemptedUrls).hasSize(2);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.SenderReport;
 import io.edgetopk.client.api.SiteStatus;
 import io.edgetopk.client.api.WanCounters;
+import io.edgetopk.records.InvalidInputException;
 import io.edgetopk.records.LogFormat;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.records.RecordHandler;
@@ -137,8 +138,13 @@ public final class FakeSite implements AutoCloseable {
             return;
         }
         var parsed = new ParsedBody();
-        new RecordReader(LogFormat.fromQuery(exchange.getRequestURI().getRawQuery()), List.of())
-                .readLines(bytes, 0, bytes.length, parsed);
+        try {
+            new RecordReader(LogFormat.fromQuery(exchange.getRequestURI().getRawQuery()), List.of())
+                    .readLines(bytes, 0, bytes.length, parsed);
+        } catch (InvalidInputException e) {
+            FakeServer.sendError(exchange, 400, e.isJsonError() ? "invalid_json" : "invalid_body");
+            return;
+        }
         if (parsed.keys.isEmpty() ? !parsed.errors.isEmpty() : isDuplicate && rejectsDuplicates) {
             FakeServer.sendJson(
                     exchange,

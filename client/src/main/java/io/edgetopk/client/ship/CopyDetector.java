@@ -108,13 +108,22 @@ final class CopyDetector {
             boolean canBeNew = isLive || matcher.canBeNewGeneration(file);
             if (match == Match.FULL || (match == Match.SHORTER && !canBeNew)) {
                 continueCursor(index, file);
-            } else if (isLive || match == Match.SHORTER) {
+            } else if ((isLive ? !matcher.isLiveCursorRotated() : match == Match.SHORTER) && !hasRepeatedHead(index)) {
                 reportAmbiguity(
                         file,
                         "starts like a file of which " + position.lineCount()
                                 + " lines were shipped, but does not have all of them");
             }
         }
+    }
+
+    /** Returns whether another generation has the cursor's head, which then identifies neither. */
+    private boolean hasRepeatedHead(int index) {
+        String head = cursors.get(index).position().head();
+        return cursors.stream()
+                        .filter(cursor -> cursor.position().head().equals(head))
+                        .count()
+                > 1;
     }
 
     /** {@code file} has no cursor. */

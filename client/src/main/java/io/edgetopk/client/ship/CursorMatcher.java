@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -127,6 +128,16 @@ final class CursorMatcher {
     @Nullable
     FileStatus getMatch(int index) {
         return matches[index];
+    }
+
+    /** Returns whether the cursor that was at the followed path continues in another file. */
+    boolean isLiveCursorRotated() {
+        return liveIndex >= 0 && matches[liveIndex] != null && !Objects.equals(matches[liveIndex], listing.live());
+    }
+
+    /** Returns whether {@code file} has other content than its archive without a rotation, as during {@code shred}. */
+    boolean isOverwrittenOriginal(FileStatus file) {
+        return !canHaveNewGenerations() && listing.hasArchiveOfSameName(file);
     }
 
     boolean isMatchShorter(int index) {

@@ -23,11 +23,14 @@ record DirectoryLink(Path givenPath) {
                 .resolve(Objects.toString(givenPath.getFileName(), ""));
     }
 
-    boolean hasMovedFrom(Path path) throws IOException {
+    /** Returns the real path of the log, or null while there is no such file. */
+    @Nullable
+    Path findExistingTarget() throws IOException {
         try {
-            return !resolvePath().equals(path);
+            Path target = resolvePath();
+            return Files.exists(target) ? target : null;
         } catch (NoSuchFileException e) {
-            return false; // The link is being replaced.
+            return null; // The link is being replaced.
         }
     }
 

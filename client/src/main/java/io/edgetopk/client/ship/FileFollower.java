@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +41,14 @@ final class FileFollower implements Closeable {
     /** Whether the cursors are still those of {@link FollowStart}, which knows nothing of runs without following. */
     private boolean isFirstRun;
 
+    private boolean hasResolvedFiles;
     private boolean hasPolledAllFiles;
     private boolean needsResolution = true;
     private @Nullable FileStatus lastUnreadLiveStatus;
 
-    /** Looks up what runs without following have shipped. */
+    /** Looks up what runs without following have shipped, among the cursors that pass {@code filter}. */
     interface PositionFinder {
-        ReadPosition findShippedPosition(FileStatus status) throws IOException;
+        ReadPosition findShippedPosition(FileStatus status, Predicate<FileCursor> filter) throws IOException;
     }
 
     private static final class Generation {
@@ -75,6 +77,10 @@ final class FileFollower implements Closeable {
             return openFile != null
                     && file != null
                     && openFile.getContent().getStatus().inode() == file.inode();
+        }
+
+        boolean isIntact() throws IOException {
+            return openFile != null && openFile.getContent().isIntact(openFile.getPosition());
         }
 
         /** Records new metadata of the open plain file. */
@@ -166,6 +172,16 @@ final class FileFollower implements Closeable {
         return hasRead || needsResolution;
     }
 
+    /** Replaces {@link #poll} while the directory is missing. No cursor is dropped, as the directory can return. */
+    boolean pollOpenFiles() throws IOException {
+        boolean hasRead = false;
+        for (Generation generation : generations) {
+            OpenFile file = generation.openFile;
+            hasRead |= file != null && generation.isIntact() && pollFile(generation, file);
+        }
+        return hasRead;
+    }
+
     /** Returns whether the next poll has a rotation to resolve, an archive to read or a full batch to send. */
     boolean hasBacklog() throws IOException {
         return needsResolution
@@ -195,7 +211,11 @@ final class FileFollower implements Closeable {
             if (Objects.equals(previous, current)) {
                 continue;
             }
-            if (current != null && generation.isOpenAs(current) && !RotationNames.hasArchiveExtension(current.path())) {
+            // The metadata of an overwritten file must not reach the cursor: the resolver would take it as proof.
+            if (current != null
+                    && generation.isOpenAs(current)
+                    && !RotationNames.hasArchiveExtension(current.path())
+                    && generation.isIntact()) {
                 generation.updateFile(current);
             } else {
                 needsResolution = true;
@@ -308,6 +328,7 @@ final class FileFollower implements Closeable {
         }
         if (!needsResolution) {
             isFirstRun = false;
+            hasResolvedFiles = true;
             lastUnreadLiveStatus = null;
             notices.forEach(settings::reportNotice);
             sender.saveCursors(listCursors());
@@ -328,7 +349,7 @@ final class FileFollower implements Closeable {
         var sizes = new HashMap<Integer, Long>();
         for (int index = 0; index < generations.size(); index++) {
             OpenFile file = generations.get(index).openFile;
-            if (file != null && file.getContent().isIntact(file.getPosition())) {
+            if (file != null && generations.get(index).isIntact()) {
                 sizes.put(
                         index,
                         file.getContent().isCompressed()
@@ -366,13 +387,20 @@ final class FileFollower implements Closeable {
                 && previous != null
                 && !cursor.isComplete()
                 && file.size() > previous.cursor.fileSize()) {
-            ReadPosition shipped = positionFinder.findShippedPosition(file);
+            ReadPosition shipped = positionFinder.findShippedPosition(file, other -> true);
             cursor = shipped.hasContent() ? FileCursor.create(Kind.ROTATED, file, file.size(), false, shipped) : cursor;
         } else if (cursor.kind() != Kind.EXCLUDED
                 && file.size() > 0
                 && (isFirstRun || (cursor.isUnread() && previous == null && !isLive))) {
-            ReadPosition shipped = positionFinder.findShippedPosition(file);
+            ReadPosition shipped = positionFinder.findShippedPosition(file, other -> true);
             cursor = shipped.offset() > cursor.position().offset() ? cursor.withPosition(shipped) : cursor;
+        } else if (!hasResolvedFiles && cursor.hasRemainingContent() && file.size() > 0 && !generations.isEmpty()) {
+            cursor = skipLinesCountedAgain(
+                    cursor,
+                    file,
+                    Objects.requireNonNullElse(previous, generations.get(generations.size() - 1))
+                            .cursor
+                            .modifiedNs());
         }
         if (cursor.isUnread()
                 && !isLive
@@ -384,6 +412,15 @@ final class FileFollower implements Closeable {
         boolean needsOpening = isLive || cursor.hasRemainingContent();
         return new Generation(
                 cursor, file, needsOpening ? new OpenFile(file, cursor.position(), settings.format()) : null);
+    }
+
+    /** A run with {@code --again} ignores the follower's state, and can have passed {@code cursor} since {@code savedNs}. */
+    private FileCursor skipLinesCountedAgain(FileCursor cursor, FileStatus file, long savedNs) throws IOException {
+        ReadPosition shipped = positionFinder.findShippedPosition(
+                file,
+                other -> other.modifiedNs() >= savedNs
+                        && other.position().offset() > cursor.position().offset());
+        return shipped.hasContent() ? cursor.withPosition(shipped) : cursor;
     }
 
     private @Nullable Generation getLiveGeneration() {

@@ -5,6 +5,7 @@ import io.edgetopk.client.ship.LogFile.Match;
 import io.edgetopk.records.LogFormat;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,23 +19,27 @@ final class FollowedLogFinder {
         if (states.getFollowState(status.path()).load() != null) {
             return status.path();
         }
+        var excludingPaths = new HashSet<String>();
         for (Path livePath : RotationNames.listLivePaths(status.path())) {
             StateFile.Content content = states.getFollowState(livePath).load();
-            if (content != null
-                    && content.confirmed() != null
-                    && RotationResolver.resolve(
-                                    content.confirmed().cursors(), RotationListing.read(livePath), Map.of(), format)
-                            .entries()
-                            .stream()
-                            .noneMatch(entry -> entry.cursor().kind() == Kind.EXCLUDED
-                                    && entry.cursor().inode() == status.inode())) {
-                return livePath;
+            if (content != null && content.confirmed() != null) {
+                boolean isExcluded = RotationResolver.resolve(
+                                content.confirmed().cursors(), RotationListing.read(livePath), Map.of(), format)
+                        .entries()
+                        .stream()
+                        .anyMatch(entry -> entry.cursor().kind() == Kind.EXCLUDED
+                                && entry.cursor().inode() == status.inode());
+                if (!isExcluded) {
+                    return livePath;
+                }
+                excludingPaths.add(livePath.toString());
             }
         }
         String head = file.readHead();
         for (StateFile.State state : states.listFollowStates()) {
             for (FileCursor cursor : state.cursors()) {
                 if (cursor.kind() != Kind.EXCLUDED
+                        && !excludingPaths.contains(state.source()) // That follower would not read the file.
                         && cursor.position().head().regionMatches(0, head, 0, getCommonLength(cursor, head))
                         && isGenerationOf(cursor, file, format)) {
                     return Path.of(state.source());

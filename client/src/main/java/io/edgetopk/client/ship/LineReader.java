@@ -14,6 +14,9 @@ final class LineReader {
     /** Amortizes the syncs and the round trip of a batch, which is the only one in flight. */
     static final int MAX_BATCH_SIZE = 4 << 20;
 
+    /** The site refuses a body of JSON with more syntax errors than this. */
+    private static final int MAX_JSON_LINE_COUNT = 50_000;
+
     private static final int INITIAL_BUFFER_SIZE = 1 << 16;
 
     private final Input input;
@@ -143,7 +146,12 @@ final class LineReader {
         }
         if (linesEnd > start) {
             int lineCount = ByteArrays.count(buffer, start, linesEnd - 1, '\n') + 1;
-            LogFormat startFormat = position.header() == null ? format : format.withContext(position.header());
+            if (lineCount > MAX_JSON_LINE_COUNT
+                    && "json".equalsIgnoreCase(format.parameters().get("format"))) {
+                return peekBatch(measureLines(MAX_JSON_LINE_COUNT), isFinal);
+            }
+            LogFormat startFormat =
+                    position.header() == null || hasFixedHeader() ? format : format.withContext(position.header());
             String header = startFormat.advance(buffer, start, linesEnd).getContext();
             ReadPosition endPosition = position.advance(buffer, start, linesEnd).addLines(lineCount, header);
             return new Batch(buffer, start, linesEnd, startFormat, position, endPosition, null);
@@ -172,6 +180,21 @@ final class LineReader {
             handler.accept(batch);
             consumeBatch(batch);
         }
+    }
+
+    /** Returns the size of the next {@code lineCount} lines, which must be in the buffer. */
+    private int measureLines(int lineCount) {
+        int linesEnd = start;
+        for (int i = 0; i < lineCount; i++) {
+            linesEnd = ByteArrays.find(buffer, linesEnd, end, '\n') + 1;
+        }
+        return linesEnd - start;
+    }
+
+    /** The option {@code header} of a table replaces a saved header. In a W3C log, a later directive replaces it. */
+    private boolean hasFixedHeader() {
+        return format.parameters().containsKey("header")
+                && !"w3c".equalsIgnoreCase(format.parameters().get("format"));
     }
 
     private Batch createSkippedBatch(int skippedEnd, int lineCount, @Nullable String problem) {

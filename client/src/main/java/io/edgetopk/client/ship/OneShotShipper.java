@@ -15,6 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Ships a stream or a file to its end, without following it. Thread-safe. */
@@ -48,7 +50,7 @@ final class OneShotShipper {
         while (!isStopped.getAsBoolean()) {
             String head = file.readHead();
             try (Closeable unused = states.lockFileStates(head)) {
-                ShippedFileFinder finder = createFinder(states, file, head);
+                ShippedFileFinder finder = createFinder(states, file, head, cursor -> true);
                 ShippedFile match = finder.findMatch();
                 Path original = match == null && !again ? finder.findOriginal() : null;
                 if (original != null) {
@@ -81,14 +83,15 @@ final class OneShotShipper {
     }
 
     /** Returns how much of a file {@link #shipFile} has shipped. Synchronized, as two threads cannot share a file lock. */
-    synchronized ReadPosition findShippedPosition(StateDirectory states, FileStatus status) throws IOException {
+    synchronized ReadPosition findShippedPosition(
+            StateDirectory states, FileStatus status, Predicate<FileCursor> filter) throws IOException {
         try (LogFile file = LogFile.open(status)) {
             String head = file.readHead();
             if (states.listFileStates(head).isEmpty()) {
                 return ReadPosition.START;
             }
             try (Closeable unused = states.lockFileStates(head)) {
-                ShippedFile match = createFinder(states, file, head).findMatch();
+                ShippedFile match = createFinder(states, file, head, filter).findMatch();
                 if (match == null) {
                     return ReadPosition.START;
                 }
@@ -101,7 +104,8 @@ final class OneShotShipper {
     }
 
     /** The caller holds the lock of the states for {@code head}. */
-    private ShippedFileFinder createFinder(StateDirectory states, LogFile file, String head) throws IOException {
+    private ShippedFileFinder createFinder(
+            StateDirectory states, LogFile file, String head, Predicate<FileCursor> filter) throws IOException {
         var candidates = new ArrayList<ShippedFile>();
         var stateFiles = new HashMap<Path, StateFile>();
         for (String relatedHead : listRelatedHeads(file, head)) {
@@ -110,7 +114,9 @@ final class OneShotShipper {
         for (StateFile stateFile : stateFiles.values()) {
             StateFile.State state = senders.createSender(file.getStatus().path().toString(), stateFile)
                     .recoverState();
-            if (state != null && !state.cursors().isEmpty()) {
+            if (state != null
+                    && !state.cursors().isEmpty()
+                    && filter.test(state.cursors().get(0))) {
                 candidates.add(new ShippedFile(
                         stateFile, Path.of(state.source()), state.cursors().get(0)));
             }
@@ -125,8 +131,9 @@ final class OneShotShipper {
         if (head.length() < ReadPosition.FINGERPRINT_LENGTH
                 && head.contains("\n")
                 && Files.isReadable(path.resolveSibling("."))) {
-            for (FileStatus other : RotationListing.read(path).listFiles()) {
-                if (RotationNames.isSameLog(path, other.path())
+            for (Path otherPath : listPossibleOriginals(path)) {
+                FileStatus other = Files.isReadable(otherPath) ? FileStatus.read(otherPath) : null;
+                if (other != null
                         && (other.size() >= ReadPosition.FINGERPRINT_LENGTH
                                 || RotationNames.hasArchiveExtension(other.path()))) {
                     try (LogFile content = LogFile.open(other)) {
@@ -139,6 +146,18 @@ final class OneShotShipper {
         }
         heads.removeIf(otherHead -> !otherHead.startsWith(head));
         return heads;
+    }
+
+    /** Selects by name, because a directory can have thousands of small archives. */
+    private static List<Path> listPossibleOriginals(Path path) throws IOException {
+        var prefixes = new ArrayList<>(List.of(RotationNames.removeArchiveExtension(path)));
+        RotationNames.listLivePaths(path).forEach(livePath -> prefixes.add(livePath.toString()));
+        try (Stream<Path> entries = Files.list(path.resolveSibling("."))) {
+            return entries.map(entry -> path.resolveSibling(entry.getFileName()))
+                    .filter(other -> prefixes.stream().anyMatch(other.toString()::startsWith)
+                            && RotationNames.isSameLog(path, other))
+                    .toList();
+        }
     }
 
     /** Returns false at the end of the input. {@code file} is null for a stream. */

@@ -56,6 +56,10 @@ final class RotationNames {
         return removeNumbers(first).equals(removeNumbers(second));
     }
 
+    static boolean differOnlyInCompression(Path first, Path second) {
+        return removeArchiveExtension(first).equals(removeArchiveExtension(second));
+    }
+
     static boolean hasArchiveExtension(Path path) {
         return ARCHIVE_EXTENSION.matcher(path.toString()).find();
     }

@@ -84,6 +84,9 @@ final class RotationResolver {
                         && RotationNames.hasArchiveExtension(file.path());
             } else if (!copyDetector.isCopy(file) && !matcher.isCopyOfLiveFile(file)) {
                 boolean isExcluded = file.size() > 0 && (isFirstRun || matcher.isOldGeneration(file));
+                if (!isExcluded && matcher.isOverwrittenOriginal(file)) {
+                    continue;
+                }
                 entries.add(
                         isExcluded ? new Entry(excludeFile(file), file, -1) : createUnreadEntry(Kind.ROTATED, file));
                 hasNewFile |= !isExcluded && file.size() > 0;

@@ -67,8 +67,13 @@ final class ShippedFileFinder {
             Match match = position.hasContent() ? file.compare(position) : Match.NONE;
             if (match == Match.SHORTER) {
                 FileStatus original = findShippedFile(shipped, this::isPrefixOf);
+                if (original == null && findShippedFile(shipped, other -> true) != null) {
+                    continue; // The shipped lines are present, and this file differs from them.
+                }
                 boolean isDistinctive = isDistinctive(original == null ? position.getHeadEnd() : Long.MAX_VALUE);
-                if (original != null && (isNamedAsCopyOf(original) || (isDistinctive && isInLogOf(original.path())))) {
+                if (original != null
+                        && (RotationNames.differOnlyInCompression(original.path(), status.path())
+                                || (isDistinctive && isInLogOf(original.path())))) {
                     return original.path();
                 } else if (isDistinctive || isCopyBeforeTruncation(shipped)) {
                     ambiguity = createAmbiguity(shipped, "is shorter");
@@ -112,25 +117,39 @@ final class ShippedFileFinder {
         FileStatus original = findShippedFile(shipped, other -> other.inode() == cursor.inode());
         if (original == null) {
             Path movedSource = status.path().resolveSibling(shipped.source().getFileName());
-            return RotationNames.isSameLog(movedSource, status.path())
-                    || isDistinctive(cursor.position().offset());
+            return (RotationNames.isSameLog(movedSource, status.path()) && isInNestedDirectory(shipped.source()))
+                    || (isDistinctive(cursor.position().offset())
+                            && findShippedFile(
+                                            shipped, other -> RotationNames.isSameLog(shipped.source(), other.path()))
+                                    == null);
         }
         return (isSameLog && isNamedAsCopyOf(original))
                 || (isInLogOf(shipped.source())
                         && isDistinctive(cursor.position().offset()));
     }
 
-    /** Allows for logrotate's {@code olddir}, but not for the equally named logs of two servers in two directories. */
+    /** Returns whether both files are generations of one live file, unlike {@code edge-1.log} and {@code edge-2.log}. */
     private boolean isInLogOf(Path other) {
         Path path = status.path();
-        return RotationNames.isSameLog(path.resolveSibling(other.getFileName()), path)
-                && (path.startsWith(other.getParent()) || other.startsWith(path.getParent()));
+        Path sibling = path.resolveSibling(other.getFileName());
+        return isInNestedDirectory(other)
+                && (RotationNames.isRotationOf(sibling, path)
+                        || RotationNames.isRotationOf(path, sibling)
+                        || RotationNames.listLivePaths(path).stream()
+                                .filter(livePath -> RotationNames.isRotationOf(livePath, sibling))
+                                .anyMatch(livePath -> Files.exists(livePath)
+                                        || Files.exists(other.resolveSibling(livePath.getFileName()))));
+    }
+
+    /** Allows for logrotate's {@code olddir}, but not for the equally named logs of two servers in two directories. */
+    private boolean isInNestedDirectory(Path other) {
+        return status.path().startsWith(other.getParent())
+                || other.startsWith(status.path().getParent());
     }
 
     private boolean isNamedAsCopyOf(FileStatus original) {
         return RotationNames.isRotationOf(original.path(), status.path())
-                || RotationNames.removeArchiveExtension(status.path())
-                        .equals(RotationNames.removeArchiveExtension(original.path()));
+                || RotationNames.differOnlyInCompression(original.path(), status.path());
     }
 
     /** Returns another file with the shipped lines, in their directory or in that of this file. */

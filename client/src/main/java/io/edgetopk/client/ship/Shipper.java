@@ -25,7 +25,9 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the lines of logs to one site. Each line of a file counts once, across crashes of either end and across
@@ -41,6 +43,10 @@ public final class Shipper {
     private final OneShotShipper oneShotShipper;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final Map<Path, Long> backlogSizes = new ConcurrentHashMap<>();
+
+    /** The real paths whose locks belong to a thread of {@link #followFiles}. Links can move to each other's targets. */
+    private final Set<Path> claimedPaths = ConcurrentHashMap.newKeySet();
+
     private volatile Supplier<Optional<Progress>> progress = Optional::empty;
 
     /** The share of {@code path} that has been read, from 0 to 1. */
@@ -156,17 +162,18 @@ public final class Shipper {
      * A file need not exist yet.
      */
     public void followFiles(List<Path> givenPaths) throws IOException {
-        List<Path> paths = checkFollowedPaths(givenPaths);
+        Map<Path, Path> givenPathsByPath = checkFollowedPaths(givenPaths);
+        claimedPaths.addAll(givenPathsByPath.keySet());
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             CompletionService<Path> tasks = new ExecutorCompletionService<>(executor);
-            for (Path path : paths) {
+            givenPathsByPath.forEach((path, givenPath) -> {
                 var unused = tasks.submit(() -> {
-                    followFile(new DirectoryLink(path));
+                    followFile(new DirectoryLink(givenPath), path);
                     return path;
                 });
-            }
-            waitForFollowers(tasks, paths.size());
+            });
+            waitForFollowers(tasks, givenPathsByPath.size());
         } finally {
             requestStop();
             executor.shutdownNow();
@@ -188,41 +195,50 @@ public final class Shipper {
         }
     }
 
-    private void followFile(DirectoryLink link) throws IOException {
-        Path path = link.resolvePath();
+    /** {@code firstPath} is claimed for this call. */
+    private void followFile(DirectoryLink link, Path firstPath) throws IOException {
+        Path path = firstPath;
         try {
-            followUntilMoved(link, path);
-            while (stopSignal.getCount() > 0) {
-                path = link.resolvePath();
-                followUntilMoved(link, path);
+            Path nextPath = followUntilMoved(link, path, false);
+            while (nextPath != null) {
+                path = nextPath;
+                nextPath = followUntilMoved(link, path, true);
             }
         } catch (IOException e) {
             throw new IOException("cannot follow " + path, e);
         }
     }
 
-    private void followUntilMoved(DirectoryLink link, Path path) throws IOException {
+    /** Returns the link's next target, which is claimed, or null after a stop. */
+    private @Nullable Path followUntilMoved(DirectoryLink link, Path path, boolean isPreviousPathClaimed)
+            throws IOException {
         var start = new FollowStart(factory, path);
         start.recordFiles();
         StateDirectory states = factory.openStateDirectory();
         Path previousPath = link.loadPreviousTarget(states, path);
-        List<FileCursor> cursors = previousPath == null ? List.of() : leaveDirectory(states, previousPath);
-        runFollower(states, path, cursors.isEmpty() ? start.loadCursors() : cursors, (follower, sender) -> {
+        List<FileCursor> cursors = null;
+        if (previousPath != null && (claimedPaths.add(previousPath) || isPreviousPathClaimed)) {
+            cursors = leaveDirectory(states, previousPath);
+            claimedPaths.remove(previousPath);
+        }
+        var nextPath = new AtomicReference<@Nullable Path>();
+        runFollower(states, path, cursors == null ? start.loadCursors() : cursors, (follower, sender) -> {
             while (follower.isFirstRun() && stopSignal.getCount() > 0) {
                 follower.poll();
             }
             if (!follower.isFirstRun()) {
                 start.complete(states);
                 link.saveTarget(states, path);
-                pollUntilStopped(link, path, follower, sender);
+                nextPath.set(pollUntilStopped(link, path, follower, sender));
             }
         });
+        return nextPath.get();
     }
 
-    /** Ships the rest of the log at a link's previous target. Returns its cursors, as the new target can be a copy. */
-    private List<FileCursor> leaveDirectory(StateDirectory states, Path previousPath) throws IOException {
+    /** Ships the rest of the log at a link's previous target. Returns its cursors, as the new target can be a copy, or null if it has no state. */
+    private @Nullable List<FileCursor> leaveDirectory(StateDirectory states, Path previousPath) throws IOException {
         if (states.getFollowState(previousPath).load() == null) {
-            return List.of();
+            return null;
         }
         factory.settings().reportNotice("the directory's link has moved away from " + previousPath);
         boolean exists = Files.exists(previousPath.resolveSibling("."));
@@ -240,27 +256,32 @@ public final class Shipper {
         return cursors;
     }
 
-    /** Also returns once {@code link} has pointed elsewhere for the time in which a rotated file gets late writes. */
-    private void pollUntilStopped(DirectoryLink link, Path path, FileFollower follower, BatchSender sender)
+    /**
+     * Returns null after a stop. Claims and returns another target of {@code link} once that has had a log, and this
+     * log no writes, for the time in which a rotated file gets late writes.
+     */
+    private @Nullable Path pollUntilStopped(DirectoryLink link, Path path, FileFollower follower, BatchSender sender)
             throws IOException {
         var lagReporter = new LagReporter(factory.site(), factory.settings(), path);
         try {
             boolean isStopped = false;
-            long lastLinkedNs = System.nanoTime();
+            long lastActiveNs = System.nanoTime();
             while (!isStopped) {
                 long pollStartNs = System.nanoTime();
-                boolean isLinked = !link.hasMovedFrom(path);
-                if (isLinked) {
-                    lastLinkedNs = pollStartNs;
-                } else if (pollStartNs - lastLinkedNs
-                        > factory.settings().rotationWait().toNanos()) {
+                Path target = link.findExistingTarget();
+                Path nextPath = target == null || claimedPaths.contains(target) ? null : target;
+                boolean hasRead = pollFollower(follower, path);
+                if (nextPath == null || hasRead) {
+                    lastActiveNs = System.nanoTime();
+                } else if (pollStartNs - lastActiveNs
+                                > factory.settings().rotationWait().toNanos()
+                        && claimedPaths.add(nextPath)) {
                     backlogSizes.remove(path);
-                    return;
+                    return nextPath;
                 }
-                boolean hasRead = follower.poll();
                 boolean isBehind = hasRead && follower.hasBacklog();
                 backlogSizes.put(path, follower.getBacklogSize());
-                if (isLinked && !isBehind && follower.hasPolledAllFiles()) {
+                if (nextPath == null && !isBehind && follower.hasPolledAllFiles()) {
                     lagReporter.markComplete(pollStartNs);
                 }
                 lagReporter.reportIfDue(sender.getProducerId());
@@ -273,8 +294,20 @@ public final class Shipper {
                     isStopped = stopSignal.await(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
                 }
             }
+            return null;
         } catch (InterruptedException e) {
             throw convertInterrupt();
+        }
+    }
+
+    private static boolean pollFollower(FileFollower follower, Path path) throws IOException {
+        try {
+            return follower.poll();
+        } catch (NoSuchFileException e) {
+            if (!path.resolveSibling(".").toString().equals(e.getFile())) {
+                throw e;
+            }
+            return follower.pollOpenFiles();
         }
     }
 
@@ -287,7 +320,7 @@ public final class Shipper {
                     path,
                     sender,
                     initialCursors,
-                    status -> oneShotShipper.findShippedPosition(states, status),
+                    (status, filter) -> oneShotShipper.findShippedPosition(states, status, filter),
                     factory.settings())) {
                 task.run(follower, sender);
                 sender.finish();
@@ -295,8 +328,8 @@ public final class Shipper {
         }
     }
 
-    /** Returns one given path for each log. */
-    private List<Path> checkFollowedPaths(List<Path> givenPaths) throws IOException {
+    /** Returns one given path for each real path. */
+    private Map<Path, Path> checkFollowedPaths(List<Path> givenPaths) throws IOException {
         var givenPathsByPath = new LinkedHashMap<Path, Path>();
         for (Path givenPath : givenPaths) {
             Path path = new DirectoryLink(givenPath).resolvePath();
@@ -316,7 +349,7 @@ public final class Shipper {
                 }
             }
         }
-        return List.copyOf(givenPathsByPath.values());
+        return givenPathsByPath;
     }
 
     private static InterruptedIOException convertInterrupt() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.client.FakeSite.Fault;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,6 +69,61 @@ class SavedPositionTest extends ShipTestBase {
         log.append("200 /b\n");
         assertFollowed("/a\n/b\n");
         assertThat(notices).noneMatch(notice -> notice.contains("has changed"));
+    }
+
+    @Test
+    void appliesACorrectedHeaderOptionToNewLines() throws IOException {
+        configure("format=csv&header=key,host", false);
+        log.append("cdn,/a\n");
+        assertFollowed("cdn");
+        follower.close();
+        configure("format=csv&header=host,key", false);
+        log.append("cdn,/b\n");
+        assertFollowed("cdn\n/b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followsFromWhereARunThatCountedAgainStopped(boolean isRotated) throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        follower.close();
+        if (isRotated) {
+            log.rotateByRename();
+        }
+        log.append(B);
+        shipper.shipFile(log.getPath(""), true);
+        log.append(C);
+        assertFollowed((isRotated ? A : A + A) + B + C);
+    }
+
+    @Test
+    void continuesAFileThatGrewDuringTheRunAndWasMoved() throws IOException {
+        log.append(A);
+        site.setFaults(() -> {
+            site.setFaults(() -> Fault.NONE);
+            try {
+                log.append(B);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return Fault.NONE;
+        });
+        shipFile("");
+        assertCounted(A + B);
+        Path oldDirectory = Files.createDirectory(directory.resolve("old"));
+        shipper.shipFile(Files.move(log.getPath(""), oldDirectory.resolve("access.log.1")), false);
+        assertCounted(A + B);
+    }
+
+    @Test
+    void splitsABatchWithMoreJsonSyntaxErrorsThanTheSiteAccepts() throws IOException {
+        configure("format=json", false);
+        String validLine = "{\"key\":\"a\"}\n";
+        log.append(validLine.repeat(2000));
+        follower.pollUntilIdle();
+        log.append("{\"key\":}\n".repeat(50_001) + validLine);
+        assertFollowed("a\n".repeat(2001));
     }
 
     /** After a failed sync, Linux keeps the appended record in its page cache, and never writes it. */

@@ -28,7 +28,8 @@ final class TestFollower implements Closeable {
                     path,
                     sender,
                     start.loadCursors(),
-                    status -> new OneShotShipper(factory, () -> false).findShippedPosition(states, status),
+                    (status, filter) ->
+                            new OneShotShipper(factory, () -> false).findShippedPosition(states, status, filter),
                     factory.settings());
             boolean hasWork = follower.poll();
             start.complete(states);
