@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.coordinator.replication.CommitResult;
+import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.protocol.FormatVersion;
@@ -43,6 +44,8 @@ final class AdminApi {
 
     /** Covers a failover, and the time in which a site that does not report becomes unreachable. */
     private static final int ADOPTION_TIMEOUT_SECONDS = 15;
+
+    private static final long BARRIER_TIMEOUT_MS = 5000;
 
     private final RaftReplica replica;
     private final Supplier<AppliedState> appliedState;
@@ -111,17 +114,18 @@ final class AdminApi {
                         "defined ranking " + name)
                 // The first barrier makes this replica apply the command, if another one has committed it.
                 // After the second, every read includes the reports with which the sites adopted the ranking.
-                .thenCompose(response -> awaitBarrierAfterCommand()
+                .thenCompose(response -> awaitBarrierAfterCommand(replica::awaitBarrier)
                         .thenCompose(ignored -> awaitAdoption(name))
-                        .thenCompose(ignored -> awaitBarrierAfterCommand())
+                        .thenCompose(ignored -> awaitBarrierAfterCommand(replica::awaitBarrier))
                         .thenApply(ignored -> hasNoSite(name, definition)
                                 ? createResponse("defined ranking " + name + ", but no site has the labels "
                                         + definition.siteLabels() + " yet")
                                 : response));
     }
 
-    private CompletableFuture<?> awaitBarrierAfterCommand() {
-        return HttpFailures.mapUnavailable(replica.awaitBarrier(), 504, "outcome_unknown");
+    /** The command is committed, so an election or one slow commit must not make its outcome unknown. */
+    static CompletableFuture<?> awaitBarrierAfterCommand(Supplier<CompletableFuture<Long>> barrier) {
+        return HttpFailures.mapUnavailable(Futures.retryOnFailure(barrier, BARRIER_TIMEOUT_MS), 504, "outcome_unknown");
     }
 
     private boolean hasNoSite(String name, RankingDefinition definition) {

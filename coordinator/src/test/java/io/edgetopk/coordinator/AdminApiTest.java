@@ -3,6 +3,7 @@ package io.edgetopk.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
@@ -13,11 +14,23 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AdminApiTest {
+    @Test
+    void barrierAfterACommittedCommandIsRepeatedAfterATimeout() {
+        var attempts = new ArrayDeque<CompletableFuture<Long>>(
+                List.of(Futures.failAsUnavailable("timeout"), CompletableFuture.completedFuture(7L)));
+
+        AdminApi.awaitBarrierAfterCommand(attempts::remove).join();
+
+        assertThat(attempts).isEmpty();
+    }
+
     @Test
     void refusesARegionalRankingAtFeatureLevel2(@TempDir Path directory) throws Exception {
         var states = new StateSequence();

@@ -43,7 +43,7 @@ public final class Futures {
     }
 
     /** Repeats {@code operation} after each failure, until {@code timeoutMs} has passed. */
-    static <T> CompletableFuture<T> retryOnFailure(Supplier<CompletableFuture<T>> operation, long timeoutMs) {
+    public static <T> CompletableFuture<T> retryOnFailure(Supplier<CompletableFuture<T>> operation, long timeoutMs) {
         long deadlineMs = MonotonicClock.getNowMs() + timeoutMs;
         return operation
                 .get()
