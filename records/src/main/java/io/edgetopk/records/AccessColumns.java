@@ -114,6 +114,14 @@ final class AccessColumns {
         ends[column] = end;
     }
 
+    int getStart(int column) {
+        return starts[column];
+    }
+
+    int getEnd(int column) {
+        return ends[column];
+    }
+
     boolean isInterpreted(int column) {
         return interpretedColumns.get(column);
     }

@@ -58,20 +58,20 @@ final class ColumnDelimiters {
     }
 
     /**
-     * Returns true if {@code line[start..end)}, the value of {@code column} or the text after the last one, has the final
-     * byte of the literal before it. Without that in any column, the literals allow only one division of the line.
+     * Returns true if the literal before {@code column} occurs again, and ends in {@code line[start..end)}, which is the
+     * column's value or the text after the last one. Without that in any column, the literals allow only one division.
      */
     boolean repeatsDelimiter(byte[] line, int column, int start, int end) {
-        byte[] literal = literals[column].length == 0 && column > 0 ? literals[column - 1] : literals[column];
-        if (column == 0 || literal.length == 0 || literal[literal.length - 1] == '"') {
+        int literalIndex = literals[column].length == 0 && column > 0 ? column - 1 : column;
+        byte[] literal = literals[literalIndex];
+        if (literalIndex == 0 || literal.length == 0 || literal[literal.length - 1] == '"') {
             return false;
         }
-        char delimiter = (char) (literal[literal.length - 1] & 0xFF);
-        int index = find(line, start, end, delimiter);
-        if (column == timeLocalColumn && index == start + TIME_LOCAL_OFFSET_START - 1 && index < end) {
-            index = find(line, index + 1, end, delimiter);
+        int index = findLiteral(line, start - literal.length + 1, end, literal, /* isList= */ false);
+        if (column == timeLocalColumn && index == start + TIME_LOCAL_OFFSET_START - 1) {
+            index = findLiteral(line, index + 1, end, literal, /* isList= */ false);
         }
-        return index < end;
+        return index != NOT_FOUND;
     }
 
     private static int findLiteral(byte[] line, int start, int end, byte[] literal, boolean isList) {

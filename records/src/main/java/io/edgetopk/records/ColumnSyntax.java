@@ -1,32 +1,42 @@
 package io.edgetopk.records;
 
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The values that an nginx variable can have. They show which column of a line contains a surplus delimiter. */
 enum ColumnSyntax {
-    STATUS("\\d{3}", Fragments.NUMBER),
+    STATUS("\\d{3}", "-?\\d{0,3}"),
     NUMBER(Fragments.NUMBER),
     NUMBER_LIST(Fragments.NUMBER + "(?:(?:, | : )" + Fragments.NUMBER + ")*+"),
     WORD(Fragments.WORD),
-    WORD_LIST(Fragments.WORD + "(?:(?:, ?| : )" + Fragments.WORD + ")*+"),
+    WORD_LIST(Fragments.WORD_LIST),
+    FORWARDED_FOR(Fragments.WORD_LIST, ".*"),
+    SCHEME("[a-z]++", "[\\w-]*+"),
+    HOST("[^\\s|,;/]*+", "\\S*+"),
     METHOD("[A-Z][A-Z_-]*+", Fragments.WORD),
     PROTOCOL("HTTP/[\\d.]++", Fragments.WORD),
-    ADDRESS("[\\d.]{7,15}+|[\\da-f]*+:[\\da-f:.]++", Fragments.WORD),
+    ADDRESS("[\\da-f]*+:[\\da-f:.]++|[\\d.]{7,15}+|unix:", Fragments.WORD),
     ISO_TIME("\\d{4}-\\d\\d-\\d\\dT[\\d:.+Z-]++", Fragments.WORD),
     LOCAL_TIME(Fragments.WORD + "(?: [+-]\\d{4})?"),
     REQUEST("\\S++ \\S++ HTTP/[\\d.]++", ".*"),
-    TARGET("(?:/|[a-z]++://)\\S*+", "\\S*+"),
+    TARGET("(?:/|[a-z]++://)\\S*+", ".*"),
     DECODED_URI("/.*", ".*"),
-    REFERER("-?|[a-z-]++://\\S*+", ".*"),
+    REFERER("[a-z-]++://\\S*+|-?", ".*"),
     TEXT_WITHOUT_SPACES("[^ ]*+"),
     TEXT(".*");
+
+    private static final Set<ColumnSyntax> SINGLE_WORDS =
+            EnumSet.of(STATUS, NUMBER, WORD, SCHEME, HOST, METHOD, PROTOCOL, ADDRESS, ISO_TIME, LOCAL_TIME);
+    private static final Pattern WORD_DELIMITER = Pattern.compile("[\\s|,;]");
 
     private static final class Fragments {
         static final String NUMBER = "[\\d.+-]*+";
         static final String WORD = "[^\\s|,;]*+";
+        static final String WORD_LIST = WORD + "(?:(?:, ?| : )" + WORD + ")*+";
     }
 
-    /** The values of an ordinary request. */
+    /** The values of an ordinary request. The first match of each pattern must be its longest. */
     final Pattern usual;
 
     /** Also those of an invalid request, or of another server. */
@@ -39,6 +49,20 @@ enum ColumnSyntax {
     ColumnSyntax(String usualRegex, String possibleRegex) {
         usual = Pattern.compile(usualRegex, Pattern.DOTALL);
         possible = Pattern.compile(possibleRegex, Pattern.DOTALL);
+    }
+
+    /** Returns true if the value of {@code column} always ends at the first occurrence of the next literal. */
+    static boolean endsAtFirstDelimiter(LinePattern pattern, int column) {
+        return pattern.isQuoted(column)
+                || (SINGLE_WORDS.contains(forColumn(pattern, column))
+                        && WORD_DELIMITER
+                                .matcher(pattern.literals().get(column + 1))
+                                .find());
+    }
+
+    /** Returns true if a value is never free text, so that text after it and a delimiter is another field. */
+    boolean allowsAppendedFields() {
+        return SINGLE_WORDS.contains(this) || this == NUMBER_LIST || this == WORD_LIST;
     }
 
     static ColumnSyntax forColumn(LinePattern pattern, int column) {
@@ -73,18 +97,12 @@ enum ColumnSyntax {
                     "upstream_response_length",
                     "upstream_bytes_received",
                     "upstream_bytes_sent" -> NUMBER_LIST;
-            case "host",
-                    "http_host",
-                    "hostname",
-                    "server_name",
-                    "scheme",
-                    "request_id",
-                    "request_completion",
-                    "pipe",
-                    "ssl_protocol",
-                    "ssl_cipher",
-                    "upstream_cache_status" -> WORD;
-            case "upstream_addr", "http_x_forwarded_for", "proxy_add_x_forwarded_for" -> WORD_LIST;
+            case "host", "http_host", "hostname", "server_name" -> HOST;
+            case "scheme" -> SCHEME;
+            case "request_id", "request_completion", "pipe", "ssl_protocol", "ssl_cipher", "upstream_cache_status" ->
+                WORD;
+            case "upstream_addr" -> WORD_LIST;
+            case "http_x_forwarded_for", "proxy_add_x_forwarded_for" -> FORWARDED_FOR;
             case "request_method" -> METHOD;
             case "server_protocol" -> PROTOCOL;
             case "remote_addr", "realip_remote_addr", "server_addr" -> ADDRESS;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parses lines of a {@link LinePattern}. A value ends where the next literal first occurs, unless a later value then
- * contains a delimiter, which takes a {@link ColumnSearch}. Text after the last literal is ignored, because vendors append
+ * repeats its literal, which takes a {@link ColumnSearch}. Text after the last literal is ignored, because vendors append
  * fields to their formats.
  */
 final class PatternLineParser implements LineParser {
@@ -30,8 +30,7 @@ final class PatternLineParser implements LineParser {
         if (!startsWith(line, start, end, delimiters.getLiteral(0))) {
             return Rejection.LOG_FORMAT_MISMATCH;
         }
-        int firstStart = start + delimiters.getLiteral(0).length;
-        int valueStart = firstStart;
+        int valueStart = start + delimiters.getLiteral(0).length;
         boolean needsSearch = false;
         for (int column = 0; column < columns.getColumnCount(); column++) {
             while (hasPadding && isAt(line, valueStart, end, ' ')) {
@@ -42,13 +41,14 @@ final class PatternLineParser implements LineParser {
                 return Rejection.LOG_FORMAT_MISMATCH;
             }
             columns.setValue(column, valueStart, valueEnd);
-            needsSearch |= search != null && delimiters.repeatsDelimiter(line, column, valueStart, valueEnd);
+            needsSearch =
+                    needsSearch || (search != null && delimiters.repeatsDelimiter(line, column, valueStart, valueEnd));
             valueStart = valueEnd + delimiters.getLiteral(column + 1).length;
         }
         Rejection rejection = null;
         if (search != null
                 && (needsSearch || delimiters.repeatsDelimiter(line, columns.getColumnCount(), valueStart, end))) {
-            rejection = search.divideLine(line, firstStart, end);
+            rejection = search.divideLine(line, end);
         }
         return rejection != null ? rejection : columns.fillRecord(line);
     }
