@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -307,8 +308,12 @@ public final class Simulation {
 
     /** Creates and deletes a ranking in quick succession. No session restarts, and {@code default} loses no tick. */
     private void changeCatalog() {
+        // A site that still uses a relay starts one session when its direct link returns, whatever the catalog does.
+        var relayedSiteCount = new AtomicLong(context.getRunningSites().stream()
+                .filter(site -> site.getNode().getHost().getSockets().stream().anyMatch(Socket::isRelayed))
+                .count());
         context.setFrameListener((sender, frame) -> {
-            if (MessageCodec.decode(frame) instanceof Message.Resume) {
+            if (MessageCodec.decode(frame) instanceof Message.Resume && relayedSiteCount.getAndDecrement() <= 0) {
                 throw new PromiseViolation("P5: " + sender.getName() + " restarts a session for a catalog change");
             }
         });
