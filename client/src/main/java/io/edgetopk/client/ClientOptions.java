@@ -108,7 +108,7 @@ public final class ClientOptions {
         }
 
         /**
-         * Limits one attempt. The default is 3 s for {@link TopKReader}, and 30 s for the other clients. It doubles when
+         * Limits one attempt. The default is 3 s for {@link TopKReader}, and 30 s for the other clients. Only that doubles when
          * a large batch times out, up to 30 s for each 64 KiB.
          */
         public Builder requestTimeout(Duration requestTimeout) {

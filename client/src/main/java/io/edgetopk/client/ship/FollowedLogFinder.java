@@ -4,6 +4,7 @@ import io.edgetopk.client.ship.FileCursor.Kind;
 import io.edgetopk.client.ship.LogFile.Match;
 import io.edgetopk.records.LogFormat;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
@@ -41,7 +42,7 @@ final class FollowedLogFinder {
                 if (cursor.kind() != Kind.EXCLUDED
                         && !excludingPaths.contains(state.source()) // That follower would not read the file.
                         && cursor.position().head().regionMatches(0, head, 0, getCommonLength(cursor, head))
-                        && isGenerationOf(cursor, file, format)) {
+                        && isGenerationOf(Path.of(state.source()), cursor, file, format)) {
                     return Path.of(state.source());
                 }
             }
@@ -53,7 +54,8 @@ final class FollowedLogFinder {
         return Math.min(cursor.position().head().length(), head.length());
     }
 
-    private static boolean isGenerationOf(FileCursor cursor, LogFile file, LogFormat format) throws IOException {
+    private static boolean isGenerationOf(Path livePath, FileCursor cursor, LogFile file, LogFormat format)
+            throws IOException {
         FileStatus status = file.getStatus();
         boolean isSameFile = cursor.inode() == status.inode() && cursor.createdNs() == status.createdNs();
         ReadPosition position = cursor.position();
@@ -61,9 +63,29 @@ final class FollowedLogFinder {
             return isSameFile;
         }
         Match match = file.compare(position);
+        if (match == Match.SHORTER && !isSameFile && differsFromGeneration(livePath, position, file)) {
+            return false;
+        }
         return match != Match.NONE
                 && (isSameFile
                         || file.parseSample(match == Match.FULL ? position.offset() : position.getHeadEnd(), format)
                                 .isDistinctive());
+    }
+
+    /** Returns whether the log has a file with {@code position}, and {@code file} is not a partial copy of it. */
+    private static boolean differsFromGeneration(Path livePath, ReadPosition position, LogFile file)
+            throws IOException {
+        if (Files.isReadable(livePath.resolveSibling("."))) {
+            for (FileStatus other : RotationListing.read(livePath).listFiles()) {
+                if (RotationNames.isSameLog(livePath, other.path()) && Files.isReadable(other.path())) {
+                    try (LogFile content = LogFile.open(other)) {
+                        if (content.compare(position) == Match.FULL) {
+                            return !file.isPrefixOf(content);
+                        }
+                    }
+                }
+            }
+        }
+        return false;
     }
 }

@@ -1,10 +1,12 @@
 package io.edgetopk.client.ship;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +85,18 @@ class SimilarLogsTest extends ShipTestBase {
         follower.close();
         shipFile(".1");
         assertCounted(DISTINCTIVE_LINES.repeat(2) + A + B.repeat(50));
+    }
+
+    @Test
+    void shipsAnotherServersLogThatStartsLikeTheFollowedFile() throws IOException {
+        Path other = writeFile("b/access.log", DISTINCTIVE_LINES + A);
+        Files.setLastModifiedTime(other, FileTime.fromMillis(0));
+        log.append(DISTINCTIVE_LINES + B.repeat(50));
+        follower.pollUntilIdle();
+        follower.close();
+        shipper.shipFile(other, false);
+        assertCounted(DISTINCTIVE_LINES.repeat(2) + A + B.repeat(50));
+        assertThat(notices).isEmpty();
     }
 
     /** logrotate's {@code shred} overwrites a rotated file after it has compressed it. */
