@@ -22,11 +22,22 @@ doubt. A decoded path keeps its `?`. Placeholders and joined lines are rejected.
 one source offset cannot describe a part of a record. The search's first budget charged the rest of the line for each column, and rejected an
 ordinary line of 42 variables.
 
-**Cost.** With `--format combined --key host-path`, a request whose host is an address is rejected; `--log-format` reads it. Not measured: the
-time of the search.
+**Regression.** A model testing the site's storage found that the first fix rejected lines that 0.3.0 read rightly: a URL in the target of
+`$scheme://$host$request_uri`, appended fields, 3.7 KB of cookies after `$uri`, a query with a second `?`, and one unusual value such as a
+referer without a scheme. Ordinary lines with an unquoted user agent took 399 CPU ticks against 115 with a quoted one. The search started on a
+literal's last byte, relaxed all syntaxes at once, and matched a long value again for each delimiter. It now starts on a whole literal,
+prefers the divisions with the fewest unusual values, and matches each value once. A first version of that gave a part of a regular
+expression in `$server_name` to the key; generated lines showed it.
+
+Of 23,060 generated lines in random formats, 0.3.0 read 21,392 rightly, and this version 22,807. It gives none a wrong key, against 471. It
+rejects 26 that 0.3.0 read rightly, and omits a field of 2; most have `, ` both as the delimiter and in an unquoted list.
+
+**Cost.** With `--format combined --key host-path`, a request whose host is an address is rejected; `--log-format` reads it. With an unquoted user
+agent, a site takes 1.5 to 1.9 times the CPU time of the quoted format (161 ticks against 111, and 164 against 87, for 600,000 lines on a busy machine).
 
 **Still open.** In `$uri$is_args$args`, a decoded `?` without a later space cannot be told from the query's. The tail of a split container line
 at the start of a new file is read as a line.
 
 **Tests.** `LogFormatTest`: `givesADelimiterToTheOnlyValueThatCanContainIt`, `questionMarkOfADecodedUriBelongsToThePath`,
+`unusualValueRejectsOnlyAnAmbiguousLine`, `longLastValueDoesNotExhaustTheSearch`,
 `squidCountsOnlyHttpTargets`, `rejectsARecordOfSeveralLines`. `CombinedLineParserTest.tellsTheClientFromTheHostInEitherOrder`.

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +35,16 @@ final class ColumnSearch {
     /** An ordinary line needs fewer steps, for which the cache would cost more than it saves. */
     private static final int UNCACHED_STEP_COUNT = 64;
 
+    /** A product, its version and a comment, as in {@code Mozilla/5.0 (}. */
+    private static final Pattern USER_AGENT_START = Pattern.compile("[A-Za-z][\\w-]*+/\\d++\\.\\d[\\w.]*+ \\(");
+
     private final ColumnDelimiters delimiters;
     private final AccessColumns columns;
     private final ColumnSyntax[] syntaxes;
     private final Matcher[] usualMatchers;
     private final Matcher[] possibleMatchers;
+
+    private final int userAgentColumn;
 
     /** The columns before this one have the same values in every division. */
     private final int firstColumn;
@@ -58,6 +64,7 @@ final class ColumnSearch {
         possibleMatchers = Arrays.stream(syntaxes)
                 .map(syntax -> syntax.possible.matcher(""))
                 .toArray(Matcher[]::new);
+        userAgentColumn = pattern.variables().indexOf("http_user_agent");
         firstColumn = IntStream.range(0, columnCount)
                 .filter(column -> !ColumnSyntax.endsAtFirstDelimiter(pattern, column))
                 .findFirst()
@@ -124,6 +131,8 @@ final class ColumnSearch {
         boolean matchColumns(int column, int start, int maxPenalty) {
             if (maxPenalty < 0 || column == syntaxes.length) {
                 return maxPenalty >= 0;
+            } else if (column == userAgentColumn && isInUserAgent(start)) {
+                return false;
             } else if (++stepCount <= UNCACHED_STEP_COUNT) {
                 return matchEachEnd(column, start, maxPenalty);
             }
@@ -134,6 +143,17 @@ final class ColumnSearch {
                 results.put(step, result);
             }
             return result;
+        }
+
+        /** Returns true if {@code index} is after the evident start of a user agent in a division that was found. */
+        private boolean isInUserAgent(int index) {
+            int start = columns.getStart(userAgentColumn);
+            return foundColumns.get(userAgentColumn)
+                    && index > start
+                    && USER_AGENT_START
+                            .matcher(text)
+                            .region(start - lineStart, text.length())
+                            .lookingAt();
         }
 
         private boolean matchEachEnd(int column, int start, int maxPenalty) {

@@ -13,17 +13,22 @@ enum ColumnSyntax {
     WORD_LIST(Fragments.WORD_LIST),
     FORWARDED_FOR(Fragments.WORD_LIST, ".*"),
     SCHEME("[a-z]++", "[\\w-]*+"),
-    HOST("[^\\s|,;/]*+", "\\S*+"),
+    HOST(Fragments.HOST, "\\S*+"),
+    SERVER_NAME("~(?:[^\\s|,;(]++|\\([^\\s)]*+\\))*+|" + Fragments.HOST, "\\S*+"),
     METHOD("[A-Z][A-Z_-]*+", Fragments.WORD),
     PROTOCOL("HTTP/[\\d.]++", Fragments.WORD),
     ADDRESS("[\\da-f]*+:[\\da-f:.]++|[\\d.]{7,15}+|unix:", Fragments.WORD),
     ISO_TIME("\\d{4}-\\d\\d-\\d\\dT[\\d:.+Z-]++", Fragments.WORD),
     LOCAL_TIME(Fragments.WORD + "(?: [+-]\\d{4})?"),
     REQUEST("\\S++ \\S++ HTTP/[\\d.]++", ".*"),
-    TARGET("(?:/|[a-z]++://)\\S*+", ".*"),
+    TARGET("(?:/|[a-z]++://)\\S*+", "(?:/|[a-z]++://).*|[^\\s|,;]*:\\d++|[-*]?"),
     DECODED_URI("/.*", ".*"),
+    /** In {@code $uri?$args}, a question mark before {@code name=} usually starts the query. */
+    DECODED_URI_BEFORE_QUERY("/(?:[^?]++|\\?(?![^ ?=]*+=))*+", ".*"),
+    /** A final {@code ?-} is usually the delimiter of {@code $uri?$args} and an unset query. */
+    QUERY("(?:[^ ?]++|\\?(?!-(?:[\\s\"|,;]|$)))*+", ".*"),
     REFERER("[a-z-]++://\\S*+|-?", ".*"),
-    TEXT_WITHOUT_SPACES("[^ ]*+"),
+    TEXT_WITHOUT_SPACES("[^ ]*+", ".*"),
     TEXT(".*");
 
     private static final Set<ColumnSyntax> SINGLE_WORDS =
@@ -33,6 +38,7 @@ enum ColumnSyntax {
     private static final class Fragments {
         static final String NUMBER = "[\\d.+-]*+";
         static final String WORD = "[^\\s|,;]*+";
+        static final String HOST = "[^\\s|,;/()]*+";
         static final String WORD_LIST = WORD + "(?:(?:, ?| : )" + WORD + ")*+";
     }
 
@@ -62,14 +68,14 @@ enum ColumnSyntax {
 
     /** Returns true if a value is never free text, so that text after it and a delimiter is another field. */
     boolean allowsAppendedFields() {
-        return SINGLE_WORDS.contains(this) || this == NUMBER_LIST || this == WORD_LIST;
+        return SINGLE_WORDS.contains(this) || this == SERVER_NAME || this == NUMBER_LIST || this == WORD_LIST;
     }
 
     static ColumnSyntax forColumn(LinePattern pattern, int column) {
         if (pattern.isQuoted(column)) {
             return TEXT;
         } else if (pattern.isDecodedUri(column)) {
-            return DECODED_URI;
+            return pattern.literals().get(column + 1).equals("?") ? DECODED_URI_BEFORE_QUERY : DECODED_URI;
         }
         String name = pattern.variables().get(column);
         return switch (name) {
@@ -97,7 +103,8 @@ enum ColumnSyntax {
                     "upstream_response_length",
                     "upstream_bytes_received",
                     "upstream_bytes_sent" -> NUMBER_LIST;
-            case "host", "http_host", "hostname", "server_name" -> HOST;
+            case "host", "http_host", "hostname" -> HOST;
+            case "server_name" -> SERVER_NAME;
             case "scheme" -> SCHEME;
             case "request_id", "request_completion", "pipe", "ssl_protocol", "ssl_cipher", "upstream_cache_status" ->
                 WORD;
@@ -111,7 +118,7 @@ enum ColumnSyntax {
             case "request" -> REQUEST;
             case "request_uri" -> TARGET;
             case "http_referer" -> REFERER;
-            case "args", "query_string" -> TEXT_WITHOUT_SPACES;
+            case "args", "query_string" -> QUERY;
             default -> pattern.endsWithWords() && pattern.isFollowedBySpace(column) ? TEXT_WITHOUT_SPACES : TEXT;
         };
     }
