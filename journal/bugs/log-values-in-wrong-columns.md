@@ -29,7 +29,7 @@ literal's last byte, relaxed all syntaxes at once, and matched a long value agai
 prefers the divisions with the fewest unusual values, and matches each value once. A first version of that gave a part of a regular
 expression in `$server_name` to the key; generated lines showed it.
 
-Of 23,060 generated lines in random formats, 0.3.0 read 21,392 rightly, and this version 22,807. It gives none a wrong key, against 471. It
+Of 23,060 generated lines in random formats, 0.3.0 read 21,391 rightly, and this version 22,806. It gives none a wrong key, against 471. It
 rejects 26 that 0.3.0 read rightly, and omits a field of 2; most have `, ` both as the delimiter and in an unquoted list.
 
 **Cost.** With `--format combined --key host-path`, a request whose host is an address is rejected; `--log-format` reads it. With an unquoted user
