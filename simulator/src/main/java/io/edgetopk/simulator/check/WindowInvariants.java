@@ -1,6 +1,7 @@
 package io.edgetopk.simulator.check;
 
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog
         long timeMs = Objects.requireNonNull(expectedLogs.get(log.id()))
                 .getMaxBatchTimeMsBefore(log.first(), log.watermark());
         return !window.isAllTime()
+                && createdAtMs != RankingCatalog.UNKNOWN_TIME
                 && timeMs > createdAtMs + FRESHNESS_BOUND_MS
                 && timeMs + BATCH_TIME_RESOLUTION_MS > clocks.getEarliestStartMs(site.id(), window);
     }
