@@ -16,3 +16,6 @@
 - **Tests:** `LargeFrameTest`, which sends a frame of 270 MB within a heap of 400 MiB,
   `IngestQueueTest.batchWithOver64MbOfNewKeysIsRefusedWith413` and `BatchLimitsTest`. In both original cases, a site that was
   stuck on 0.3.0 recovered after the upgrade, with the batch saved.
+- **Measured cost** of this and the other fixes on the ingest path, together: none for plain keys. `benchmarks/ingest --seed 6101 --warmup 8
+  --seconds 8 keys:4000:8`, alternately on an idle machine of 32 cores, gave 2.94, 2.76 and 2.57 million events per CPU-second for 0.3.0, and
+  2.99, 3.00 and 3.12 with the fixes. From a kill to the first acknowledgement took 5.4 to 5.6 s, and 5.6 to 5.8 s.
