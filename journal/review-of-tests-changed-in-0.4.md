@@ -45,3 +45,4 @@ Two more models reviewed these, by reading.
 |---|---|---|
 | `is_adopted` in the promise check | After a creation under faults it accepts a stale site whose ranking omits a batch from over 2 s after the creation | Justified, since the fix flags that site. It also accepted `degraded` without a stale site, and a flag that never ends. Both are corrected |
 | `WindowInvariants` in the simulator | The same excuse | Justified. It excused rankings without a creation time too, which is corrected. It excuses from 2 s, where the product allows 15 s within a session |
+| `Simulation.changeCatalog` | Allows a site that leaves its relay one new session | The old check was wrong. The first replacement was weaker, and has been changed as the reviewer proposed |

@@ -9,7 +9,8 @@ faults, and its direct link returned in that phase. A new link always starts a s
 
 **Wrong guess.** I first suspected the new rule that restarts a session when a report would pass the entry limit. The trace has no such report.
 
-**Fix.** The phase allows one session for each site that has a relay at its start. A catalog change that restarts sessions does so six times for every site.
+**Fix.** The phase allows one session for each relay that a site gives up during it. My first version allowed one for each relay at its start;
+a model reviewing it showed that a relay which stays would then excuse any restart.
 
 **Cost.** None.
 

@@ -90,7 +90,7 @@ final class FileFollower implements Closeable {
         }
     }
 
-    /** Completes the batch that an earlier run left in flight. Without an earlier run it uses {@code initialCursors}. */
+    /** Completes the batch that an earlier run left in flight. It uses {@code initialCursors} without an earlier run, or if they are ahead of it. */
     FileFollower(
             Path path,
             BatchSender sender,
@@ -103,12 +103,26 @@ final class FileFollower implements Closeable {
         this.positionFinder = positionFinder;
         this.settings = settings;
         StateFile.State saved = sender.recoverState();
-        isFirstRun = saved == null;
+        isFirstRun = saved == null || hasAdvancedElsewhere(saved.cursors(), initialCursors);
         if (saved != null) {
             sender.reportChangedFormat();
         }
-        (saved == null ? initialCursors : saved.cursors())
+        (saved == null || isFirstRun ? initialCursors : saved.cursors())
                 .forEach(cursor -> generations.add(new Generation(cursor, null, null)));
+    }
+
+    /** Returns whether a file of {@code saved} has moved away with a directory link, and was shipped further there. */
+    private static boolean hasAdvancedElsewhere(List<FileCursor> saved, List<FileCursor> initialCursors) {
+        return saved.stream()
+                .filter(old -> old.kind() != Kind.EXCLUDED)
+                .anyMatch(old -> initialCursors.stream()
+                        .anyMatch(cursor -> cursor.kind() == Kind.MISSING
+                                && cursor.inode() == old.inode()
+                                && cursor.position()
+                                        .head()
+                                        .startsWith(old.position().head())
+                                && cursor.createdNs() == old.createdNs()
+                                && cursor.position().offset() > old.position().offset()));
     }
 
     /** Returns whether no cursors have been saved for the site's log. */

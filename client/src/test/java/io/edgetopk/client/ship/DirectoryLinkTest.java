@@ -60,6 +60,28 @@ class DirectoryLinkTest extends ShipTestBase {
     }
 
     @Test
+    void logThatMovesBackWithItsLinkContinuesWhereItWas() throws Exception {
+        rotationWait = Duration.ZERO;
+        Path first = directory.resolve("logs");
+        Path second = Files.createDirectory(directory.resolve("next"));
+        link = Files.createSymbolicLink(directory.resolve("current"), first);
+        Path source = first;
+        for (String lines : List.of(A, B, C)) {
+            Path target = lines.equals(B) ? second : first;
+            if (!target.equals(source)) {
+                Files.move(source.resolve("access.log"), target.resolve("access.log"));
+                moveLink(link, target);
+            }
+            new TestLog(target.resolve("access.log")).append(lines);
+            FutureTask<Void> run = startFollowing();
+            waitForLines(run, lines);
+            stopFollowing(run);
+            source = target;
+        }
+        assertCounted(A + B + C);
+    }
+
+    @Test
     void startsAtTheEndOfTheFirstTargetOnly() throws Exception {
         rotationWait = Duration.ZERO;
         startsAtEnd = true;

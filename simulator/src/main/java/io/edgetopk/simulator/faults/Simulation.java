@@ -309,11 +309,11 @@ public final class Simulation {
     /** Creates and deletes a ranking in quick succession. No session restarts, and {@code default} loses no tick. */
     private void changeCatalog() {
         // A site that still uses a relay starts one session when its direct link returns, whatever the catalog does.
-        var relayedSiteCount = new AtomicLong(context.getRunningSites().stream()
-                .filter(site -> site.getNode().getHost().getSockets().stream().anyMatch(Socket::isRelayed))
-                .count());
+        List<Socket> relays =
+                listSiteSockets().stream().filter(Socket::isRelayed).toList();
+        var resumeCount = new AtomicLong();
         context.setFrameListener((sender, frame) -> {
-            if (MessageCodec.decode(frame) instanceof Message.Resume && relayedSiteCount.getAndDecrement() <= 0) {
+            if (MessageCodec.decode(frame) instanceof Message.Resume && resumeCount.incrementAndGet() > relays.size()) {
                 throw new PromiseViolation("P5: " + sender.getName() + " restarts a session for a catalog change");
             }
         });
@@ -327,6 +327,22 @@ public final class Simulation {
         liveness.checkFreshness(context.getRunningSites(), () -> List.of(context.checker.getDefault()));
         context.scheduler.runFor(endUs - context.scheduler.getNowUs());
         context.setFrameListener((sender, frame) -> {});
+        if (resumeCount.get() > 0) {
+            context.scheduler.runFor(SECOND_US); // A site closes its relay after the new session has started.
+            if (resumeCount.get()
+                    > relays.stream()
+                            .filter(relay -> !listSiteSockets().contains(relay))
+                            .count()) {
+                throw new PromiseViolation(
+                        "P5: a session restarts for a catalog change, and no site has left its relay");
+            }
+        }
+    }
+
+    private List<Socket> listSiteSockets() {
+        return context.getRunningSites().stream()
+                .flatMap(site -> site.getNode().getHost().getSockets().stream())
+                .toList();
     }
 
     /** The outage can outlast a window, so that the first sites to return expire the certificates of the others. */
