@@ -119,7 +119,18 @@ enum ColumnSyntax {
             case "request_uri" -> TARGET;
             case "http_referer" -> REFERER;
             case "args", "query_string" -> QUERY;
-            default -> pattern.endsWithWords() && pattern.isFollowedBySpace(column) ? TEXT_WITHOUT_SPACES : TEXT;
+            default ->
+                pattern.endsWithWords() && pattern.isFollowedBySpace(column) && !competesWithUri(pattern, column)
+                        ? TEXT_WITHOUT_SPACES
+                        : TEXT;
         };
+    }
+
+    /** Returns true if a decoded URI would take the surplus words of {@code column}, because the next one takes none. */
+    private static boolean competesWithUri(LinePattern pattern, int column) {
+        return column > 0
+                && pattern.isDecodedUri(column - 1)
+                && column + 2 < pattern.variables().size()
+                && (pattern.isQuoted(column + 1) || forColumn(pattern, column + 1) != TEXT_WITHOUT_SPACES);
     }
 }

@@ -115,7 +115,11 @@ record RotationListing(
     private List<String> describeFiles() {
         var names = new ArrayList<String>();
         names.add(live == null ? "" : Long.toString(live.inode()));
-        rotated.forEach(status -> names.add(status.inode() + " " + (status.size() == 0) + " " + status.path()));
+        for (FileStatus status : rotated) {
+            // logrotate's shred overwrites a file beside its archive, which changes whether the two are copies.
+            long modifiedNs = hasArchiveOfSameName(status) ? status.modifiedNs() : 0;
+            names.add(status.inode() + " " + (status.size() == 0) + " " + modifiedNs + " " + status.path());
+        }
         return names;
     }
 

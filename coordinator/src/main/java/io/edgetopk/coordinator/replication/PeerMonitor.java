@@ -125,7 +125,8 @@ final class PeerMonitor {
             blockingExecutor.execute(() -> {
                 try {
                     if (node.findChannels(id).stream().anyMatch(channel -> isChannelSilent(channel, id))
-                            && reports.containsKey(id)) {
+                            && reports.containsKey(id)
+                            && !mayBeSendingSnapshot(id)) {
                         resetUnusedConnections(id);
                     }
                 } finally {
@@ -133,6 +134,13 @@ final class PeerMonitor {
                 }
             });
         }
+    }
+
+    /** A call waits behind a snapshot on the same channel, and the follower replies only after a whole chunk. */
+    private boolean mayBeSendingSnapshot(String id) {
+        ReplicaReport report = reports.get(id);
+        return node.getLeadership().isSelf()
+                && (report == null || report.lastEntry().index() < node.getSnapshotIndex());
     }
 
     /** A refusal is a reply too. Blocks. */

@@ -223,7 +223,7 @@ final class TestGroup implements AutoCloseable {
         return readField(readField(node.getDivision().getRaftLog(), "fileLogWorker"), "writeTasks");
     }
 
-    private RaftNode getNode(String id) throws ReflectiveOperationException {
+    RaftNode getNode(String id) throws ReflectiveOperationException {
         return (RaftNode) readField(getReplica(id), "node");
     }
 
