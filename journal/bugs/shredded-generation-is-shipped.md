@@ -7,6 +7,9 @@ cursor there and take the archive for a new generation. Otherwise it took the ra
 
 **Fix.** Metadata is copied only from a file that has the cursor's fingerprint. A plain file beside an archive of its name is not new unless a rotation is possible.
 
+**The first fix was incomplete.** Another model doubled 5 of 486 rotations with real logrotate. `shred` can start between the listing of the directory
+and the comparison of the files, and the check that the listing was still current ignored modification times. It now includes that of a file beside its archive.
+
 **Cost.** Two small reads when a rotated file that is open has changed.
 
-**Test.** `SimilarLogsTest.ignoresAShreddedFileAndItsArchive`.
+**Tests.** `SimilarLogsTest`: `ignoresAShreddedFileAndItsArchive`, `discardsAListingThatWasReadBeforeAFileWasShredded`.

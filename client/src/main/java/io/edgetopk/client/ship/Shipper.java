@@ -281,7 +281,9 @@ public final class Shipper {
                 }
                 boolean isBehind = hasRead && follower.hasBacklog();
                 backlogSizes.put(path, follower.getBacklogSize());
-                if (nextPath == null && !isBehind && follower.hasPolledAllFiles()) {
+                // If the directory was replaced by a link to itself, path leads to the same log as nextPath.
+                boolean readsTarget = nextPath == null || nextPath.equals(new DirectoryLink(path).findExistingTarget());
+                if (readsTarget && !isBehind && follower.hasPolledAllFiles()) {
                     lagReporter.markComplete(pollStartNs);
                 }
                 lagReporter.reportIfDue(sender.getProducerId());

@@ -60,6 +60,23 @@ class DirectoryLinkTest extends ShipTestBase {
     }
 
     @Test
+    void reportsNoLagAfterTheDirectoryBecameALink() throws Exception {
+        rotationWait = Duration.ofMinutes(5);
+        link = directory.resolve("logs");
+        log.append(A);
+        FutureTask<Void> run = startFollowing();
+        waitForLines(run, A);
+        Files.createSymbolicLink(link, Files.move(link, directory.resolve("moved")));
+        int skippedCount = site.getSenderReports().size() + 2;
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> site.getSenderReports().stream()
+                        .skip(skippedCount)
+                        .anyMatch(report -> report.lagMs() != null && report.lagMs() < 2000));
+        stopFollowing(run);
+        assertCounted(A);
+    }
+
+    @Test
     void logThatMovesBackWithItsLinkContinuesWhereItWas() throws Exception {
         rotationWait = Duration.ZERO;
         Path first = directory.resolve("logs");
