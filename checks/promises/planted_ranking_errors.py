@@ -16,7 +16,8 @@ def edit_ranking_answer(history: History, name: str, resource: Resource) -> Json
 
 
 def shift_window_start(history: History) -> None:
-    edit_ranking_answer(history, "recent", "topk")["sites"][0]["window_start"] = "2020-01-01T00:00:00Z"
+    """A stale site's window can have any length, and a site can be stale on a busy machine."""
+    edit_ranking_answer(history, "recent", "topk")["sites"][0].update(window_start="2020-01-01T00:00:00Z", stale=False)
 
 
 def delay_adoption(history: History) -> None:
