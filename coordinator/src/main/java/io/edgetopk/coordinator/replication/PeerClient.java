@@ -33,6 +33,9 @@ final class PeerClient implements AutoCloseable {
             String address, MethodDescriptor<Q, R> method, Q request, long timeoutMs) {
         if (isClosed) {
             return Futures.failAsUnavailable("the replica is closed");
+        } else if (address.isEmpty()) {
+            // A replica that is being added can hear from a leader before its log has that leader's address.
+            return Futures.failAsUnavailable("the peer's address is not known yet");
         }
         ManagedChannel channel = getChannel(address);
         if (method.equals(PeerMethods.PROBE)) {
