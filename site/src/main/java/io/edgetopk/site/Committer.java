@@ -24,6 +24,11 @@ interface Committer {
 
     default void handlePendingEvents() {}
 
+    /** Returns a listener that waits for the leader's next confirmation of this process. */
+    default Optional<Runnable> takeConfirmationRequest() {
+        return Optional.empty();
+    }
+
     /** Returns when {@link #handlePendingEvents} is due without a wakeup signal. */
     default long getNextDeadlineMs() {
         return Long.MAX_VALUE;

@@ -59,6 +59,11 @@ final class PrimaryDriver implements Committer {
     }
 
     @Override
+    public Optional<Runnable> takeConfirmationRequest() {
+        return protocol.takeConfirmationRequest();
+    }
+
+    @Override
     public boolean canAppend() {
         return protocol.canAppend();
     }

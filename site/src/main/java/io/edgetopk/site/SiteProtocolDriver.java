@@ -88,6 +88,10 @@ final class SiteProtocolDriver implements LinkListener {
         return Math.min(protocol.getNextDeadlineMs(), isSearching ? nowMs + RELAY_POLL_INTERVAL_MS : Long.MAX_VALUE);
     }
 
+    void requestConfirmation(Runnable listener) {
+        handleOutput(protocol.requestConfirmation(listener, SiteWriter.getNowMs()));
+    }
+
     long getEventTimeMs() {
         return protocol.getEventTimeMs(SiteWriter.getNowMs());
     }

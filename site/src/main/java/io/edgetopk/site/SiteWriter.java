@@ -41,6 +41,7 @@ final class SiteWriter {
     void runUntilStopped() throws InterruptedException {
         while (!isStopping) {
             committer.handlePendingEvents();
+            committer.takeConfirmationRequest().ifPresent(this::requestConfirmation);
             driver.handlePendingEvents();
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
@@ -72,6 +73,14 @@ final class SiteWriter {
     /** Returns the store's statistics, at most a second old. */
     StoreStatistics getStatistics() {
         return statistics;
+    }
+
+    private void requestConfirmation(Runnable listener) {
+        wakeup.sendSignal(); // The committer may have another request.
+        driver.requestConfirmation(() -> {
+            listener.run();
+            wakeup.sendSignal();
+        });
     }
 
     private void maintainStore() {

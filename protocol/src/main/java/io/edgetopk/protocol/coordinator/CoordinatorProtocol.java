@@ -62,6 +62,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             ForkCheck.class,
             ForkFound.class,
             CountReply.class,
+            Message.ConfirmationRequest.class,
             Message.Bulk.class,
             Message.BulkReceived.class);
 

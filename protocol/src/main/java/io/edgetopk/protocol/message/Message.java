@@ -92,6 +92,17 @@ public sealed interface Message {
      */
     record Resumed(long term, long sessionNumber, boolean logLost) implements Message {}
 
+    /**
+     * Site to leader, in a session: asks it to commit that this process is the site's latest. From version 4 on.
+     *
+     * @param sequence increases with each cause for asking
+     * @param leavingRankingIds the rankings that must have the site's last certificate first, because it will change its labels
+     */
+    record ConfirmationRequest(long sequence, List<Integer> leavingRankingIds) implements Message {}
+
+    /** Leader to site: the {@link ConfirmationRequest} with this {@code sequence} is committed. */
+    record Confirmation(long sequence) implements Message {}
+
     /** Leader to site: no session is possible now. A {@link Resume} follows if the cause ends. */
     record Refusal(Reason reason, long term) implements Message {
         /** Declaration order is part of the wire format. */

@@ -11,6 +11,8 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.BulkReceived;
 import io.edgetopk.protocol.message.Message.CatalogUpdate;
+import io.edgetopk.protocol.message.Message.Confirmation;
+import io.edgetopk.protocol.message.Message.ConfirmationRequest;
 import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -59,7 +61,9 @@ public final class MessageCodec {
         COUNT_REPLY,
         CATALOG_UPDATE,
         BULK,
-        BULK_RECEIVED
+        BULK_RECEIVED,
+        CONFIRMATION_REQUEST,
+        CONFIRMATION
     }
 
     private MessageCodec() {}
@@ -125,6 +129,13 @@ public final class MessageCodec {
             writer.writeUnsigned(reply.watermark());
             writer.writeUnsigned(reply.mergedLogCount());
             writer.writeUnsigned(reply.total());
+        } else if (message instanceof ConfirmationRequest request) {
+            writer.writeEnum(Type.CONFIRMATION_REQUEST);
+            writer.writeUnsigned(request.sequence());
+            writer.writeList(request.leavingRankingIds(), writer::writeUnsigned);
+        } else if (message instanceof Confirmation confirmation) {
+            writer.writeEnum(Type.CONFIRMATION);
+            writer.writeUnsigned(confirmation.sequence());
         } else if (message instanceof ForkCheck check) {
             writer.writeEnum(Type.FORK_CHECK);
             writer.writeLong(check.incarnationId());
@@ -166,6 +177,12 @@ public final class MessageCodec {
                         reader.readUnsigned(),
                         reader.readInt("mergedLogCount"),
                         checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS));
+            case CONFIRMATION_REQUEST -> {
+                checkRange("wire version of a confirmation request", version, 4, FormatVersion.LATEST);
+                yield new ConfirmationRequest(
+                        reader.readUnsigned(), reader.readList(() -> reader.readInt("ranking id")));
+            }
+            case CONFIRMATION -> new Confirmation(reader.readUnsigned());
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
                 new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));

@@ -1,39 +1,75 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.message.Message.Confirmation;
 import io.edgetopk.protocol.message.Message.Refusal;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a site may acknowledge events. Only a session opens the gate, because only the leader can tell that the
- * log is the site's current one. The gate then stays open through any outage, until a leader refuses the log or the process.
+ * Decides whether a site may acknowledge events. Only the leader's {@link Confirmation} opens the gate, because only it can
+ * tell that the log is the site's current one. The gate then stays open through any outage, until a leader refuses the log or the process.
  */
 final class IngestGate {
     private final String siteId;
     private final LogMetadata log;
+    /** Those that wait for a confirmation, by its lowest sequence. */
+    private final NavigableMap<Long, Runnable> listeners = new TreeMap<>();
+
     private boolean isConfirmed;
+    private long latestSequence;
+    private long sentSequence;
+    private long openingSequence;
     private Refusal.@Nullable Reason refusal;
 
     IngestGate(String siteId, LogMetadata log) {
         this.siteId = siteId;
         this.log = log;
+        closeUntilConfirmed();
     }
 
     /** Call it when the registration of a session is saved, which fixes the rankings that the log counts. */
     void handleSession() {
         refusal = null;
-        isConfirmed = true;
+        sentSequence = 0;
     }
 
-    /** Closes the gate at once, since a full disk can prevent saving a {@link Registration#diverged()} registration. */
-    void handleDivergence() {
+    /** Runs {@code listener} once the leader has confirmed this process after this call. */
+    void requestConfirmation(Runnable listener) {
+        listeners.put(++latestSequence, listener);
+    }
+
+    /** Returns the sequence of the request that this session has yet to send. */
+    OptionalLong takeUnsentRequest() {
+        if (listeners.isEmpty() || sentSequence == latestSequence) {
+            return OptionalLong.empty();
+        }
+        sentSequence = latestSequence;
+        return OptionalLong.of(sentSequence);
+    }
+
+    void handleConfirmation(Confirmation confirmation) {
+        while (!listeners.isEmpty() && listeners.firstKey() <= confirmation.sequence()) {
+            listeners.pollFirstEntry().getValue().run();
+        }
+    }
+
+    /** Only the reply to a later request opens the gate again. */
+    void closeUntilConfirmed() {
         isConfirmed = false;
+        listeners.remove(openingSequence);
+        requestConfirmation(() -> isConfirmed = true);
+        openingSequence = latestSequence;
     }
 
     void handleRefusal(Refusal.Reason reason) {
         refusal = reason;
         // OLD_REPLICAS states nothing about the log or the process, so it neither gives nor ends a confirmation.
-        isConfirmed &= reason == Refusal.Reason.OLD_REPLICAS;
+        if (reason != Refusal.Reason.OLD_REPLICAS) {
+            closeUntilConfirmed();
+        }
     }
 
     boolean isRefusedAs(Refusal.Reason reason) {

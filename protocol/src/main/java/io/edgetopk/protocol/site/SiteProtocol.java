@@ -13,6 +13,8 @@ import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.BulkReceived;
 import io.edgetopk.protocol.message.Message.CatalogUpdate;
+import io.edgetopk.protocol.message.Message.Confirmation;
+import io.edgetopk.protocol.message.Message.ConfirmationRequest;
 import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.ForkCheck;
@@ -59,6 +61,9 @@ public final class SiteProtocol implements LinkProtocol {
     /** By ranking id. */
     private final SortedMap<Integer, RankingStream> streams = new TreeMap<>();
 
+    /** Those of the hellos. They stay the previous process's until the rankings that the site leaves have all its events. */
+    private SortedMap<String, String> labels;
+
     private JournalStore journalStore = JournalStore.NONE;
     private IntSupplier laggingSenders = () -> 0;
 
@@ -73,6 +78,9 @@ public final class SiteProtocol implements LinkProtocol {
 
         locator = new LeaderLocator(nowMs);
         gate = new IngestGate(settings.siteId(), log);
+        labels = findLeavingRankingIds().isEmpty()
+                ? settings.labels()
+                : log.getRegistration().orElseThrow().labels();
     }
 
     /** Reads the certificates that the previous process left in {@code store}, and adds to it from now on. Call it first. */
@@ -134,6 +142,11 @@ public final class SiteProtocol implements LinkProtocol {
         return runStep(nowMs, this::probeAllLinks);
     }
 
+    /** Runs {@code listener} once a leader has committed, after this call, that this process is the site's latest. */
+    public Output requestConfirmation(Runnable listener, long nowMs) {
+        return runStep(nowMs, output -> gate.requestConfirmation(listener));
+    }
+
     public Output handleTaskCompleted(TaskResult result, long nowMs) {
         return runStep(nowMs, output -> {
             try {
@@ -180,7 +193,11 @@ public final class SiteProtocol implements LinkProtocol {
             closeReporter();
         }
         if (reporter != null) {
-            reporter.runDueWork(nowMs, output, createSender(getLeaderLinkId().orElseThrow(), output));
+            MessageSender sender = createSender(getLeaderLinkId().orElseThrow(), output);
+            gate.takeUnsentRequest()
+                    .ifPresent(sequence ->
+                            sender.sendMessage(new ConfirmationRequest(sequence, findLeavingRankingIds()), Delivery.STREAM));
+            reporter.runDueWork(nowMs, output, sender);
         }
         eventClock
                 .takeCorrection()
@@ -227,10 +244,13 @@ public final class SiteProtocol implements LinkProtocol {
         } else if (message instanceof Probe) {
             probeAllLinks(output);
         } else if (message instanceof ForkCheck check) {
-            if (!log.containsHistory(check.incarnationId(), check.watermark())) {
+            // This process wrote every event of its incarnation, even one that no mirror has confirmed to it yet.
+            if (check.incarnationId() != log.getIncarnationId()
+                    && !log.containsHistory(check.incarnationId(), check.watermark())) {
                 send(linkId, new ForkFound(), Delivery.STREAM, output);
             }
         } else if (!(message instanceof PlanUpdate
+                || message instanceof Confirmation
                 || message instanceof Schedule
                 || message instanceof RateLimit
                 || message instanceof CountQuery
@@ -247,6 +267,8 @@ public final class SiteProtocol implements LinkProtocol {
                 reporter.handleBulkReceived(received.rankingIndex());
             } else if (message instanceof CatalogUpdate update) {
                 handleCatalogUpdate(linkId, reporter, update, output);
+            } else if (message instanceof Confirmation confirmation) {
+                handleConfirmation(confirmation, output);
             } else if (message instanceof Schedule schedule) {
                 reporter.handleSchedule(schedule, nowMs);
             } else if (message instanceof CountQuery query) {
@@ -259,7 +281,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void handleResume(long linkId, Resume resume, long nowMs, Output output) {
         Registration saved = log.getRegistration().orElse(new Registration(resume.clusterId(), 0, false));
-        RankingCatalog counted = resume.catalog().selectForSite(settings.labels());
+        RankingCatalog counted = resume.catalog().selectForSite(labels);
         if (locator.isSuperseded(resume) || !answersLatestHello(resume.streams(), counted.entries())) {
             return;
         } else if (saved.clusterId() != resume.clusterId()) {
@@ -274,10 +296,10 @@ public final class SiteProtocol implements LinkProtocol {
                 && !log.containsHistory(resume.certifiedIncarnationId(), resume.certifiedWatermark());
         int versionEra = Math.max(saved.versionEra(), resume.versionEra());
         Registration received = new Registration(
-                resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog(), settings.labels());
+                resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog(), labels);
         closeReporter();
         if (diverged) {
-            gate.handleDivergence();
+            gate.closeUntilConfirmed(); // A full disk can prevent saving the diverged registration.
         }
         if (!received.equals(saved)) {
             output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume));
@@ -300,10 +322,32 @@ public final class SiteProtocol implements LinkProtocol {
         }
     }
 
+    private void handleConfirmation(Confirmation confirmation, Output output) {
+        if (labels.equals(settings.labels())) {
+            gate.handleConfirmation(confirmation);
+        } else {
+            labels = settings.labels();
+            gate.closeUntilConfirmed();
+            closeReporter();
+            sendHellos(locator.getLinkIds(), output);
+        }
+    }
+
+    /** Returns the rankings that the log counts, and that the labels of the settings do not select. */
+    private List<Integer> findLeavingRankingIds() {
+        return log.getRegistration().stream()
+                .flatMap(saved -> saved.getCountedRankings().entries().stream()
+                        .filter(entry -> !saved.catalog()
+                                .selectForSite(settings.labels())
+                                .containsId(entry.id())))
+                .map(RankingCatalog.Entry::id)
+                .toList();
+    }
+
     /** The session continues, so the other rankings lose no tick. A site that cannot follow asks for a new one. */
     private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, Output output) {
         Registration saved = log.getRegistration().orElseThrow();
-        RankingCatalog counted = update.catalog().selectForSite(settings.labels());
+        RankingCatalog counted = update.catalog().selectForSite(labels);
         if (saved.catalog().isNewerThan(update.catalog())
                 || !answersLatestHello(update.streams(), findAddedRankings(session, counted))) {
             closeReporter();
@@ -328,7 +372,7 @@ public final class SiteProtocol implements LinkProtocol {
             handleResume(task.linkId(), resume, nowMs, output);
         } else {
             Reporter session = Objects.requireNonNull(reporter);
-            RankingCatalog counted = task.registration().catalog().selectForSite(settings.labels());
+            RankingCatalog counted = task.registration().catalog().selectForSite(labels);
             dropDeletedStreams(counted, output);
             if (!startStreams(
                     session, findAddedRankings(session, counted), ((CatalogUpdate) task.answer()).streams())) {
@@ -436,7 +480,7 @@ public final class SiteProtocol implements LinkProtocol {
                 settings.linkBytesPerSecond(),
                 registration.versionEra(),
                 registration.catalog(),
-                settings.labels());
+                labels);
     }
 
     private MessageSender createSender(long linkId, Output output) {

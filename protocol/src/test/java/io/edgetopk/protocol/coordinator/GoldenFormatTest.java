@@ -90,13 +90,16 @@ class GoldenFormatTest {
         List<NextCertificate> certificates = List.of(
                 new NextCertificate(5, STREAM, 18, 5000, List.of(payload)),
                 new NextCertificate(9, STREAM, 3, 4000, List.of()));
-        List<Update> updates = List.of(
+        List<Update> updates = new ArrayList<>(List.of(
                 new Open("s1", 77, 2, 99, version, 1, createCatalog(version), getLabels(version)),
                 new Certify("s1", 2, version, certificates.subList(0, version > 2 ? 2 : 1), payload),
                 new MarkLogLost("s1", 2),
                 new SetReachable("s1", true),
                 new MarkForked("s1", 2),
-                new SetStatus("s1", createStatus(version)));
+                new SetStatus("s1", createStatus(version))));
+        if (version > 3) {
+            updates.add(new Command.ConfirmProcess("s1", 2, STREAM.incarnationId(), 3));
+        }
         StringBuilder text = new StringBuilder();
         for (Command command : List.of(
                 new Batch(4, 9, new CoordinatorSettings(100, true, 4000), true, List.of(5), updates),
@@ -199,6 +202,9 @@ class GoldenFormatTest {
                 new ForkFound(),
                 new Message.CountQuery(7, 5, Key.of("/a")),
                 new Message.CountReply(7, 300, 9000, 1, 8000)));
+        if (version > 3) {
+            messages.addAll(List.of(new Message.ConfirmationRequest(3, List.of(5, 9)), new Message.Confirmation(3)));
+        }
         messages.addAll(List.of(
                 new Message.CatalogUpdate(catalog, streams),
                 new Message.Bulk(

@@ -42,6 +42,10 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
         callProtocol(protocol::handleTimer);
     }
 
+    void requestConfirmation(Runnable listener) {
+        callProtocol(nowMs -> protocol.requestConfirmation(listener, nowMs));
+    }
+
     @Override
     Output runTasks(Output output) {
         return tasks.runTasks(output);

@@ -66,6 +66,11 @@ public final class SiteNode extends Node {
         return Objects.requireNonNull(driver).protocol.getEventTimeMs(getClock().getMonotonicMs());
     }
 
+    /** Runs {@code listener} once a leader has confirmed the latest process after this call. */
+    public void requestConfirmation(Runnable listener) {
+        Objects.requireNonNull(driver).requestConfirmation(listener);
+    }
+
     /** Returns whether a leader has answered the latest process, on a link that is still open. */
     public boolean hasLeader() {
         return Objects.requireNonNull(driver).protocol.getLeaderLinkId().isPresent();

@@ -160,6 +160,13 @@ final class MirroredSite extends SimulatedSite {
                 store = protocol.getStore().get();
                 serve(process, store, this);
             }
+            protocol.takeConfirmationRequest()
+                    .ifPresent(listener -> process.schedule(0, () -> requestConfirmation(listener)));
+        }
+
+        private void requestConfirmation(Runnable listener) {
+            getNode().requestConfirmation(() -> process.schedule(0, () -> callProtocol(listener::run)));
+            callProtocol(() -> {}); // The protocol may have another request.
         }
 
         private void scheduleConnect(int index) {

@@ -103,6 +103,10 @@ final class MirrorPeer {
         return failedRestoreCount;
     }
 
+    long getProcessId() {
+        return processId;
+    }
+
     boolean isVerified() {
         return verifiedProcessId.isPresent() && verifiedProcessId.getAsLong() == processId;
     }
@@ -256,7 +260,8 @@ final class MirrorPeer {
 
     private void markUnverified() {
         state = State.UNVERIFIED;
-        problem = "it has restarted, and no mirror has shown yet that this is the latest process of the site"
+        problem = "it has restarted, and neither the other mirror nor the coordinator has shown yet that"
+                + " this is the latest process of the site"
                 + " (see 'edgetopk mirrors skip --help')";
         LOG.info("Mirror {}: {}", this, problem);
     }

@@ -137,6 +137,14 @@ public final class PrimaryProtocol implements Closeable {
         return replication == null ? Optional.of(recovery.describeProgress()) : replication.getRefusal();
     }
 
+    /**
+     * Returns a listener that the driver must run, and follow with {@link #advance}, once the leader has confirmed this process
+     * after this call.
+     */
+    public Optional<Runnable> takeConfirmationRequest() {
+        return replication == null ? Optional.empty() : replication.takeConfirmationRequest();
+    }
+
     /** Returns true, permanently, once a mirror follows a later process of this site. */
     public boolean isSuperseded() {
         return isSuperseded;
@@ -144,7 +152,7 @@ public final class PrimaryProtocol implements Closeable {
 
     /**
      * Lets a starting site go on without the mirrors that it is waiting for, or a running site use its unverified
-     * mirrors. Returns a message for the operator.
+     * mirrors once the leader confirms it. Returns a message for the operator.
      *
      * @throws IllegalStateException with a message for the operator, if that is not possible or not needed
      */
@@ -154,7 +162,8 @@ public final class PrimaryProtocol implements Closeable {
         }
         String result = replication == null
                 ? "The site starts although " + MirrorPeer.describeAll(recovery.skipBlockingPeers())
-                : "The site skips the verification: " + MirrorPeer.describeAll(replication.skipVerification());
+                : "The site skips the verification by its mirrors, and asks only the coordinator: "
+                        + MirrorPeer.describeAll(replication.skipVerification());
         LOG.warn("An operator has run 'mirrors skip'. {}", result);
         return result;
     }

@@ -101,7 +101,11 @@ final class Replication {
     }
 
     List<MirrorPeer> skipVerification() {
-        return verifier.skipVerification();
+        return verifier.skipVerification(isRecoveredLogConfirmed);
+    }
+
+    Optional<Runnable> takeConfirmationRequest() {
+        return verifier.takeConfirmationRequest();
     }
 
     /** Call it about once a second. */

@@ -3,6 +3,7 @@ package io.edgetopk.site.mirror;
 import static io.edgetopk.site.storage.StoreFixture.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.StoreFixture;
@@ -41,6 +42,52 @@ final class MirrorFencingTest {
         system.startAll();
         system.runUntilIdle();
         assertThat(results).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,LATEST_BACKUP", "1,EMPTY", "2,LATEST_BACKUP"})
+    void replacedSiteCannotAcknowledgeWithoutTheLeaderEvenAfterASkip(int mirrorCount, DiskLoss loss) {
+        startSite(mirrorCount);
+        List<AppendResult> results = replaceSiteDuringCommit();
+        system.leaderConfirms = machine -> false;
+        system.mirrors.forEach(Machine::killProcess);
+
+        loseFirstDisk(loss);
+        system.runUntilIdle();
+        assertThat(results).isEmpty();
+
+        system.runOnSite(system.site, PrimaryProtocol::skipBlockingMirrors);
+        system.runUntilIdle();
+        assertThat(results).isEmpty();
+    }
+
+    @Test
+    void confirmationDoesNotVerifyAMirrorProcessThatStartedAfterItsRequest() {
+        startSite(1);
+        system.leaderConfirms = machine -> false;
+        first.killProcess();
+        system.startAll();
+        system.runUntilIdle();
+        Runnable listener = system.site.protocol.takeConfirmationRequest().orElseThrow();
+        loseFirstDisk(DiskLoss.LATEST_BACKUP);
+        system.runUntilIdle();
+
+        system.runOnSite(system.site, protocol -> listener.run());
+        system.runUntilIdle();
+
+        assertThat(system.getStates()).containsExactly(MirrorList.State.UNVERIFIED);
+    }
+
+    @Test
+    void restartOfOneOfTwoMirrorsNeedsNoLeader() {
+        startSite(2);
+        system.leaderConfirms = machine -> false;
+        first.killProcess();
+        system.startAll();
+        system.runUntilIdle();
+        system.mirrors.get(1).killProcess();
+
+        saveKey("c");
     }
 
     @Test

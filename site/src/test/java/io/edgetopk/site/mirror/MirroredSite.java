@@ -7,6 +7,7 @@ import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -28,6 +29,9 @@ final class MirroredSite {
     long nowMs;
 
     Machine.Action<PrimaryProtocol> committer = protocol -> protocol.commitGroup(nowMs);
+
+    /** Whether a leader is reachable, and knows no later process of the site. */
+    Predicate<Machine<PrimaryProtocol>> leaderConfirms = machine -> true;
 
     /** Replaces a message on its way to the site. */
     UnaryOperator<MirrorMessage> siteInputFilter = UnaryOperator.identity();
@@ -76,6 +80,14 @@ final class MirroredSite {
         machine.runIfUp(protocol -> {
             action.run(protocol);
             protocol.advance(nowMs);
+            while (leaderConfirms.test(machine)) {
+                Optional<Runnable> listener = protocol.takeConfirmationRequest();
+                if (listener.isEmpty()) {
+                    break;
+                }
+                listener.get().run();
+                protocol.advance(nowMs);
+            }
         });
     }
 

@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.ConfirmProcess;
 import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.log.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
@@ -26,6 +27,7 @@ import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.BulkReceived;
+import io.edgetopk.protocol.message.Message.ConfirmationRequest;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
@@ -71,6 +73,7 @@ public final class Leader {
     private final Map<Long, SiteLink> links;
     private final Batcher batcher;
     private final Admission admission;
+    private final ProcessConfirmer confirmer;
     private final TickSchedule schedule;
     private final ReachabilityMonitor reachability;
     private final PlanDispatcher plans;
@@ -99,6 +102,7 @@ public final class Leader {
         this.links = links;
         this.batcher = batcher;
         admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
+        confirmer = new ProcessConfirmer(state, batcher);
         schedule = new TickSchedule(nowMs);
         reachability = new ReachabilityMonitor(batcher);
         plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
@@ -164,6 +168,9 @@ public final class Leader {
             endSession(link.siteId());
         } else if (message instanceof CountReply reply && session.isConfirmed()) {
             counts.handleReply(link.siteId(), reply);
+            expectNextTick(session, nowMs, output);
+        } else if (message instanceof ConfirmationRequest request && session.isConfirmed()) {
+            confirmer.handleRequest(session, request, nowMs);
             expectNextTick(session, nowMs, output);
         } else if (message instanceof ForkFound) {
             batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
@@ -235,6 +242,7 @@ public final class Leader {
             nextScanMs = nowMs + SCAN_INTERVAL_MS;
         }
         counts.completeQueries(nowMs);
+        confirmer.proposeReadyRequests(nowMs, getLateTimeMs(nowMs));
         batcher.runDueWork(nowMs, output);
     }
 
@@ -322,6 +330,8 @@ public final class Leader {
                 if (session != null && !hasRegisteredLabels(session.getLink())) {
                     closeSession(update.siteId(), OTHER_LABELS, output);
                 }
+            } else if (update instanceof ConfirmProcess confirmed) {
+                confirmer.handleCommitted(confirmed, sessions.get(update.siteId()), output);
             }
         }
     }
@@ -410,6 +420,7 @@ public final class Leader {
         Session session = sessions.remove(siteId);
         if (session != null) {
             plans.endSession(session);
+            confirmer.endSession(siteId);
             batcher.discardBulkReports(siteId);
         }
     }

@@ -87,6 +87,13 @@ public sealed interface Command {
 
     record MarkLogLost(String siteId, int generation) implements Update {}
 
+    /**
+     * A process of a site may acknowledge events, so any later one must continue its log. From version 4 on.
+     *
+     * @param sequence that of the site's request, for the reply
+     */
+    record ConfirmProcess(String siteId, int generation, long incarnationId, long sequence) implements Update {}
+
     record SetReachable(String siteId, boolean reachable) implements Update {}
 
     record MarkForked(String siteId, int generation) implements Update {}

@@ -7,6 +7,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.ConfirmProcess;
 import io.edgetopk.protocol.coordinator.log.Command.DeleteRanking;
 import io.edgetopk.protocol.coordinator.log.Command.Initialize;
 import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
@@ -49,7 +50,8 @@ public final class CommandCodec {
         MARK_LOG_LOST,
         SET_REACHABLE,
         MARK_FORKED,
-        SET_STATUS
+        SET_STATUS,
+        CONFIRM_PROCESS
     }
 
     private CommandCodec() {}
@@ -170,6 +172,11 @@ public final class CommandCodec {
         } else if (update instanceof MarkLogLost lost) {
             writer.writeEnum(UpdateType.MARK_LOG_LOST);
             writer.writeUnsigned(lost.generation());
+        } else if (update instanceof ConfirmProcess confirmed) {
+            writer.writeEnum(UpdateType.CONFIRM_PROCESS);
+            writer.writeUnsigned(confirmed.generation());
+            writer.writeLong(confirmed.incarnationId());
+            writer.writeUnsigned(confirmed.sequence());
         } else if (update instanceof SetReachable change) {
             writer.writeEnum(UpdateType.SET_REACHABLE);
             writer.writeBoolean(change.reachable());
@@ -197,6 +204,8 @@ public final class CommandCodec {
                         version > 1 ? RankingCatalog.read(reader, version) : RankingCatalog.INITIAL,
                         version > 2 ? Labels.readLabels(reader) : Labels.NONE);
             case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));
+            case CONFIRM_PROCESS ->
+                new ConfirmProcess(siteId, reader.readInt("generation"), reader.readLong(), reader.readUnsigned());
             case SET_REACHABLE -> new SetReachable(siteId, reader.readBoolean());
             case MARK_FORKED -> new MarkForked(siteId, reader.readInt("generation"));
             case SET_STATUS -> new SetStatus(siteId, ReportCodec.readStatus(reader, version));

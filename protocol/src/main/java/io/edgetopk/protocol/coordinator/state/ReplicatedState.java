@@ -8,6 +8,7 @@ import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.ConfirmProcess;
 import io.edgetopk.protocol.coordinator.log.Command.DeleteRanking;
 import io.edgetopk.protocol.coordinator.log.Command.Initialize;
 import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
@@ -276,6 +277,10 @@ public final class ReplicatedState {
             sites.markLogLost(site);
         } else if (site != null && update instanceof MarkForked forked && forked.generation() == site.generation) {
             site.forked = true;
+        } else if (site != null
+                && update instanceof ConfirmProcess process
+                && process.generation() == site.generation) {
+            site.certifiedIncarnationId = process.incarnationId();
         } else if (site != null && update instanceof SetReachable change) {
             site.reachable = change.reachable();
         }

@@ -17,7 +17,7 @@ public final class SiteRecord {
     /** 0 until a log connects. */
     long logId;
 
-    /** With {@code certifiedWatermark}, the history that the site's log must contain; 0 before its first report. */
+    /** With {@code certifiedWatermark}, the history that the site's log must contain; 0 before its first confirmation or report. */
     long certifiedIncarnationId;
 
     long certifiedWatermark;

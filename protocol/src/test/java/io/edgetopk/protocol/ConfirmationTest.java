@@ -1,0 +1,51 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import org.junit.jupiter.api.Test;
+
+/** The leader commits each process of a site before that process acknowledges an event. */
+final class ConfirmationTest {
+    private final TestCluster cluster = new TestCluster(1, new CoordinatorSettings(2, false, 10_000));
+    private final TestSite original = cluster.sites.get(0);
+
+    @Test
+    void backupFromBeforeAStartIsRefusedAlthoughThatProcessReportedNothing() {
+        original.add("a", 10);
+        cluster.runFor(2000);
+        TestSite backup = original.copyDirectory(original.id);
+        original.readDelayMs = 60_000;
+        cluster.restart(original);
+        for (int elapsedMs = 0; original.protocol.getIngestRefusal().isPresent(); elapsedMs++) {
+            assertThat(elapsedMs).isLessThan(2000);
+            cluster.runFor(1);
+        }
+        original.add("b", 20);
+        cluster.disconnect(original);
+
+        cluster.sites.add(backup);
+        cluster.restart(backup);
+        cluster.runFor(5000);
+
+        assertThat(backup.protocol.getIngestRefusal().orElse("accepted")).contains("lacks events");
+        assertThat(cluster.getAnswer().sites().get(0).state()).isEqualTo(Answer.SiteState.LOG_LOST);
+    }
+
+    @Test
+    void copyWithAFrameThatTheRunningProcessHasNotAppliedIsNoFork() {
+        original.add("a", 10);
+        cluster.runFor(2000);
+        original.add("a", 1);
+        TestSite replacement = original.copyDirectory(original.id);
+        original.rollBack(10);
+
+        cluster.sites.add(replacement);
+        cluster.restart(replacement);
+        cluster.runFor(3000);
+
+        assertThat(replacement.protocol.getIngestRefusal().orElseThrow()).contains("another process");
+        assertThat(cluster.getAnswer().sites().get(0).forked()).isFalse();
+    }
+}
