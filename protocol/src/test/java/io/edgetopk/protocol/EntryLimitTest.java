@@ -44,6 +44,22 @@ class EntryLimitTest {
     }
 
     @Test
+    void limitBelowOneEntryForEachRankingEndsNoSession() {
+        TestCluster small = new TestCluster(1, new CoordinatorSettings(1, false, 2));
+        for (String name : List.of("second", "third")) {
+            small.commit(Commands.putRanking(name, RankingDefinition.fromFields(Map.of("k", 1))));
+        }
+        small.runFor(1000);
+        small.sent.clear();
+
+        small.sites.get(0).add("a", 5);
+        small.runFor(5000);
+
+        assertThat(small.sent).as("no session restarts").noneMatch(sent -> sent.message() instanceof Message.Resume);
+        assertThat(small.getAnswer().blockedReason()).isEqualTo(Answer.BlockedReason.STATE_LIMIT);
+    }
+
+    @Test
     void entriesOfLostSitesCountAgainstLimit() {
         List<TestSite> lostSites = List.copyOf(cluster.sites.subList(0, 2));
         lostSites.forEach(cluster::disconnect);

@@ -92,7 +92,7 @@ public final class RankingRegistry {
                 .count();
         for (RankingCatalog.Entry entry : dueEntries) {
             RankingState ranking = get(entry.id());
-            ranking.entryShare = Math.max(1, shares[entries.indexOf(entry)]);
+            ranking.entryShare = Math.max(featureLevel > 3 ? 0 : 1, shares[entries.indexOf(entry)]);
             ranking.dormantKeys.trimSiteOffsets(
                     (long) SITE_OFFSETS_PER_ENTRY * options.maxTrackedEntries() / Math.max(1, dormantRankingCount));
         }
