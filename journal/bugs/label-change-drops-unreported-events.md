@@ -1,0 +1,17 @@
+# A site that lost its labels deleted events that it had not reported
+
+**Found by** a model listing the documented exceptions to the promises.
+
+**How it showed.** A site acknowledges events for a regional ranking, and restarts with other labels before it reports them. They were never counted.
+
+**Cause.** The new labels were in the first hello, and the site deleted the ranking's counts on the reply.
+
+**Fix.** Such a process first has a session with the previous labels, and acknowledges nothing in it. The leader confirms it when each ranking
+that it leaves has stored a certificate of this process, and has proved it or waited 10 s. Comparing watermarks was rejected, because that of a
+ranking at its total limit need not advance. Waiting for the proof without a timeout would let one lost site stop another's ingest.
+
+**Still open.** If the labels return, the earlier events leave the ranking, because an answer states one range of positions for each site.
+
+**Cost.** That start takes two sessions, and up to 10 s more if the ranking is blocked.
+
+**Test.** The scenario `labels-lost-with-unreported-events.txt`.
