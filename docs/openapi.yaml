@@ -88,6 +88,9 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "408":
+          description: "`upload_stalled`. Nothing is saved."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "409":
           description: "`other_log`, `sequence_gap`, `sequence_conflict`, `sequence_too_old` or `offset_too_old`. Nothing is saved."
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -101,7 +104,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "429": {$ref: "#/components/responses/RetryLater"}
         "500":
-          description: "`outcome_unknown` for a batch without deduplication. It may be counted, so do not send it again."
+          description: "`outcome_unknown` for a batch without deduplication. It is counted when a mirror returns, so do not send it again."
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/RetryLater"}
 
@@ -217,7 +220,7 @@ paths:
     get:
       operationId: listSites
       tags: [coordinator]
-      summary: List the registered sites with their labels
+      summary: List the registered sites, whether or not a ranking has them
       security: [{readToken: []}]
       responses:
         "200":
@@ -236,6 +239,8 @@ paths:
                       properties:
                         id: {type: string}
                         labels: {type: object, additionalProperties: {type: string}}
+                        state: {type: string, enum: [active, log_lost, retired]}
+                        reachable: {type: boolean}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -792,7 +797,7 @@ components:
         version: {$ref: "#/components/schemas/Count", description: Only increases.}
         k: {type: integer, minimum: 0}
         status: {enum: [live, degraded, blocked]}
-        scope: {enum: [all, reachable, prefix], description: Only in the current view and in history.}
+        scope: {enum: [all, reachable, prefix], description: "In the current view, in history and in each RankingChange."}
         as_of: {type: string, format: date-time}
         created_at: {type: string, format: date-time, description: The ranking counts from then. Absent if release 0.2 or 0.1 created it.}
         total:
@@ -837,7 +842,7 @@ components:
               forked: {type: boolean, description: A second process of the site has acknowledged events that are not counted.}
               clock_offset_ms: {type: integer, format: int64, description: The site's clock minus the leader's. Absent within 2 s.}
               lagging_senders: {type: integer, minimum: 0, description: "`ship --follow` processes that have stopped, or are more than 10 s behind."}
-        excluded_sites: {type: array, items: {type: string}, description: Empty except in the reachable ranking.}
+        excluded_sites: {type: array, items: {type: string}, description: "Empty except in an answer of the reachable sites, and in that of a period."}
 
     RankedKey:
       type: object

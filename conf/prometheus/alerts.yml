@@ -58,8 +58,11 @@ groups:
         annotations:
           summary: Recent events of site {{ $labels.site }} may be missing from the rankings.
 
+      # An unreachable site keeps its last value.
       - alert: EdgetopkSendersLagging
-        expr: max by (site) (edgetopk_answer_site_lagging_senders > 0 and on (instance) instance:edgetopk_serving_leader)
+        expr: |
+          max by (site) (edgetopk_answer_site_lagging_senders > 0 and on (instance) instance:edgetopk_serving_leader
+            unless on (instance, site) edgetopk_site_unreachable == 1)
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -161,7 +164,7 @@ groups:
         expr: increase(edgetopk_site_untimed_records_total[15m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: Site {{ $labels.instance }} counted records without a valid time at their arrival instead.
+          summary: Site {{ $labels.instance }} counted records without a time at their arrival instead.
 
       - alert: EdgetopkMirrorBehind
         expr: edgetopk_site_mirror_in_sync == 0

@@ -157,7 +157,10 @@ spec:
           secret:
             secretName: edgetopk-tokens
             defaultMode: 0440
-            items: [{key: ingest.token, path: ingest.token}, {key: read.token, path: read.token}]
+            items:
+              - {key: ingest.token, path: ingest.token}
+              - {key: read.token, path: read.token}
+              - {key: site-admin.token, path: site-admin.token}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

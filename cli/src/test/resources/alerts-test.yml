@@ -206,6 +206,34 @@ tests:
         eval_time: 5m
         exp_samples: []
 
+  - name: a site fails that has most requests of a hot key, and a stopped shipper
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_raft_leader{instance="c1"}', values: 1x20}
+      - {series: 'edgetopk_raft_available{instance="c1"}', values: 1x20}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/viral"}', values: 50e6x4 20e6x15}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/resolved"}', values: 50e6 20e6x19}
+      - {series: 'edgetopk_ranking_site_excluded{instance="c1", ranking="hot", site="s2"}', values: _x5 1x15}
+      - {series: 'edgetopk_site_unreachable{instance="c1", site="s2"}', values: 0x4 1x15}
+      - {series: 'edgetopk_answer_site_lagging_senders{instance="c1", site="s2"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkHotKey", key="/viral"}', value: 1}
+          - {labels: '{alertname="EdgetopkSendersLagging"}', value: 1}
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkHotKey", key="/viral"}', value: 1}
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkHotKey", key="/viral"}', value: 1}
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples: []
+
   - name: shippers that are stopped, reject every line, cannot send, are idle or are healthy
     interval: 1m
     input_series:

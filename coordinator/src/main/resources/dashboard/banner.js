@@ -36,6 +36,8 @@ export function renderBanner(feed, view, blockedReason) {
   setText(getElement("banner-title"), title);
   setText(getElement("banner-text"), sentences.filter(Boolean).join(" "));
   setText(getElement("replacement"), replacement);
+  // The key's dialog can cover the banner.
+  setText(getElement("key-status"), status === "live" ? "" : [`${title}.`, ...sentences].filter(Boolean).join(" "));
 }
 
 /**

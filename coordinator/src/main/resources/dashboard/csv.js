@@ -11,8 +11,9 @@ const HEADER = "rank,key,count_min,count_max,version,ranking,period_start,period
  * Saves the same text as `edgetopk top --output csv`.
  * @param {string} name of the ranking
  * @param {Answer} answer
+ * @param {boolean} isDisconnected whether answer is the last one of a stream that has ended
  */
-export function downloadCsv(name, answer) {
+export function downloadCsv(name, answer, isDisconnected) {
   // The API's times have one format, so they sort as text.
   const endTime = answer.period_end && answer.period_end < answer.as_of ? answer.period_end : answer.as_of;
   const periodStart = answer.period_start && [answer.period_start, answer.created_at ?? ""].sort()[1];
@@ -25,7 +26,7 @@ export function downloadCsv(name, answer) {
     name,
     ...[periodStart ?? getStartTime(answer), endTime].map((time) => time.replace(".000Z", "Z")),
     answer.scope ?? "all",
-    answer.final ? "final" : status,
+    answer.final ? "final" : isDisconnected ? "disconnected" : status,
     answer.total ?? "",
     formatField([...answer.excluded_sites, ...incompleteIds].join(" ")),
   ];
@@ -42,10 +43,10 @@ export function downloadCsv(name, answer) {
 }
 
 /**
- * A value that a spreadsheet would evaluate gets a leading apostrophe.
+ * A value that a spreadsheet would evaluate gets a leading apostrophe, and so does one that has such a prefix.
  * @param {string} value
  */
 function formatField(value) {
-  const text = (/^\s*[=+\-@]/.test(value) ? "'" : "") + escapeKey(value);
-  return /[",;]|^ | $/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+  const text = escapeKey(value).replace(/^(?='* *[=+\-@])/, "'");
+  return /[",;]|^ /.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
 }

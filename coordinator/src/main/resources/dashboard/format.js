@@ -6,6 +6,11 @@ const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 }
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
 const SI_PREFIXES = ["", "k", "M", "G", "T", "P", "E"];
 const MAX_LISTED_SITES = 8;
+/** What follows the backslash of an escape sequence in a key. */
+const ESCAPE_BODY = String.raw`x(?:[01][0-9A-F]|20|5C|7F)|u\{[0-9A-F]{1,5}\}`;
+const INVISIBLE = String.raw`(?! )[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]`;
+const ESCAPED_PATTERN = new RegExp(String.raw`${INVISIBLE}| $|\\(?=${ESCAPE_BODY})`, "gu");
+const ESCAPE_PATTERN = new RegExp(String.raw`\\(?:${ESCAPE_BODY})`, "gu");
 
 /** @param {number | bigint} count */
 export function formatCount(count) {
@@ -92,15 +97,24 @@ export function formatSiteList(ids) {
 }
 
 /**
- * Replaces each character that is invisible or reorders text with its code point, as `edgetopk top` does.
+ * Replaces each character that is invisible or reorders text with its code point, as `edgetopk top` does. So is a
+ * backslash that would read as such a replacement, so that different keys have different texts.
  * @param {string} key
  */
 export function escapeKey(key) {
-  return key.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (character) => {
+  return key.replace(ESCAPED_PATTERN, (character) => {
     const codePoint = character.codePointAt(0) ?? 0;
     const digits = codePoint.toString(16).toUpperCase();
     return codePoint < 0x80 ? `\\x${digits.padStart(2, "0")}` : `\\u{${digits}}`;
   });
+}
+
+/**
+ * Returns the key that escapeKey spells as text.
+ * @param {string} text
+ */
+export function unescapeKey(text) {
+  return text.replace(ESCAPE_PATTERN, (escape) => String.fromCodePoint(parseInt(escape.replace(/^..\{?/, ""), 16)));
 }
 
 /** @param {Definition} definition */

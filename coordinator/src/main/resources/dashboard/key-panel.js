@@ -13,6 +13,7 @@ import {
   formatBounds,
   formatCompact,
   formatDefinition,
+  formatQuantity,
   formatShare,
   formatSiteList,
   formatTime,
@@ -164,6 +165,8 @@ function renderHistory(points, isLive) {
   const ranked = points.filter((point) => point.rank !== undefined);
   const maxCount = ranked.reduce((max, point) => Math.max(max, Number(point.count_min)), 1);
   const endMs = Date.parse(points.at(-1)?.time ?? "") || Date.now();
+  /** @param {HistoryPoint} point */
+  const createChartPoint = (point) => ({ timeMs: Date.parse(point.time), height: Number(point.count_min) / maxCount });
   getElement("key-chart").toggleAttribute("hidden", ranked.length === 0);
   renderChart(getElement("key-chart"), {
     startMs: Math.min(endMs - 10 * STORED_ANSWER_INTERVAL_MS, Date.parse(points[0]?.time ?? "") || endMs),
@@ -171,25 +174,46 @@ function renderHistory(points, isLive) {
     maxGapMs: 1.9 * STORED_ANSWER_INTERVAL_MS,
     gridLines: [0, 0.5, 1].map((height) => ({ height, label: formatCompact(height * maxCount) })),
     series: {
-      actual: ranked.map((point) => ({ timeMs: Date.parse(point.time), height: Number(point.count_min) / maxCount })),
+      actual: ranked.filter((point) => !isPartial(point)).map(createChartPoint),
+      partial: ranked.filter(isPartial).map(createChartPoint),
     },
   });
-  const rankChanges = points.filter((point, index) => index === 0 || point.rank !== points[index - 1].rank);
+  const rankChanges = points.filter(
+    (point, index) => index === 0 || formatRank(point) !== formatRank(points[index - 1]),
+  );
   updateRows(getElement("key-history-rows"), rankChanges.reverse(), (point) => [
     {
       text: formatTime(point.time),
       href: createViewUrl({ at: isLive && point === points.at(-1) ? "" : point.time, period: "", key: "" }),
       title: "Show the ranking then",
     },
-    { text: point.rank === undefined ? "not ranked" : String(point.rank), className: "number" },
+    { text: formatRank(point), className: isPartial(point) ? "number warning" : "number" },
     { text: point.rank === undefined ? "" : formatCompact(Number(point.count_min)), className: "number" },
   ]);
-  return describeHistory(points);
+  if (points.length === 0) return "No answer is stored for this range. One is stored each minute.";
+  const partialCount = points.filter(isPartial).length;
+  const description = describeHistory(points.filter((point) => !isPartial(point)));
+  return partialCount === 0
+    ? description
+    : `${description} This omits ${formatQuantity(partialCount, "partial answer")}, of the reachable sites only.`;
+}
+
+/**
+ * Returns whether the point's answer excludes sites, so that its rank and count are not comparable with the others.
+ * @param {HistoryPoint} point
+ */
+function isPartial(point) {
+  return point.scope === "reachable";
+}
+
+/** @param {HistoryPoint} point */
+function formatRank(point) {
+  return `${point.rank ?? "not ranked"}${isPartial(point) ? " (partial)" : ""}`;
 }
 
 /** @param {HistoryPoint[]} points oldest first */
 function describeHistory(points) {
-  if (points.length === 0) return "No answer is stored for this range. One is stored each minute.";
+  if (points.length === 0) return "No answer over all sites is stored for this range.";
   const lastIndex = points.findLastIndex((point) => point.rank !== undefined);
   if (lastIndex < 0) return "It was not ranked in any stored answer of this range.";
   const firstIndex = points.findLastIndex((point, index) => index < lastIndex && point.rank === undefined) + 1;

@@ -10,7 +10,7 @@ import { RankingFeed } from "./feed.js";
 import { formatTime } from "./format.js";
 import { KeyPanel } from "./key-panel.js";
 import { RankingTable } from "./ranking.js";
-import { findKeyToOpen, findTypedKey } from "./search.js";
+import { findKeyToOpen } from "./search.js";
 import { describeSites, renderSites } from "./sites.js";
 import { isTokenRequested, requestToken } from "./token.js";
 import { addToolbarListeners, renderToolbar } from "./toolbar.js";
@@ -58,6 +58,9 @@ function updateSources() {
     feed = new RankingFeed(connection, view.ranking, requestRender);
   }
   feed.ranking?.selectView(view);
+  // A link must name its period, because the last one changes.
+  const periodStart = feed.ranking?.stored.value?.period_start;
+  if (view.period === "last" && periodStart) replaceView({ period: periodStart });
 }
 
 function renderPage() {
@@ -71,12 +74,13 @@ function renderPage() {
   const definition = summary?.definition;
   const isLive = isLiveView(view);
   const isConnected = feed.getDisconnectionCause() === null;
+  const isDisconnected = isLive && !isConnected;
   const isCurrent = isLive && isConnected && answer?.status !== "blocked";
   const sites = answer === null ? [] : describeSites(answer, ranking?.prefix.value ?? null, isLive ? Date.now() : 0);
   const names = summaries.map(({ name }) => name);
   renderToolbar(view, names, summary, answer);
   renderTotals(answer, definition, sites, isCurrent);
-  table.render(ranking && answer && { ranking, answer, definition, view, isCurrent });
+  table.render(ranking && answer && { ranking, answer, definition, view, isCurrent, isDisconnected });
   changeList.render(isLive && ranking ? ranking.changeLog : null);
   keyPanel.render(ranking, definition, view);
   renderSites(sites, view.site);
@@ -99,10 +103,7 @@ async function openSearchedKey(search, allowsMatch) {
   const { ranking } = feed;
   const url = location.href;
   const entries = ranking?.findAnswer(getView())?.ranking ?? [];
-  const key =
-    ranking && allowsMatch
-      ? await findKeyToOpen(entries, search, (text) => ranking.hasEvents(text))
-      : findTypedKey(entries, search);
+  const key = await findKeyToOpen(entries, search, allowsMatch, async (text) => ranking?.hasEvents(text) ?? true);
   if (url === location.href) openView({ key });
 }
 

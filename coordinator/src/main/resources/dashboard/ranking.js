@@ -21,6 +21,7 @@ const PAGE_ROW_COUNT = 200;
  * @property {Definition | undefined} definition
  * @property {View} view
  * @property {boolean} isCurrent whether answer is live and its stream is connected
+ * @property {boolean} isDisconnected whether answer is the last one of a stream that has ended
  */
 
 export class RankingTable {
@@ -41,7 +42,7 @@ export class RankingTable {
   render(content) {
     this.#card.hidden = content === null;
     if (content === null) return;
-    const { ranking, answer, definition, view, isCurrent } = content;
+    const { ranking, answer, definition, view, isCurrent, isDisconnected } = content;
     const matches = findMatches(answer.ranking, view.search);
     const largestCount = answer.ranking[0]?.count_min ?? 0n;
     // In a sliding window, counts also fall, so their differences are no rates.
@@ -83,7 +84,7 @@ export class RankingTable {
     Object.entries(texts).forEach(([id, text]) => setText(getElement(id), text));
     const exportButton = getElement("ranking-export");
     exportButton.toggleAttribute("disabled", matches.length === 0);
-    exportButton.onclick = () => downloadCsv(ranking.name, { ...answer, ranking: matches });
+    exportButton.onclick = () => downloadCsv(ranking.name, { ...answer, ranking: matches }, isDisconnected);
   }
 }
 

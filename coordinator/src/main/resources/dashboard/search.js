@@ -2,7 +2,7 @@
 
 /** @import {Entry} from "./types.js" */
 
-import { escapeKey } from "./format.js";
+import { escapeKey, unescapeKey } from "./format.js";
 
 /**
  * @param {Entry[]} ranking
@@ -14,26 +14,22 @@ export function findMatches(ranking, search) {
 }
 
 /**
- * Returns the ranked key that search spells, also in its escaped form; otherwise search without surrounding spaces.
+ * Returns the first reading of search that is ranked or has events: as the page spells keys or literally, and then
+ * without surrounding spaces. "/seg1" need not be ranked to differ from "/seg10".
  * @param {Entry[]} ranking
  * @param {string} search
- */
-export function findTypedKey(ranking, search) {
-  const keys = ranking.map(({ key }) => key);
-  if (keys.includes(search)) return search;
-  const text = search.trim();
-  return keys.includes(text) ? text : (keys.find((key) => escapeKey(key) === text) ?? text);
-}
-
-/**
- * Returns the only match, unless search is itself a key: "/seg1" need not be ranked to differ from "/seg10".
- * @param {Entry[]} ranking
- * @param {string} search
+ * @param {boolean} allowsMatch whether the only match of search is returned if no reading has events
  * @param {(key: string) => Promise<boolean>} hasEvents
  */
-export async function findKeyToOpen(ranking, search, hasEvents) {
-  const typedKey = findTypedKey(ranking, search);
+export async function findKeyToOpen(ranking, search, allowsMatch, hasEvents) {
+  const readings = [search, search.trim()].flatMap((text) => [unescapeKey(text), text]).filter(Boolean);
   const matches = findMatches(ranking, search);
-  if (matches.length !== 1 || matches[0].key === typedKey) return typedKey;
-  return (await hasEvents(typedKey).catch(() => true)) ? typedKey : matches[0].key;
+  const fallback = allowsMatch && matches.length === 1 ? matches[0].key : unescapeKey(search.trim());
+  const candidates = [...new Set(readings)];
+  if (candidates.every((key) => key === fallback)) return fallback;
+  for (const key of candidates) {
+    // After a failure, the panel shows the cause for this key.
+    if (ranking.some((entry) => entry.key === key) || (await hasEvents(key).catch(() => true))) return key;
+  }
+  return fallback;
 }

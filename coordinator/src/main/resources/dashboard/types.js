@@ -5,7 +5,7 @@
 /** @typedef {Bounds & {rank: number, key: string, rate?: RateBounds}} Entry */
 /** @typedef {Bounds & {id: string, total?: bigint, stale?: boolean, labels?: Record<string, string>}} SiteCount */
 /** @typedef {Bounds & {total?: bigint, sites: SiteCount[]}} KeyTotal */
-/** @typedef {Partial<Bounds> & {time: string, rank?: number}} HistoryPoint */
+/** @typedef {Partial<Bounds> & {time: string, rank?: number, scope?: "reachable" | "prefix"}} HistoryPoint */
 
 /**
  * @typedef {object} Definition

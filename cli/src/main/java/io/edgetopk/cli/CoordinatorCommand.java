@@ -46,7 +46,8 @@ final class CoordinatorCommand implements Callable<Integer> {
             names = "--k",
             defaultValue = "100",
             paramLabel = "N",
-            description = "Length of the ranking; the leader's value applies. Default: ${DEFAULT-VALUE}.")
+            description = "Length of the ranking 'default'; the leader's value applies, until 'rankings create default'"
+                    + " sets another. Default: ${DEFAULT-VALUE}.")
     private int k;
 
     @Option(names = "--exact-counts", description = "Publish exact counts, not bounds. Costs WAN bytes in every tick.")

@@ -113,7 +113,11 @@ public final class Main {
                     defaults.checkConfigNames(parseResult.asCommandLineList());
                     OptionDefaults.enableGivenSwitches(parseResult);
                     Logging.setThreshold(main.logLevel);
-                    return new RunLast().execute(parseResult);
+                    int exitCode = new RunLast().execute(parseResult);
+                    if (commandLine.getOut().checkError()) {
+                        throw new CommandLine.ExecutionException(commandLine, "cannot write to standard output");
+                    }
+                    return exitCode;
                 });
     }
 

@@ -156,8 +156,9 @@ final class ShipCommand implements Callable<Integer> {
         var run = new DryRun(settings, (name, lineNumber, record) -> {
             keylessCount.addAndGet(record.has(ParsedRecord.KEY_INDEX) ? 0 : 1);
             if (recordCount.getAndIncrement() < DRY_RUN_KEY_COUNT) {
-                String key =
-                        record.has(ParsedRecord.KEY_INDEX) ? "key " + record.getText(ParsedRecord.KEY_INDEX) : "no key";
+                String key = record.has(ParsedRecord.KEY_INDEX)
+                        ? "key " + TerminalText.escapeKey(record.getText(ParsedRecord.KEY_INDEX))
+                        : "no key";
                 String time = record.getTimeMs() == ParsedRecord.NO_TIME
                         ? "no time"
                         : Instant.ofEpochMilli(record.getTimeMs()).toString();

@@ -10,11 +10,11 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -26,10 +26,8 @@ final class SitesCommand {
     @Command(name = "list", description = "List every registered site, as of its latest report.")
     void listSites(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
         AdminClient client = coordinators.createClient();
-        Map<String, Map<String, String>> labels = fetchLabels(client);
-        List<LabelledSite> sites = fetchSites(client).stream()
-                .map(site -> new LabelledSite(site, labels.getOrDefault(site.id(), Map.of())))
-                .toList();
+        Map<String, TopK.Site> rankedSites = fetchRankedSites(client);
+        List<Object> sites = new ArrayList<>();
         var table = new TextTable(
                 "SITE",
                 "STATE",
@@ -40,19 +38,36 @@ final class SitesCommand {
                 "LAG_MS",
                 "LAGGING_SENDERS",
                 "LABELS");
-        for (LabelledSite labelled : sites) {
-            TopK.Site site = labelled.site();
-            Long lagMs = site.lagMs() < 0 ? null : site.lagMs();
-            table.addRow(
-                    site.id(),
-                    site.state(),
-                    site.generation(),
-                    site.watermark(),
-                    site.reachable(),
-                    site.stale(),
-                    lagMs,
-                    site.laggingSenders(),
-                    labelled.labels().isEmpty() ? null : TerminalText.formatLabels(labelled.labels()));
+        for (SiteList.Site registered : client.get("/v1/sites", SiteList.class).sites()) {
+            TopK.Site site = rankedSites.get(registered.id());
+            String labels = registered.labels().isEmpty() ? null : TerminalText.formatLabels(registered.labels());
+            if (site == null
+                    || (site.state() == TopK.SiteState.RETIRED && Boolean.TRUE.equals(registered.reachable()))) {
+                // No ranking selects the site, so it reports no watermark.
+                sites.add(registered);
+                table.addRow(
+                        registered.id(),
+                        registered.state(),
+                        null,
+                        null,
+                        registered.reachable(),
+                        null,
+                        null,
+                        null,
+                        labels);
+            } else {
+                sites.add(new LabelledSite(site, registered.labels()));
+                table.addRow(
+                        site.id(),
+                        site.state(),
+                        site.generation(),
+                        site.watermark(),
+                        site.reachable(),
+                        site.stale(),
+                        site.lagMs() < 0 ? null : site.lagMs(),
+                        site.laggingSenders(),
+                        labels);
+            }
         }
         listing.printListing(Map.of("sites", sites), table::printTo);
     }
@@ -85,31 +100,25 @@ final class SitesCommand {
      * Reads prefixes, which have each site's latest report also while a ranking is blocked. One ranking over all sites
      * suffices. In that of a region, a site that has moved to another is retired.
      */
-    private static List<TopK.Site> fetchSites(AdminClient client) throws IOException {
+    private static Map<String, TopK.Site> fetchRankedSites(AdminClient client) throws IOException {
         List<RankingList.Ranking> rankings = client.get("/v1/rankings", RankingList.class).rankings().stream()
                 .sorted(Comparator.comparing((RankingList.Ranking ranking) ->
                                 ranking.definition().sites() != null)
                         .thenComparing(ranking -> !ranking.name().equals(RankingDefinition.DEFAULT_NAME)))
                 .toList();
-        if (rankings.isEmpty()) {
-            throw new IOException("the cluster has no ranking, whose answer would list the sites");
-        }
         var sites = new TreeMap<String, TopK.Site>();
-        for (RankingList.Ranking ranking :
-                rankings.get(0).definition().sites() == null ? rankings.subList(0, 1) : rankings) {
+        for (RankingList.Ranking ranking : rankings) {
             client.get("/v1/rankings/" + ranking.name() + "/prefix?limit=1", TopK.class)
                     .sites()
                     .forEach(site -> sites.merge(
                             site.id(),
                             site,
                             (first, second) -> first.state() == TopK.SiteState.RETIRED ? second : first));
+            if (ranking.definition().sites() == null) {
+                break;
+            }
         }
-        return List.copyOf(sites.values());
-    }
-
-    private static Map<String, Map<String, String>> fetchLabels(AdminClient client) throws IOException {
-        return client.get("/v1/sites", SiteList.class).sites().stream()
-                .collect(Collectors.toMap(SiteList.Site::id, SiteList.Site::labels));
+        return sites;
     }
 
     private static String getResource(String siteId) {

@@ -102,7 +102,6 @@ final class TopCommand implements Callable<Integer> {
                 coordinators.getUrls(), coordinators.createBuilder().build(), rankingName);
         if (period != null) {
             printLines(out, formatPeriod(reader.getPeriod(parsePeriod(period)).limitRanking(limit)));
-            checkWritten(out);
             return 0;
         }
         // Also with --watch, so that a wrong URL or token is an error and not an endless retry.
@@ -116,7 +115,6 @@ final class TopCommand implements Callable<Integer> {
         if (!watch) {
             explainScope(reader, answer).forEach(out::println);
             printAnswer(out, answer);
-            checkWritten(out);
         } else if (output == Output.TABLE) {
             try (var display = RankingDisplay.open(out, limit, Thread.currentThread()::interrupt)) {
                 watchAnswers(
@@ -243,11 +241,5 @@ final class TopCommand implements Callable<Integer> {
     private static void printLines(PrintWriter out, List<String> lines) {
         lines.forEach(line -> out.append(line).append('\n'));
         out.flush();
-    }
-
-    private static void checkWritten(PrintWriter out) throws IOException {
-        if (out.checkError()) {
-            throw new IOException("cannot write to standard output");
-        }
     }
 }

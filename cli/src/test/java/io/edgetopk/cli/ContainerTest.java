@@ -20,11 +20,7 @@ class ContainerTest {
 
     @Test
     void kubernetesExampleHasValidArguments() throws IOException {
-        List<JsonNode> documents = new YAMLMapper()
-                .readerFor(JsonNode.class)
-                .<JsonNode>readValues(new File("../examples/container/kubernetes.yaml"))
-                .readAll();
-        assertThat(documents.stream()
+        assertThat(readManifest().stream()
                         .flatMap(document -> document.findValues("args").stream())
                         .map(arguments ->
                                 arguments.valueStream().map(JsonNode::asText).toArray(String[]::new))
@@ -34,5 +30,28 @@ class ContainerTest {
                                 .commandSpec()
                                 .name()))
                 .containsExactly("coordinator", "site", "ship");
+    }
+
+    @Test
+    void kubernetesExampleMountsExactlyTheTokensThatAnEdgePodReads() throws IOException {
+        List<JsonNode> edgePods = readManifest().stream()
+                .filter(document -> document.findValuesAsText("path").contains("ingest.token"))
+                .toList();
+
+        assertThat(edgePods).hasSize(2).allSatisfy(pod -> assertThat(pod.findValuesAsText("path").stream()
+                        .filter(path -> path.endsWith(".token")))
+                .containsExactlyInAnyOrderElementsOf(pod.findValue("args")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .filter(argument -> argument.contains("=/tokens/"))
+                        .map(argument -> argument.replaceFirst(".*/", ""))
+                        .toList()));
+    }
+
+    private static List<JsonNode> readManifest() throws IOException {
+        return new YAMLMapper()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(new File("../examples/container/kubernetes.yaml"))
+                .readAll();
     }
 }

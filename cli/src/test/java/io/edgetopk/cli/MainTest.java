@@ -103,6 +103,20 @@ class MainTest {
     }
 
     @Test
+    void failsIfTheOutputCannotBeWritten() {
+        var closedOutput = new PrintWriter(new StringWriter());
+        closedOutput.close();
+
+        int exitCode = Main.createCommandLine(Map.of())
+                .setOut(closedOutput)
+                .setErr(new PrintWriter(err))
+                .execute("--version");
+
+        assertThat(exitCode).isEqualTo(1);
+        assertThat(err.toString()).contains("cannot write to standard output");
+    }
+
+    @Test
     void refusesUnknownNameInConfigFile() throws IOException {
         String config = writeConfig("node-id=s1\npeer=a:1\n");
 

@@ -2,7 +2,9 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.CoordinatorStatus.Statistics;
 import io.edgetopk.coordinator.replication.RaftReplica;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Metrics;
 import java.util.Collection;
@@ -12,11 +14,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Defines the Prometheus metrics of the answer, the protocol and the replica. They show local state. */
 final class CoordinatorMetrics {
@@ -118,15 +122,15 @@ final class CoordinatorMetrics {
                 "edgetopk_site_unreachable",
                 "1 if the leader receives no reports from the site.",
                 site -> site.reachable() ? 0 : 1);
-        addSiteGauge(
+        metrics.addGauge(
                 "edgetopk_site_late",
                 "1 if the site reports, but is stale in a ranking that is not blocked.",
-                site -> site.reachable()
-                                && site.stale()
-                                && findSiteAnswers().stream()
-                                        .allMatch(answer -> answer.status() != Answer.Status.BLOCKED)
-                        ? 1
-                        : 0);
+                "site",
+                () -> {
+                    Set<String> lateIds = findLateSiteIds();
+                    return getMonitoredSites().stream()
+                            .collect(Collectors.toMap(Answer.Site::id, site -> lateIds.contains(site.id()) ? 1 : 0));
+                });
         addSiteGauge(
                 "edgetopk_answer_site_lagging_senders",
                 "The site's followers of log files that have stopped, or are more than 10 s behind.",
@@ -232,15 +236,45 @@ final class CoordinatorMetrics {
                         .toList());
     }
 
-    /** A site that has moved to another region is retired in the ranking of its old one. */
-    private Collection<Answer.Site> getSites() {
-        return findSiteAnswers().stream()
+    private Set<String> findLateSiteIds() {
+        return appliedState.get().rankings().values().stream()
+                .flatMap(ranking -> ranking.findAnswer().stream())
+                .filter(answer -> answer.status() != Answer.Status.BLOCKED)
                 .flatMap(answer -> answer.sites().stream())
+                .filter(site -> site.reachable() && site.stale())
+                .map(Answer.Site::id)
+                .collect(Collectors.toSet());
+    }
+
+    /** A site that has moved to another region is retired in the ranking of its old one, and need not be in any other. */
+    private Collection<Answer.Site> getSites() {
+        Stream<Answer.Site> registeredSites =
+                appliedState.get().sites().stream().map(CoordinatorMetrics::describeUnrankedSite);
+        return Stream.concat(findSiteAnswers().stream().flatMap(answer -> answer.sites().stream()), registeredSites)
                 .collect(Collectors.toMap(
                         Answer.Site::id,
                         site -> site,
-                        (first, second) -> first.state() == Answer.SiteState.RETIRED ? second : first))
+                        (first, second) -> first.state() == Answer.SiteState.RETIRED && first.mergedInto() == null
+                                ? second
+                                : first))
                 .values();
+    }
+
+    private static Answer.Site describeUnrankedSite(RegisteredSite site) {
+        return new Answer.Site(
+                site.id(),
+                0,
+                0,
+                !site.reachable(),
+                site.reachable(),
+                site.state(),
+                -1,
+                false,
+                site.clockOffsetMs(),
+                1,
+                Coverage.NO_WINDOW,
+                null,
+                0);
     }
 
     private List<Answer.Site> getMonitoredSites() {

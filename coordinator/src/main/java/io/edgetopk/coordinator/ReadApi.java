@@ -2,6 +2,7 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.SiteList;
+import io.edgetopk.client.api.TopK;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
@@ -53,7 +54,11 @@ final class ReadApi {
     private CompletableFuture<Response> listSites(Request request) {
         return router.readState(request)
                 .thenApply(state -> new SiteList(state.sites().stream()
-                        .map(site -> new SiteList.Site(site.id(), site.labels()))
+                        .map(site -> new SiteList.Site(
+                                site.id(),
+                                site.labels(),
+                                TopK.SiteState.valueOf(site.state().name()),
+                                site.reachable()))
                         .toList()))
                 .thenApply(list -> new EncodedJson(list).getResponse(request));
     }

@@ -192,7 +192,8 @@ class CoordinatorServerTest {
                     .extracting(KeyHistory.Point::rank)
                     .isEqualTo(2);
             assertThat(cluster.sendGet("c1", "/v1/sites").body())
-                    .isEqualToIgnoringNewLines("{\"sites\":[{\"id\":\"s1\",\"labels\":{\"region\":\"of s1\"}}]}");
+                    .isEqualToIgnoringNewLines(
+                            "{\"sites\":[{\"id\":\"s1\",\"labels\":{\"region\":\"of s1\"},\"state\":\"active\",\"reachable\":true}]}");
 
             assertError(cluster.sendGet("c1", "/v1/rankings/other"), 404, "unknown_ranking");
             assertError(cluster.sendGet("c1", TOPK + "/history?at=2020-01-01T00:00:00+01:00"), 404, "no_history");
@@ -229,6 +230,33 @@ class CoordinatorServerTest {
                                 cluster.sendGet("c1", TOPK).body(), TopK.class))
                         == 3;
             });
+        }
+    }
+
+    @Test
+    void siteMetricsCoverEveryRankingAndSitesInNone() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            cluster.sendPost("c1", INIT, "");
+            TestSite site = cluster.connectSite("s1");
+            site.addEvents("/a", 2);
+            cluster.awaitAnswer("c1", TOPK, answer -> sumWatermarks(answer) == 2);
+
+            // The cuts of a TestSite have no window, so it is stale in this ranking only.
+            cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/hot", "{\"window\": \"5m\"}");
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(cluster.sendGet("c1", "/metrics").body())
+                                    .contains(
+                                            "edgetopk_site_late{site=\"s1\"} 1.0",
+                                            "edgetopk_answer_site_stale{site=\"s1\"} 0.0"));
+
+            cluster.sendCommand("c1", "DELETE", "/v1/admin/rankings/hot", "");
+            cluster.sendCommand("c1", "DELETE", "/v1/admin/rankings/default", "");
+            site.close();
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(cluster.sendGet("c1", "/metrics").body())
+                                    .contains("edgetopk_site_unreachable{site=\"s1\"} 1.0"));
         }
     }
 

@@ -1,6 +1,6 @@
 package io.edgetopk.cli.terminal;
 
-import static io.edgetopk.cli.terminal.TerminalText.escape;
+import static io.edgetopk.cli.terminal.TerminalText.escapeKey;
 
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
@@ -17,10 +17,10 @@ public final class RankingCsv {
     public static final String HEADER =
             "rank,key,count_min,count_max,version,ranking,period_start,period_end,scope,status,total,missing_sites";
 
-    /** A spreadsheet evaluates a cell that starts like this. */
-    private static final Pattern FORMULA_START = Pattern.compile("\\s*[=+\\-@]");
+    /** A spreadsheet evaluates a cell that starts like this. Leading apostrophes match too, so that the prefix is unambiguous. */
+    private static final Pattern FORMULA_START = Pattern.compile("'* *[=+\\-@]");
 
-    private static final Pattern SPECIAL = Pattern.compile("[\",;]|^ | $");
+    private static final Pattern SPECIAL = Pattern.compile("[\",;]|^ ");
 
     private RankingCsv() {}
 
@@ -67,7 +67,8 @@ public final class RankingCsv {
     }
 
     private static String formatField(String value) {
-        String text = (FORMULA_START.matcher(value).lookingAt() ? "'" : "") + escape(value);
+        String escaped = escapeKey(value);
+        String text = FORMULA_START.matcher(escaped).lookingAt() ? "'" + escaped : escaped;
         return SPECIAL.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
     }
 }

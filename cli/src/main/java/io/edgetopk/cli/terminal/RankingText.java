@@ -1,6 +1,6 @@
 package io.edgetopk.cli.terminal;
 
-import static io.edgetopk.cli.terminal.TerminalText.escape;
+import static io.edgetopk.cli.terminal.TerminalText.escapeKey;
 import static io.edgetopk.cli.terminal.TerminalText.formatCompact;
 import static io.edgetopk.cli.terminal.TerminalText.formatCount;
 
@@ -76,8 +76,8 @@ public final class RankingText {
         var counts = new CountColumn(answer, entries);
         lines.add(" RANK  " + counts.formatHeader() + "  KEY");
         for (TopK.Entry entry : entries) {
-            lines.add(
-                    String.format(Locale.ROOT, "%5d  %s  %s", entry.rank(), counts.format(entry), escape(entry.key())));
+            lines.add(String.format(
+                    Locale.ROOT, "%5d  %s  %s", entry.rank(), counts.format(entry), escapeKey(entry.key())));
         }
         return lines;
     }

@@ -1,6 +1,6 @@
 package io.edgetopk.cli.terminal;
 
-import static io.edgetopk.cli.terminal.TerminalText.escape;
+import static io.edgetopk.cli.terminal.TerminalText.escapeKey;
 import static org.jline.utils.AttributedStyle.DEFAULT;
 
 import io.edgetopk.client.api.TopK;
@@ -62,7 +62,7 @@ final class SectionView {
                     .append(renderMovement(movement.findRankGain(entry)))
                     .append("  " + counts.format(entry))
                     .append(hasRates ? RATE_FORMAT.formatted(rate) : "  ", DEFAULT.foreground(AttributedStyle.CYAN))
-                    .append(escape(entry.key()))
+                    .append(escapeKey(entry.key()))
                     .toAttributedString());
         }
         return lines;

@@ -11,13 +11,28 @@ public final class TerminalText {
     /** Control characters, line separators, and format characters such as the bidirectional overrides. */
     private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
+    /** Also the default-ignorable code points, blanks other than an inner space, and a backslash that would read as an escape sequence. */
+    private static final Pattern AMBIGUOUS_IN_KEY =
+            Pattern.compile("(?! )[\\p{Cc}\\p{Cf}\\p{Z}\\u034F\\u115F\\u1160\\u17B4\\u17B5"
+                    + "\\u180B-\\u180F\\u2065\\u2800\\u3164\\uFE00-\\uFE0F\\uFFA0\\uFFF0-\\uFFF8\\x{E0000}-\\x{E0FFF}]"
+                    + "| \\z|\\\\(?=x([01][0-9A-F]|20|5C|7F)|u\\{[0-9A-F]{1,5}})");
+
     private static final String[] SI_PREFIXES = {"", "k", "M", "G", "T", "P", "E"};
 
     private TerminalText() {}
 
     /** Replaces each character that could move the cursor, reorder text or be invisible with its code point. */
     public static String escape(String text) {
-        return UNPRINTABLE.matcher(text).replaceAll(match -> {
+        return escapeMatches(UNPRINTABLE, text);
+    }
+
+    /** Escapes more than {@link #escape}, so that different keys have different texts. Apply it only once. */
+    public static String escapeKey(String key) {
+        return escapeMatches(AMBIGUOUS_IN_KEY, key);
+    }
+
+    private static String escapeMatches(Pattern pattern, String text) {
+        return pattern.matcher(text).replaceAll(match -> {
             int codePoint = match.group().codePointAt(0);
             String format = codePoint < 0x80 ? "\\x%02X" : "\\u{%X}";
             return Matcher.quoteReplacement(String.format(Locale.ROOT, format, codePoint));

@@ -139,6 +139,9 @@ class CurrentViewIT {
 
         runCommand("rankings", "delete", "default");
         assertThat(runCommand("sites", "list")).contains("s1", "s2", "s3");
+        runCommand("rankings", "delete", "asia");
+        assertThat(runCommand("sites", "list"))
+                .containsPattern("(?s)s1 +active .*s2 +active .*s3 +active .*region=asia");
     }
 
     /** Returns once the site reports from its new process, which it shows by answering a count query with the label. */

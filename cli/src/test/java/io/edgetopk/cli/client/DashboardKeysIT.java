@@ -121,7 +121,7 @@ class DashboardKeysIT extends ScriptedDashboardTestBase {
         tab.waitForTexts(
                 "#key-groups-rows td", "region=eu", "90", "90.00%", "45.00%", "region=us", "10", "10.00%", "10.00%");
         tab.waitForTexts("#key-history-rows td:nth-child(2)", "1", "7", "not ranked");
-        assertThat(tab.getTexts("#key-text")).containsExactly(key);
+        assertThat(tab.getTexts("#key-text")).containsExactly(key.strip() + "\\x20");
         tab.waitForSubstrings("#key-history-summary", "Entered the ranking between");
         assertThat(coordinator.getRequests()).contains(DEFAULT + "/count?key=%2F" + "long%26path+".repeat(20));
     }

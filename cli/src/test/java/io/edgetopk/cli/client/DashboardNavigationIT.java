@@ -154,14 +154,13 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
         ObjectNode period = createAnswer(2, "/closed")
                 .put("period_start", "2020-03-01T18:30:00.000Z")
                 .put("period_end", "2020-03-01T19:30:00.000Z");
-        coordinator.setResponse(
-                HISTORY + "?period=last", period.put("final", false).putPOJO("awaited_sites", List.of("s1")));
+        setLastPeriod(period.put("final", false).putPOJO("awaited_sites", List.of("s1")));
         openPage(createAnswer(7, "/open"));
         tab.waitForSubstrings("#definition", "This hour is still open");
         tab.clickElement("#time-period");
         tab.waitForTexts("#status, #banner-text, " + KEYS, "provisional", "It waits for s1.", "/closed");
 
-        coordinator.setResponse(HISTORY + "?period=last", period.put("final", true));
+        setLastPeriod(period.put("final", true));
         tab.waitForTexts(
                 "#status, #banner-title", "final", "Final answer of the period from 1 Mar 18:30:00 to 1 Mar 19:30:00");
         tab.waitForSubstrings("#banner-text", "They start at the ranking's creation, 1 Mar 19:00:00.");
@@ -183,11 +182,11 @@ class DashboardNavigationIT extends ScriptedDashboardTestBase {
                 .put("period_start", CREATED_AT)
                 .put("period_end", "2020-03-01T20:00:00.000Z")
                 .putPOJO("awaited_sites", List.of());
-        coordinator.setResponse(HISTORY + "?period=last", period.put("final", false));
+        setLastPeriod(period.put("final", false));
         openPage(createAnswer(7, "/open"), "#period=last");
         tab.waitForTexts("#banner-text", "It has no final answer; this is the last one that was proved.");
 
-        coordinator.setResponse(HISTORY + "?period=last", excludeSite(period.put("final", true), "s1"));
+        setLastPeriod(excludeSite(period.put("final", true), "s1"));
         tab.waitForSubstrings("#banner", "Final answer", "Every event of s1 is excluded.");
     }
 }

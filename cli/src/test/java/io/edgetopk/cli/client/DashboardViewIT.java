@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.edgetopk.cli.terminal.RankingCsv;
 import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.cli.terminal.Section;
-import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.time.Duration;
@@ -192,10 +191,6 @@ class DashboardViewIT extends ScriptedDashboardTestBase {
         openPage(createAnswer(7, "/a"));
         tab.waitForTexts("#replicas li", "c1 leader");
         assertThat(tab.getTexts("#replicas a")).isEmpty();
-    }
-
-    private static TopK convertToTopK(ObjectNode answer) throws IOException {
-        return Json.MAPPER.readValue(Json.toBytes(answer), TopK.class);
     }
 
     /** Site s1 is unreachable, and so every site is stale. */

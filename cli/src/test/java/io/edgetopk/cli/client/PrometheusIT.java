@@ -82,8 +82,7 @@ class PrometheusIT {
                     "--storage.tsdb.path=data",
                     "--web.listen-address=" + address);
             Path log = Files.writeString(directory.resolve("keys.log"), "/a\n");
-            try (var unusedPrometheus = new ProgramRun(command, directory);
-                    var unusedShipper = ProgramRun.startEdgetopk(
+            try (var unusedShipper = ProgramRun.startEdgetopk(
                             directory,
                             "ship",
                             "--url",
@@ -93,7 +92,8 @@ class PrometheusIT {
                             "--state-dir=state",
                             "--metrics-listen",
                             shipperAddress,
-                            log)) {
+                            log);
+                    var unusedPrometheus = startAfterFirstEvent(cluster, command)) {
                 List<String> usedMetrics = Pattern.compile("[a-z:]*edgetopk_[a-z_]+")
                         .matcher(Files.readString(RULES))
                         .results()
@@ -114,6 +114,12 @@ class PrometheusIT {
                         .untilAsserted(() -> assertThat(getActiveAlerts()).contains("EdgetopkNoLeader"));
             }
         }
+    }
+
+    /** A shipper that has yet to send its line looks idle too, but then cannot send once its site is killed. */
+    private ProgramRun startAfterFirstEvent(TestCluster cluster, ProcessBuilder command) throws IOException {
+        awaitCondition().until(() -> cluster.getWatermark("s1") == 1);
+        return new ProgramRun(command, directory);
     }
 
     private List<String> getMetricNames() throws IOException {

@@ -4,6 +4,7 @@ import static io.edgetopk.cli.client.TestCluster.awaitCondition;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
@@ -58,10 +59,21 @@ abstract class ScriptedDashboardTestBase extends BrowserTestBase {
                 createBounds(count).putPOJO("sites", List.of(createBounds(count).put("id", "s0"))));
     }
 
+    /** The page then requests the period by its start. */
+    void setLastPeriod(ObjectNode period) {
+        for (String name : List.of("last", period.get("period_start").asText())) {
+            coordinator.setResponse(DEFAULT + "/history?period=" + name, period);
+        }
+    }
+
     /** Waits for {@code count} more requests whose path and query contain {@code text}. */
     void waitForRequests(String text, int count) {
         long expectedCount = countRequests(text) + count;
         awaitCondition().until(() -> countRequests(text) >= expectedCount);
+    }
+
+    static TopK convertToTopK(ObjectNode answer) throws IOException {
+        return Json.MAPPER.readValue(Json.toBytes(answer), TopK.class);
     }
 
     static ObjectNode createSummary(String name, Map<String, ?> definition) {

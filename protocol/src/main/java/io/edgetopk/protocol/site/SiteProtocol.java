@@ -195,8 +195,8 @@ public final class SiteProtocol implements LinkProtocol {
         if (reporter != null) {
             MessageSender sender = createSender(getLeaderLinkId().orElseThrow(), output);
             gate.takeUnsentRequest()
-                    .ifPresent(sequence ->
-                            sender.sendMessage(new ConfirmationRequest(sequence, findLeavingRankingIds()), Delivery.STREAM));
+                    .ifPresent(sequence -> sender.sendMessage(
+                            new ConfirmationRequest(sequence, findLeavingRankingIds()), Delivery.STREAM));
             reporter.runDueWork(nowMs, output, sender);
         }
         eventClock
