@@ -3,12 +3,20 @@ package io.edgetopk.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.math.BigInteger;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader commits each process of a site before that process acknowledges an event. */
 final class ConfirmationTest {
-    private final TestCluster cluster = new TestCluster(1, new CoordinatorSettings(2, false, 10_000));
+    private final TestCluster cluster = new TestCluster(1, new CoordinatorSettings(2, false, 100_000));
     private final TestSite original = cluster.sites.get(0);
 
     @Test
@@ -31,6 +39,33 @@ final class ConfirmationTest {
 
         assertThat(backup.protocol.getIngestRefusal().orElse("accepted")).contains("lacks events");
         assertThat(cluster.getAnswer().sites().get(0).state()).isEqualTo(Answer.SiteState.LOG_LOST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void siteLeavesARankingOnlyAfterASlowReportIsProved(boolean hasReportedBefore) {
+        cluster.checksRestoredReplica = false;
+        original.labels.put("region", "eu");
+        cluster.restart(original);
+        cluster.commit(Commands.putRanking(
+                "eu", RankingDefinition.fromFields(Map.of("k", 500, "sites", Map.of("region", "eu")))));
+        cluster.runFor(2000);
+        var random = new Random(1);
+        for (int index = 0; index < 500; index++) {
+            original.add(new BigInteger(640, random).toString(Character.MAX_RADIX), 10 + index);
+        }
+        cluster.runFor(hasReportedBefore ? 10_000 : 0);
+        original.journal.clear();
+        original.labels = new TreeMap<>();
+        original.linkBytesPerSecond = 2000;
+
+        cluster.restart(original);
+        cluster.runFor(60_000);
+
+        assertThat(original.protocol.getIngestRefusal()).isEmpty();
+        Answer answer = cluster.coordinator.getRankings().get("eu").answer();
+        assertThat(answer.status()).isEqualTo(Answer.Status.LIVE);
+        assertThat(answer.ranking()).hasSize(500);
     }
 
     @Test

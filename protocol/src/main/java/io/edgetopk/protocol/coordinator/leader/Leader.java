@@ -170,7 +170,7 @@ public final class Leader {
             counts.handleReply(link.siteId(), reply);
             expectNextTick(session, nowMs, output);
         } else if (message instanceof ConfirmationRequest request && session.isConfirmed()) {
-            confirmer.handleRequest(session, request, nowMs);
+            confirmer.handleRequest(session, request);
             expectNextTick(session, nowMs, output);
         } else if (message instanceof ForkFound) {
             batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));

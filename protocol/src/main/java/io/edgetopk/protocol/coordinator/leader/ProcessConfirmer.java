@@ -1,10 +1,7 @@
 package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.Output;
-import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.log.Command.ConfirmProcess;
-import io.edgetopk.protocol.coordinator.state.RankedSite;
-import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.message.Message.Confirmation;
 import io.edgetopk.protocol.message.Message.ConfirmationRequest;
@@ -18,10 +15,7 @@ import org.jspecify.annotations.Nullable;
  * other directory of the site to be diverged, unless it continues this process's log.
  */
 final class ProcessConfirmer {
-    /** How long a site that leaves a ranking stays for the proof of its last certificate, which a lost site can block. */
-    private static final long PROOF_TIMEOUT_MS = 10_000;
-
-    private record PendingRequest(Session session, ConfirmationRequest request, long proofDeadlineMs) {}
+    private record PendingRequest(Session session, long sequence, List<Departure> departures) {}
 
     private final ReplicatedState state;
     private final Batcher batcher;
@@ -34,8 +28,11 @@ final class ProcessConfirmer {
         this.batcher = batcher;
     }
 
-    void handleRequest(Session session, ConfirmationRequest request, long nowMs) {
-        pendingRequests.put(session.getSiteId(), new PendingRequest(session, request, nowMs + PROOF_TIMEOUT_MS));
+    void handleRequest(Session session, ConfirmationRequest request) {
+        List<Departure> departures = request.leavingRankingIds().stream()
+                .map(id -> new Departure(session, id))
+                .toList();
+        pendingRequests.put(session.getSiteId(), new PendingRequest(session, request.sequence(), departures));
     }
 
     void endSession(String siteId) {
@@ -46,14 +43,18 @@ final class ProcessConfirmer {
     void proposeReadyRequests(long nowMs, long dueMs) {
         for (PendingRequest pending : List.copyOf(pendingRequests.values())) {
             Session session = pending.session();
-            if (pending.request().leavingRankingIds().stream().allMatch(id -> isReported(pending, id, nowMs))) {
+            boolean isReady = true;
+            for (Departure departure : pending.departures()) {
+                isReady &= departure.checkComplete(state.rankings, nowMs);
+            }
+            if (isReady) {
                 pendingRequests.remove(session.getSiteId());
                 batcher.add(
                         new ConfirmProcess(
                                 session.getSiteId(),
                                 session.getGeneration(),
                                 getIncarnationId(session),
-                                pending.request().sequence()),
+                                pending.sequence()),
                         dueMs);
             }
         }
@@ -66,25 +67,6 @@ final class ProcessConfirmer {
                 && getIncarnationId(session) == update.incarnationId()) {
             session.getLink().send(new Confirmation(update.sequence()), output);
         }
-    }
-
-    /** A process that has never been confirmed has saved no event, so any certificate of it covers the whole log. */
-    private boolean isReported(PendingRequest pending, int rankingId, long nowMs) {
-        RankingState ranking = state.rankings.find(rankingId);
-        if (ranking == null || !pending.session().hasRanking(rankingId)) {
-            return true;
-        }
-        RankedSite site = ranking.getSite(pending.session().getSiteId());
-        return site.getStreamId().incarnationId() == getIncarnationId(pending.session())
-                && (nowMs >= pending.proofDeadlineMs() || isCovered(site, ranking.publication.getAnswer()));
-    }
-
-    private static boolean isCovered(RankedSite site, @Nullable Answer answer) {
-        return answer != null
-                && answer.status() != Answer.Status.BLOCKED
-                && answer.sites().stream()
-                        .anyMatch(shown -> shown.id().equals(site.getId())
-                                && shown.watermark() >= site.getCertificate().watermark());
     }
 
     private static long getIncarnationId(Session session) {
