@@ -1,14 +1,17 @@
-# Finding seeds for rare planted bugs
+# Catching rare planted bugs without pinned seeds
 
-A change to the product's frames or disk operations shifts every later random draw, so a pinned `first_seed` stops showing its bug.
-After the fixes of 0.4.0, one search was still running after 17 minutes.
+Five planted bugs showed in so few seeds that each had a pinned one. A change to the product's frames or disk operations shifts every later
+random draw, so the pins kept breaking: after one set of fixes, a search was still running after 17 minutes. A pin also showed only that
+one seed catches the bug.
 
-A seed's cluster and fault kinds are drawn before it runs, so constructing a `Simulation` is enough to filter seeds. Each of these filters found one
-within two minutes on a busy machine:
+Each now has a `focus`: a few kinds of fault at short intervals, and a filter on the cluster that a seed draws. Measured once, on two threads of a busy machine:
 
-| Planted bug | Filter |
-|---|---|
-| Start after consulting one of two mirrors | At most 3 sites, half of them with two mirrors; an emptied or rolled-back disk; under 16 fault kinds; faults at most 1 s apart |
-| The two bugs of the bulk lane | A combined run with `LOSS_BURSTS` and `SITE_LOW_LINK_RATE`; under 17 fault kinds; faults at most 1.5 s apart |
+| Planted bug | Focus | Runs that failed |
+|---|---|---|
+| Recover without syncing the page cache | No mirrors; crashes, also within a sync | 5 of 15 |
+| Start after consulting one of two mirrors | Two mirrors; emptied disks and partitions | 4 of 26 |
+| Acknowledge before a mirror has the group | One mirror; the same faults | 4 of 36 |
+| Deliver a bulk frame before a routine one | Combined runs; loss bursts, low link rates and crashes | 2 in 240 s |
+| Acknowledge a bulk report before it enters a batch | The same | 1 in 240 s |
 
-Copying the old seed's workload shape instead, without the low link rate, found nothing in 350 runs.
+Copying a pinned seed's workload shape instead, without the low link rate, had found nothing in 350 runs.

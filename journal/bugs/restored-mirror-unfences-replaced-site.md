@@ -17,6 +17,10 @@ replace the check for an intact log would spare the operator a skip, but a rebui
 **What remains.** A starting site that skips a mirror cannot fence the process that still writes to it. Only acknowledgement by every mirror of a
 committed set would, and then one mirror's failure during a WAN outage would stop ingest, which a second mirror exists to prevent.
 
+**Still open**, found by a model testing this fix: the mirror is restored while the leader still refuses the successor. The old process is then confirmed,
+acknowledges, and fails, and the successor is counted without those events, which stay on the mirror. The successor would have to repeat its
+round of the mirrors within its first session. The test is `storage/replaced-site-acknowledges-before-successor-is-confirmed`.
+
 **Cost.** A site whose only mirror restarts answers 503 until it reaches a leader.
 
 **Test.** `MirrorFencingTest.replacedSiteCannotAcknowledgeWithoutTheLeaderEvenAfterASkip`.

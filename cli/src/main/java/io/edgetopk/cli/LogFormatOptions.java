@@ -23,8 +23,9 @@ final class LogFormatOptions {
     @Option(
             names = "--format",
             paramLabel = "FORMAT",
-            description = "combined (common or combined access log), json (one object a line), keys (each line is a"
-                    + " key), w3c, csv, tsv, alb, s3, haproxy, squid, or nginx (with --log-format). A file needs this or --log-format.")
+            description =
+                    "combined (common or combined access log), json (one object a line), keys (each line is a"
+                            + " key), w3c, csv, tsv, alb, s3, haproxy, squid, or nginx (with --log-format). A file needs this or --log-format.")
     private @Nullable String format;
 
     @Option(names = "--log-format", paramLabel = "STRING", description = "The log_format string of nginx.")

@@ -38,14 +38,16 @@ class ContainerTest {
                 .filter(document -> document.findValuesAsText("path").contains("ingest.token"))
                 .toList();
 
-        assertThat(edgePods).hasSize(2).allSatisfy(pod -> assertThat(pod.findValuesAsText("path").stream()
-                        .filter(path -> path.endsWith(".token")))
-                .containsExactlyInAnyOrderElementsOf(pod.findValue("args")
-                        .valueStream()
-                        .map(JsonNode::asText)
-                        .filter(argument -> argument.contains("=/tokens/"))
-                        .map(argument -> argument.replaceFirst(".*/", ""))
-                        .toList()));
+        assertThat(edgePods)
+                .hasSize(2)
+                .allSatisfy(pod -> assertThat(
+                                pod.findValuesAsText("path").stream().filter(path -> path.endsWith(".token")))
+                        .containsExactlyInAnyOrderElementsOf(pod.findValue("args")
+                                .valueStream()
+                                .map(JsonNode::asText)
+                                .filter(argument -> argument.contains("=/tokens/"))
+                                .map(argument -> argument.replaceFirst(".*/", ""))
+                                .toList()));
     }
 
     private static List<JsonNode> readManifest() throws IOException {

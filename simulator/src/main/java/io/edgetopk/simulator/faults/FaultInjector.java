@@ -48,9 +48,15 @@ final class FaultInjector {
     private boolean stopped;
     private int faultCount;
 
-    FaultInjector(SimulationContext context) {
+    /** The seed selects the kinds if {@code selectedKinds} is empty. */
+    FaultInjector(SimulationContext context, List<FaultKind> selectedKinds) {
         this.context = context;
         random = context.random;
+        if (!selectedKinds.isEmpty()) {
+            kinds = List.copyOf(selectedKinds);
+            maxIntervalUs = drawLogUniform(random, 300, 1_000) * MILLISECOND_US;
+            return;
+        }
         double enabledShare = random.nextDouble(0.1, 0.7);
         kinds = Arrays.stream(FaultKind.values())
                 .filter(kind ->

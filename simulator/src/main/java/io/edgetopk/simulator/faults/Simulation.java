@@ -19,7 +19,10 @@ import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -89,8 +92,12 @@ public final class Simulation {
     }
 
     Simulation(long seed, StoreFactory storeFactory, @Nullable Consumer<String> traceWriter) {
-        context = new SimulationContext(seed, storeFactory, traceWriter);
-        injector = new FaultInjector(context);
+        this(new SimulationContext(seed, storeFactory, traceWriter), List.of());
+    }
+
+    Simulation(SimulationContext context, List<FaultKind> selectedKinds) {
+        this.context = context;
+        injector = new FaultInjector(context, selectedKinds);
         liveness = new Liveness(context);
     }
 
@@ -309,11 +316,21 @@ public final class Simulation {
     /** Creates and deletes a ranking in quick succession. No session restarts, and {@code default} loses no tick. */
     private void changeCatalog() {
         // A site that still uses a relay starts one session when its direct link returns, whatever the catalog does.
-        List<Socket> relays =
-                listSiteSockets().stream().filter(Socket::isRelayed).toList();
+        Map<Host, List<Socket>> relaysByHost = new HashMap<>();
+        context.getRunningSites().stream()
+                .map(site -> site.getNode().getHost())
+                .forEach(host -> relaysByHost.put(
+                        host,
+                        host.getSockets().stream().filter(Socket::isRelayed).toList()));
+        long relayCount = relaysByHost.values().stream()
+                .filter(relays -> !relays.isEmpty())
+                .count();
         var resumeCount = new AtomicLong();
+        Set<Host> resumedHosts = new LinkedHashSet<>();
         context.setFrameListener((sender, frame) -> {
-            if (MessageCodec.decode(frame) instanceof Message.Resume && resumeCount.incrementAndGet() > relays.size()) {
+            Message message = MessageCodec.decode(frame);
+            if ((message instanceof Message.Resume && resumeCount.incrementAndGet() > relayCount)
+                    || (message instanceof Message.Resumed && !resumedHosts.add(sender))) {
                 throw new PromiseViolation("P5: " + sender.getName() + " restarts a session for a catalog change");
             }
         });
@@ -326,23 +343,20 @@ public final class Simulation {
         long endUs = context.scheduler.getNowUs() + Liveness.OBSERVATION_US + SECOND_US;
         liveness.checkFreshness(context.getRunningSites(), () -> List.of(context.checker.getDefault()));
         context.scheduler.runFor(endUs - context.scheduler.getNowUs());
-        context.setFrameListener((sender, frame) -> {});
-        if (resumeCount.get() > 0) {
+        long observedResumeCount = resumeCount.get();
+        if (observedResumeCount > 0) {
             context.scheduler.runFor(SECOND_US); // A site closes its relay after the new session has started.
-            if (resumeCount.get()
-                    > relays.stream()
-                            .filter(relay -> !listSiteSockets().contains(relay))
-                            .count()) {
-                throw new PromiseViolation(
-                        "P5: a session restarts for a catalog change, and no site has left its relay");
+        }
+        context.setFrameListener((sender, frame) -> {});
+        if (resumedHosts.size() < observedResumeCount) {
+            throw new PromiseViolation("P5: the leader starts a session that no site confirms, for a catalog change");
+        }
+        for (Host host : resumedHosts) {
+            if (host.getSockets().containsAll(relaysByHost.getOrDefault(host, List.of()))) {
+                throw new PromiseViolation("P5: site=" + host.getName()
+                        + " restarts its session for a catalog change, and has left no relay");
             }
         }
-    }
-
-    private List<Socket> listSiteSockets() {
-        return context.getRunningSites().stream()
-                .flatMap(site -> site.getNode().getHost().getSockets().stream())
-                .toList();
     }
 
     /** The outage can outlast a window, so that the first sites to return expire the certificates of the others. */

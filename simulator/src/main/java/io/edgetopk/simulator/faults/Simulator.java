@@ -1,5 +1,6 @@
 package io.edgetopk.simulator.faults;
 
+import io.edgetopk.site.storage.SiteStore;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -36,6 +38,9 @@ public final class Simulator implements Callable<Integer> {
     @Option(names = "--trace", description = "Prints every fault, frame and log entry, and a failure's stack trace.")
     private boolean trace;
 
+    @Mixin
+    private FaultFocus focus = new FaultFocus();
+
     @Spec
     private CommandSpec command;
 
@@ -51,8 +56,8 @@ public final class Simulator implements Callable<Integer> {
     }
 
     /** Returns the command that repeats the run of {@code seed}. */
-    static String getReplayCommand(long seed) {
-        return "simulator/simulate --seed " + seed + " --trace";
+    private String getReplayCommand(long seed) {
+        return "simulator/simulate --seed " + seed + " --trace" + focus.formatReplayArguments();
     }
 
     @Override
@@ -82,7 +87,11 @@ public final class Simulator implements Callable<Integer> {
 
     private void runSeed(long seed, PrintWriter output) {
         try {
-            Simulation.Summary summary = new Simulation(seed, trace ? output::println : null).run();
+            var context = new SimulationContext(seed, SiteStore::open, trace ? output::println : null);
+            if (!focus.acceptsRun(context)) {
+                return;
+            }
+            Simulation.Summary summary = new Simulation(context, focus.kinds).run();
             passCount.increment();
             faultCount.add(summary.faultCount());
             answerCount.add(summary.checkedAnswerCount());

@@ -1,0 +1,38 @@
+package io.edgetopk.simulator.faults;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Option;
+
+/** Options that aim the runs at a state which few seeds reach. The defaults restrict nothing. */
+final class FaultFocus {
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "KIND",
+            description = "Injects only these faults, at most a second apart: ${COMPLETION-CANDIDATES}.")
+    List<FaultKind> kinds = new ArrayList<>();
+
+    @Option(
+            names = "--mirrors",
+            description = "Skips the seeds in which under half of the sites have this many mirrors.")
+    private int mirrorCount = -1;
+
+    @Option(
+            names = "--combined",
+            description = "Skips the seeds that do not combine dormant keys, windows and removals.")
+    private boolean requiresCombination;
+
+    boolean acceptsRun(SimulationContext context) {
+        long matchingSiteCount = context.sites.stream()
+                .filter(site -> mirrorCount < 0 || site.getServers().size() == mirrorCount + 1)
+                .count();
+        return 2 * matchingSiteCount >= context.sites.size() && (context.isCombined || !requiresCombination);
+    }
+
+    /** Returns the arguments that a replay needs, each after a space. */
+    String formatReplayArguments() {
+        return kinds.isEmpty() ? "" : kinds.stream().map(Enum::name).collect(Collectors.joining(",", " --faults ", ""));
+    }
+}
