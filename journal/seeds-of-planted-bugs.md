@@ -12,6 +12,6 @@ Each now has a `focus`: a few kinds of fault at short intervals, and a filter on
 | Start after consulting one of two mirrors | Two mirrors; emptied disks and partitions | 4 of 26 |
 | Acknowledge before a mirror has the group | One mirror; the same faults | 4 of 36 |
 | Deliver a bulk frame before a routine one | Combined runs; loss bursts, low link rates and crashes | 2 in 240 s |
-| Acknowledge a bulk report before it enters a batch | The same | 1 in 240 s |
+| Acknowledge a bulk report before it enters a batch | The same, with commit stalls for the crashes | 4 of 8 |
 
 Copying a pinned seed's workload shape instead, without the low link rate, had found nothing in 350 runs.
