@@ -45,6 +45,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.PeerProxyMap;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
@@ -102,6 +103,7 @@ final class RaftNode implements Closeable {
                 .setParameters(RatisConfiguration.createParameters(settings, guardedCustomizer))
                 .setStateMachine(stateMachine)
                 .build();
+        SnapshotFlowControl.installInterceptor(getPeerClients(server));
         division = server.getDivision(GROUP_ID);
         electionSwitch = new ElectionSwitch(division, this::submitElectionPause, settings.getRequestTimeoutMs());
     }
@@ -255,9 +257,7 @@ final class RaftNode implements Closeable {
     /** Returns the channels of Ratis's votes and appends to {@code peerId}, or none if it does not know that peer. Blocks. */
     List<ManagedChannel> findChannels(String peerId) {
         try {
-            Object peerClient = ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc())
-                    .getProxies()
-                    .getProxy(RaftPeerId.valueOf(peerId));
+            Object peerClient = getPeerClients(server).getProxy(RaftPeerId.valueOf(peerId));
             var channels = new ArrayList<ManagedChannel>();
             for (Field field : channelFields) {
                 channels.add((ManagedChannel) field.get(peerClient));
@@ -356,6 +356,10 @@ final class RaftNode implements Closeable {
     private static void deleteBootstrapMembership(Path raftDirectory) throws IOException {
         Files.deleteIfExists(
                 raftDirectory.resolve(GROUP_ID.getUuid().toString()).resolve("current/raft-meta.bootstrap"));
+    }
+
+    private static PeerProxyMap<?> getPeerClients(RaftServer server) {
+        return ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies();
     }
 
     private static List<Field> resolveChannelFields() {

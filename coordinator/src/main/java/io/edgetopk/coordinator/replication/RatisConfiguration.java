@@ -18,6 +18,9 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Every Ratis setting that differs from its default. */
 final class RatisConfiguration {
+    /** A follower hears nothing else from the leader during a transfer, and each failed transfer reads a few chunks. */
+    static final int SNAPSHOT_CHUNK_MIB = 2;
+
     /** Ratis refuses an entry that is larger than its append buffer. */
     private static final int MAX_ENTRY_MIB = 8;
 
@@ -66,6 +69,7 @@ final class RatisConfiguration {
         // By default a follower appends on another thread, outside the lock of AppendGuard.
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, toSize(MAX_ENTRY_MIB));
+        Log.Appender.setSnapshotChunkSizeMax(properties, toSize(SNAPSHOT_CHUNK_MIB));
         Log.setWriteBufferSize(properties, toSize(MAX_ENTRY_MIB + 1));
         Log.setSegmentSizeMax(properties, toSize(MAX_ENTRY_MIB));
         Log.setSegmentCacheSizeMax(properties, toSize(4 * MAX_ENTRY_MIB));

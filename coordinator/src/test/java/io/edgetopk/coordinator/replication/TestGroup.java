@@ -26,8 +26,10 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -47,6 +49,8 @@ final class TestGroup implements AutoCloseable {
     private final Set<List<String>> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Set<String> appendBlockedIds = ConcurrentHashMap.newKeySet();
     private final Set<String> changeBlockedIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> snapshotBlockedIds = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger refusedSnapshotCount = new AtomicInteger();
     private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
     private final Map<List<String>, Connection> voteConnections = new ConcurrentHashMap<>();
     private final Set<Connection> droppedConnections = ConcurrentHashMap.newKeySet();
@@ -202,6 +206,14 @@ final class TestGroup implements AutoCloseable {
         changeBlockedIds.add(target);
     }
 
+    void blockSnapshots(String target) {
+        snapshotBlockedIds.add(target);
+    }
+
+    int getRefusedSnapshotCount() {
+        return refusedSnapshotCount.get();
+    }
+
     void unblockAppends(String target) {
         appendBlockedIds.remove(target);
     }
@@ -235,6 +247,7 @@ final class TestGroup implements AutoCloseable {
 
     void healPartitions() {
         changeBlockedIds.clear();
+        snapshotBlockedIds.clear();
         appendBlockedIds.clear();
         blockedDirections.clear();
     }
@@ -314,6 +327,10 @@ final class TestGroup implements AutoCloseable {
         private Optional<String> findRefusal(Object request, List<String> direction) {
             if (containsUncommittedChange(request) && changeBlockedIds.remove(targetId)) {
                 blockAppends(targetId);
+            }
+            if (request instanceof InstallSnapshotRequestProto && snapshotBlockedIds.contains(targetId)) {
+                refusedSnapshotCount.incrementAndGet();
+                return Optional.of("snapshots are blocked");
             }
             boolean isBlockedAppend =
                     request instanceof AppendEntriesRequestProto && appendBlockedIds.contains(targetId);
