@@ -69,6 +69,7 @@ final class RaftNode implements Closeable {
     /** Ratis keeps the first address that it learns for an id until the process ends, even after a removal. */
     private final Map<String, String> firstAddresses;
 
+    private final CommitMark commitMark;
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -87,13 +88,17 @@ final class RaftNode implements Closeable {
         ExitUtils.disableSystemExit();
         configuredAddresses = settings.peers();
         firstAddresses = new ConcurrentHashMap<>(configuredAddresses);
-        stateMachine = new RatisStateMachine(delegate, settings.snapshotThresholdBytes(), this::requestSnapshot);
+        commitMark = CommitMark.open(raftDirectory);
+        stateMachine = new RatisStateMachine(
+                delegate, settings.snapshotThresholdBytes(), this::requestSnapshot, this::markCommitted);
         var appendGuard = new AppendGuard(this::getDivision, settings.getRequestTimeoutMs());
+        var voter = new NonMemberVoter(this::getDivision, this::getLastEntry, settings.getMinElectionTimeoutMs());
         // The interceptor that is added first runs last.
-        GrpcServices.Customizer guardedCustomizer =
-                (builder, types) -> customizer.customize(builder.intercept(appendGuard), types);
+        GrpcServices.Customizer guardedCustomizer = (builder, types) ->
+                customizer.customize(builder.intercept(voter).intercept(appendGuard), types);
         var properties = RatisConfiguration.createProperties(settings, raftDirectory);
-        TornLogTail.truncateOpenSegments(raftDirectory, RaftServerConfigKeys.Log.Appender.bufferByteLimit(properties));
+        TornLogTail.truncateOpenSegments(
+                raftDirectory, RaftServerConfigKeys.Log.Appender.bufferByteLimit(properties), commitMark.getIndex());
         deleteBootstrapMembership(raftDirectory);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(settings.id()))
@@ -318,6 +323,24 @@ final class RaftNode implements Closeable {
                     : ProtoUtils.toRaftPeers(entry.getConfigurationEntry().getOldPeersList());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the Raft log at logIndex=" + logIndex, e);
+        }
+    }
+
+    /**
+     * Only a leader confirms commands, and a follower's flush index is too high while it truncates its log. In a group of
+     * several, the restart gate keeps the entry from being lost, so the mark needs no sync.
+     */
+    private void markCommitted(long logIndex) {
+        if (logIndex > commitMark.getIndex() && division.getInfo().isLeaderReady()) {
+            RaftConfiguration configuration = division.getRaftConf();
+            boolean isOnlyCopy = configuration.getCurrentPeers().size() == 1
+                    || configuration.getPreviousPeers().size() == 1;
+            try {
+                // Ratis keeps the commit index at or below the flush index.
+                commitMark.writeIndex(division.getRaftLog().getLastCommittedIndex(), isOnlyCopy);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot write the commit mark", e);
+            }
         }
     }
 

@@ -444,8 +444,12 @@ public final class RaftReplica implements Closeable {
         return addresses;
     }
 
+    /** Only a peer's log may have the candidate's addition. */
     private Optional<Fence> fetchCandidateFence(String candidateId) {
-        return monitor.fetchFence(candidateId, node.getMembership().collectMembers());
+        var members = new TreeMap<String, String>();
+        monitor.getReports().values().forEach(peer -> members.putAll(peer.collectMembers()));
+        members.putAll(node.getMembership().collectMembers());
+        return monitor.fetchFence(candidateId, members);
     }
 
     private static ScheduledExecutorService createScheduler(String threadName) {

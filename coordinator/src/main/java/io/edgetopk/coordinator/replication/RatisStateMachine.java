@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -56,6 +57,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final ReplicatedStateMachine delegate;
     private final long snapshotThresholdBytes;
     private final Runnable requestSnapshot;
+    private final LongConsumer markCommitted;
     private Future<?> pendingSnapshot = CompletableFuture.completedFuture(null);
     private long bytesSinceSnapshot;
     private long applyNanosSinceSnapshot;
@@ -65,7 +67,13 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile long originEpochMs;
     private volatile boolean isPaused;
 
-    RatisStateMachine(ReplicatedStateMachine delegate, long snapshotThresholdBytes, Runnable requestSnapshot) {
+    /** @param markCommitted takes the index of each command, before the command has any effect */
+    RatisStateMachine(
+            ReplicatedStateMachine delegate,
+            long snapshotThresholdBytes,
+            Runnable requestSnapshot,
+            LongConsumer markCommitted) {
+        this.markCommitted = markCommitted;
         this.delegate = delegate;
         this.snapshotThresholdBytes = snapshotThresholdBytes;
         this.requestSnapshot = requestSnapshot;
@@ -141,6 +149,7 @@ final class RatisStateMachine extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         try {
+            markCommitted.accept(entry.getIndex());
             return CompletableFuture.completedFuture(applyEntry(entry));
         } catch (RuntimeException | Error e) {
             delegate.handleFatalError(e);

@@ -6,11 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.util.SizeInBytes;
@@ -21,32 +24,54 @@ import org.slf4j.LoggerFactory;
  * Removes the write that a power loss interrupted from the Raft log, which Ratis would refuse to open.
  *
  * <p>Ratis fills a segment with zeros before it appends, so a sector that did not reach the disk reads as zeros. An invalid
- * entry without such a sector was damaged after its sync, and still fails the start.
+ * entry without such a sector was damaged after its sync, and so was any up to the {@link CommitMark}. Both fail the start.
  */
 final class TornLogTail {
     /** The smallest unit that a disk writes atomically. */
     private static final int SECTOR_BYTES = 512;
 
+    private static final String OPEN_PREFIX = "log_inprogress_";
     private static final Logger LOG = LoggerFactory.getLogger(TornLogTail.class);
 
     private TornLogTail() {}
 
-    static void truncateOpenSegments(Path raftDirectory, SizeInBytes maxEntrySize) throws IOException {
-        if (!Files.exists(raftDirectory)) {
-            return;
-        }
+    static void truncateOpenSegments(Path raftDirectory, SizeInBytes maxEntrySize, long committedIndex)
+            throws IOException {
         try (var files = Files.walk(raftDirectory)) {
             for (Path segment : files.filter(TornLogTail::isOpenSegment).toList()) {
-                truncateSegment(segment, maxEntrySize);
+                long nextIndex = truncateSegment(segment, maxEntrySize, committedIndex);
+                // Ratis would keep the segment, and could never append after the gap.
+                if (nextIndex <= findSnapshotIndex(segment.resolveSibling("../sm"))) {
+                    LOG.warn("Deleting {}, which ends before the snapshot", segment);
+                    Files.delete(segment);
+                    FileSync.syncPath(segment.resolveSibling("."));
+                }
             }
         }
     }
 
-    private static boolean isOpenSegment(Path file) {
-        return file.toFile().getName().startsWith("log_inprogress_") && LogSegmentPath.matchLogSegment(file) != null;
+    private static long findSnapshotIndex(Path snapshotDirectory) throws IOException {
+        if (!Files.exists(snapshotDirectory)) {
+            return -1;
+        }
+        try (var files = Files.list(snapshotDirectory)) {
+            return files.map(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(
+                            file.toFile().getName()))
+                    .filter(Matcher::matches)
+                    .mapToLong(name -> Long.parseLong(name.group(2)))
+                    .max()
+                    .orElse(-1);
+        }
     }
 
-    private static void truncateSegment(Path segment, SizeInBytes maxEntrySize) throws IOException {
+    private static boolean isOpenSegment(Path file) {
+        return file.toFile().getName().startsWith(OPEN_PREFIX) && LogSegmentPath.matchLogSegment(file) != null;
+    }
+
+    /** Returns the index after the segment's last entry. */
+    private static long truncateSegment(Path segment, SizeInBytes maxEntrySize, long committedIndex)
+            throws IOException {
+        var nextIndex = new AtomicLong(Long.parseLong(segment.toFile().getName().substring(OPEN_PREFIX.length())));
         var validBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
         try {
             LogSegment.readSegmentFile(
@@ -55,9 +80,13 @@ final class TornLogTail {
                     maxEntrySize,
                     CorruptionPolicy.EXCEPTION,
                     /* raftLogMetrics= */ null,
-                    entry -> validBytes.addAndGet(computeStoredBytes(entry.getSerializedSize())));
+                    entry -> {
+                        nextIndex.incrementAndGet();
+                        validBytes.addAndGet(computeStoredBytes(entry.getSerializedSize()));
+                    });
         } catch (IOException e) {
-            if (!hasUnwrittenSector(Files.readAllBytes(segment), validBytes.get())) {
+            if (nextIndex.get() <= committedIndex
+                    || !hasUnwrittenSector(Files.readAllBytes(segment), validBytes.get())) {
                 throw new IOException("the Raft log " + segment + " is damaged at position=" + validBytes, e);
             }
             LOG.warn("Cutting off an interrupted write at position={} of {}", validBytes, segment);
@@ -65,6 +94,11 @@ final class TornLogTail {
                 channel.truncate(validBytes.get()).force(true);
             }
         }
+        if (nextIndex.get() <= committedIndex) {
+            throw new IOException("the Raft log " + segment + " is damaged: it ends before index=" + nextIndex
+                    + ", and had committed index=" + committedIndex);
+        }
+        return nextIndex.get();
     }
 
     /** An entry is stored as its length, its content and a checksum. */

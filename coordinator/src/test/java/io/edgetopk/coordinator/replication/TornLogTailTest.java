@@ -3,11 +3,14 @@ package io.edgetopk.coordinator.replication;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.UUID;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,8 +32,12 @@ class TornLogTailTest {
         group.startGroup("a");
         group.writeValue("a", "synced");
         group.stopReplica("a");
-        try (var files = Files.walk(group.getDataDirectory("a"))) {
-            segment = files.filter(file -> file.toString().contains("log_inprogress_"))
+        segment = findOpenSegment("a");
+    }
+
+    private Path findOpenSegment(String id) throws IOException {
+        try (var files = Files.walk(group.getDataDirectory(id))) {
+            return files.filter(file -> file.toString().contains("log_inprogress_"))
                     .findAny()
                     .orElseThrow();
         }
@@ -59,6 +66,57 @@ class TornLogTailTest {
         group.startReplica("a");
 
         assertThat(group.readValues("a")).containsExactly("synced", "later");
+    }
+
+    /** Zeros from an entry's first byte on are also what the end of an intact log looks like. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void zerosInACommittedEntryFailTheStartAndLeaveTheFile(boolean areAllEntriesLost) throws IOException {
+        group.startReplica("a");
+        group.writeValue("a", "y".repeat(ENTRY_BYTES));
+        group.stopReplica("a");
+        segment = findOpenSegment("a");
+        byte[] damaged = Files.readAllBytes(segment);
+        int sectorStart = (new String(damaged, ISO_8859_1).indexOf("yyyy") / SECTOR_BYTES + 1) * SECTOR_BYTES;
+        if (areAllEntriesLost) {
+            Arrays.fill(damaged, SegmentedRaftLogFormat.getHeaderLength(), damaged.length, (byte) 0);
+        } else {
+            Arrays.fill(damaged, sectorStart, sectorStart + SECTOR_BYTES, (byte) 0);
+        }
+        Files.write(segment, damaged);
+
+        assertThatThrownBy(() -> group.startReplica("a"))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("is damaged");
+        assertThat(segment).hasBinaryContent(damaged);
+    }
+
+    @Test
+    void followerRejoinsWithALogThatEndsBeforeItsSnapshot(@TempDir Path directory) throws Exception {
+        group.close();
+        group = new TestGroup(directory);
+        group.setElectionTimeoutMs(3_000);
+        group.setSnapshotThresholdBytes(1);
+        group.startGroup("a", "b", "c");
+        String leader = group.awaitLeader();
+        String follower = group.getOtherPeers(leader).get(0);
+        RaftNode node = group.getNode(follower);
+        group.writeValue(leader, "y".repeat(ENTRY_BYTES));
+        long damagedIndex = group.getNode(leader).getLastEntry().index();
+        await().atMost(TestGroup.TIMEOUT).until(() -> {
+            group.writeValue(leader, UUID.randomUUID().toString());
+            return node.getSnapshotIndex() > damagedIndex;
+        });
+        group.stopReplica(follower);
+        Path file = findOpenSegment(follower);
+        byte[] damaged = Files.readAllBytes(file);
+        int sectorStart = (new String(damaged, ISO_8859_1).indexOf("yyyy") / SECTOR_BYTES + 1) * SECTOR_BYTES;
+        Arrays.fill(damaged, sectorStart, sectorStart + SECTOR_BYTES, (byte) 0);
+        Files.write(file, damaged);
+
+        group.startReplica(follower);
+
+        assertThat(group.readValues(follower)).isEqualTo(group.readValues(leader));
     }
 
     @Test

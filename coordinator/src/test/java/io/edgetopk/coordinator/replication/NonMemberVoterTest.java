@@ -6,21 +6,18 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An open bug. The test asserts its symptom, so a fix must replace it with one that expects a leader. */
 @Tag("system")
-class KnownMembershipBugTest {
+class NonMemberVoterTest {
     private static final int ELECTION_TIMEOUT_MS = 2_000;
 
-    /** The new replica has the longest log, and a follower that has not heard of it refuses its vote. */
+    /** The new replica has the longest log, and needs the vote of a follower that has not heard of it. */
     @Test
-    void knownBugThreeOfFourReplicasElectNoLeaderAfterAnInterruptedAddition(@TempDir Path directory) throws Exception {
+    void threeOfFourReplicasElectALeaderAfterAnInterruptedAddition(@TempDir Path directory) throws Exception {
         try (var group = new TestGroup(directory)) {
             group.setElectionTimeoutMs(ELECTION_TIMEOUT_MS);
             group.startGroup("a", "b", "c");
@@ -48,13 +45,8 @@ class KnownMembershipBugTest {
                     "an election has disturbed the set-up");
 
             group.healPartitions();
-            await().during(Duration.ofMillis(8 * ELECTION_TIMEOUT_MS))
-                    .atMost(TestGroup.TIMEOUT)
-                    .until(() -> Stream.of(informed, uninformed, "d").noneMatch(id -> isLeader(group, id)));
-
-            group.startReplica(leader);
             group.writeValue(informed, "value");
-            assertThat(group.readValues(informed)).contains("value");
+            assertThat(group.readValues(uninformed)).containsExactly("only at d", "value");
         }
     }
 

@@ -1,0 +1,60 @@
+package io.edgetopk.coordinator.replication;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.ratis.util.AtomicFileOutputStream;
+
+/**
+ * The index of a committed entry that this replica's log has synced. Raft never removes such an entry, so a log that ends
+ * before it is damaged. The file is the index and its complement, overwritten in place within one sector. Single-threaded.
+ */
+final class CommitMark {
+    private static final int FILE_BYTES = 2 * Long.BYTES;
+
+    private final Path file;
+    private long index;
+
+    private CommitMark(Path file, long index) {
+        this.file = file;
+        this.index = index;
+    }
+
+    /** A directory without the file, as release 0.3 leaves it, has the index -1. */
+    static CommitMark open(Path raftDirectory) throws IOException {
+        Path file = raftDirectory.resolve("commit-mark");
+        if (!Files.exists(file)) {
+            Files.createDirectories(raftDirectory);
+            try (var output = new AtomicFileOutputStream(file.toFile())) {
+                output.write(encodeIndex(-1).array());
+            }
+            FileSync.syncPath(raftDirectory);
+        }
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+        if (content.limit() != FILE_BYTES || !content.equals(encodeIndex(content.getLong(0)))) {
+            throw new IOException("the commit mark " + file + " is damaged");
+        }
+        return new CommitMark(file, content.getLong(0));
+    }
+
+    long getIndex() {
+        return index;
+    }
+
+    void writeIndex(long committedIndex, boolean isSynced) throws IOException {
+        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.write(encodeIndex(committedIndex), 0);
+            if (isSynced) {
+                channel.force(false);
+            }
+        }
+        index = committedIndex;
+    }
+
+    private static ByteBuffer encodeIndex(long index) {
+        return ByteBuffer.allocate(FILE_BYTES).putLong(index).putLong(~index).flip();
+    }
+}
