@@ -56,8 +56,9 @@ final class CoordinatorCommand implements Callable<Integer> {
             names = "--max-tracked-entries",
             paramLabel = "N",
             description = "Limit on the (site, key) entries of all rankings together; a ranking that needs more than"
-                    + " its share is blocked. Default: ${DEFAULT-VALUE}.")
-    private int maxTrackedEntries = CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES;
+                    + " its share is blocked. Default: one for each 1,600 bytes of the heap, up to 4 million.")
+    private int maxTrackedEntries =
+            CoordinatorSettings.computeDefaultEntryLimit(Runtime.getRuntime().maxMemory());
 
     @Option(
             names = "--election-timeout",

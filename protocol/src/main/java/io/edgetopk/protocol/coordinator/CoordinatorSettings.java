@@ -12,6 +12,9 @@ public record CoordinatorSettings(int k, boolean exactCounts, int maxTrackedEntr
     public static final int MAX_K = 10_000;
     public static final int DEFAULT_MAX_TRACKED_ENTRIES = 4_000_000;
 
+    /** What an entry takes at most, with its share of the planner and a snapshot, if no two sites share a key. */
+    private static final int HEAP_BYTES_PER_ENTRY = 1600;
+
     public CoordinatorSettings {
         if (k < 1 || k > MAX_K) {
             throw new IllegalArgumentException("k=" + k + " must be in 1.." + MAX_K);
@@ -19,5 +22,10 @@ public record CoordinatorSettings(int k, boolean exactCounts, int maxTrackedEntr
         if (maxTrackedEntries < k) {
             throw new IllegalArgumentException("maxTrackedEntries=" + maxTrackedEntries + " must be at least k=" + k);
         }
+    }
+
+    /** Returns the default limit on entries for a heap of {@code heapBytes}. */
+    public static int computeDefaultEntryLimit(long heapBytes) {
+        return (int) Math.min(DEFAULT_MAX_TRACKED_ENTRIES, heapBytes / HEAP_BYTES_PER_ENTRY);
     }
 }
