@@ -73,14 +73,18 @@ final class RankingsCommand {
         @Option(names = "--k", paramLabel = "K", description = "The number of ranked keys. Default: 100.")
         private Integer k;
 
-        @Option(names = "--exact-counts", description = "Publish exact counts in place of bounds, at more WAN traffic.")
+        @Option(
+                names = "--exact-counts",
+                description = "Publish exact counts in place of bounds, at more WAN traffic."
+                        + " --exact-counts=false ends that.")
         private Boolean exactCounts;
     }
 
     @Command(
             name = "create",
             description =
-                    "Create a ranking, or change its --k, --exact-counts or --grace. It counts events from now on.")
+                    "Create a ranking, which counts events from now on, or change its --k, --exact-counts or --grace."
+                            + " Those that a change omits keep their values.")
     void createRanking(
             @Mixin CoordinatorOptions coordinators,
             @Mixin DefinitionOptions options,

@@ -107,19 +107,24 @@ final class AdminApi {
 
     private CompletableFuture<Response> putRanking(Request request) {
         String name = checkRankingName(request);
-        RankingDefinition definition = parseDefinition(request);
+        Map<String, Object> fields = parseFields(request);
+        RankingDefinition requested = parseDefinition(fields);
         return runOperation(
-                        () -> submitCatalogChange(
-                                Commands.putRanking(name, definition), definition.getMinFormatVersion()),
+                        () -> {
+                            RankingDefinition definition =
+                                    RankingChanges.resolveDefinition(appliedState.get(), name, requested, fields);
+                            return submitCatalogChange(
+                                    Commands.putRanking(name, definition), definition.getMinFormatVersion());
+                        },
                         "defined ranking " + name)
                 // The first barrier makes this replica apply the command, if another one has committed it.
                 // After the second, every read includes the reports with which the sites adopted the ranking.
                 .thenCompose(response -> awaitBarrierAfterCommand(replica::awaitBarrier)
                         .thenCompose(ignored -> awaitAdoption(name))
                         .thenCompose(ignored -> awaitBarrierAfterCommand(replica::awaitBarrier))
-                        .thenApply(ignored -> hasNoSite(name, definition)
+                        .thenApply(ignored -> hasNoSite(name, requested)
                                 ? createResponse("defined ranking " + name + ", but no site has the labels "
-                                        + definition.siteLabels() + " yet")
+                                        + requested.siteLabels() + " yet")
                                 : response));
     }
 
@@ -188,10 +193,14 @@ final class AdminApi {
         }
     }
 
-    private static RankingDefinition parseDefinition(Request request) {
+    private static Map<String, Object> parseFields(Request request) {
         Map<String, Object> fields = new LinkedHashMap<>();
         Map<?, ?> body = parseBody(request, Map.class);
         body.forEach((field, value) -> fields.put(field.toString(), value));
+        return fields;
+    }
+
+    private static RankingDefinition parseDefinition(Map<String, Object> fields) {
         try {
             RankingDefinition definition = RankingDefinition.fromFields(fields);
             ConditionChecks.checkCanHold(definition.projection().conditions());

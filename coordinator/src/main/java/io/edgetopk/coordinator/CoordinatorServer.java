@@ -164,7 +164,8 @@ public final class CoordinatorServer implements Closeable {
                 driver.getLinkCount(),
                 wan,
                 recentStates.getLatest().statistics(),
-                answerHistory.getSourceIds()));
+                answerHistory.getSourceIds(),
+                ReplicaDetails.LOCAL_ZONE_DATABASE));
     }
 
     /** Returns the leader's site listener, if another replica leads. */
@@ -203,6 +204,15 @@ public final class CoordinatorServer implements Closeable {
         }
 
         @Override
+        public boolean isZoneDatabaseShared() {
+            long peerCount = replica.getPeerReports().values().stream()
+                    .map(report -> ReplicaDetails.fromReport(report).zoneDatabase())
+                    .filter(ReplicaDetails.LOCAL_ZONE_DATABASE::equals)
+                    .count();
+            return peerCount + 1 >= replica.countMembers();
+        }
+
+        @Override
         public CompletableFuture<?> proposeCommand(byte[] command) {
             return replica.proposeCommand(command);
         }
@@ -215,7 +225,8 @@ public final class CoordinatorServer implements Closeable {
 
     private final class DriverEnvironment implements CoordinatorProtocolDriver.Environment {
         private final HistorySampler sampler = new HistorySampler();
-        private final PeriodCloser periodCloser = new PeriodCloser(new CloserEnvironment());
+        private final PeriodCloser periodCloser =
+                new PeriodCloser(new CloserEnvironment(), settings.historyRetention());
         private final Map<String, AnswerLog> answerLogs = new HashMap<>();
 
         @Override

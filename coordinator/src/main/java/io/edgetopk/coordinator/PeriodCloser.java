@@ -4,6 +4,7 @@ import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.ranking.ZoneRuleUpdates;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,14 +22,15 @@ import java.util.concurrent.CompletableFuture;
  *   <tr><th>from<th>when<th>to
  *   <tr><td>none<td>release 0.2 created the ranking<td>the next period, open
  *   <tr><td>open<td>a site last ran release 0.2, which keeps no counts of it, or it starts too late<td>the next period, open
+ *   <tr><td>open<td>every replica's JDK has other rules of the zone, and every site is reachable<td>open, with those rules
  *   <tr><td>open<td>the grace ends<td>due: the sites report it
  *   <tr><td>due<td>the leader has stored its final answer<td>its successor, so the sites delete its counts
- *   <tr><td>due<td>it cannot be proved, or has waited for a day<td>the same, with an answer that is not final
+ *   <tr><td>due<td>it cannot be proved, or the history would not keep its answer<td>the same, with an answer that is not final
  * </table>
  */
 final class PeriodCloser {
-    /** Sites keep the counts of all later periods meanwhile, so this bounds their disk use. */
-    private static final long MAX_WAIT_MS = Duration.ofDays(1).toMillis();
+    /** New rules of a zone apply this much later, so that the sites have them by then. */
+    private static final long RULES_DELAY_MS = Duration.ofMinutes(1).toMillis();
 
     /** After a long outage, an overdue period still gets this long for its proof. */
     private static final long MIN_WAIT_MS = Duration.ofMinutes(1).toMillis();
@@ -36,6 +38,9 @@ final class PeriodCloser {
     /** The effects on the rest of the server. No method may block. */
     interface Environment {
         boolean isLeader();
+
+        /** Returns whether every replica has the time zone database of this one. */
+        boolean isZoneDatabaseShared();
 
         CompletableFuture<?> proposeCommand(byte[] command);
 
@@ -54,10 +59,12 @@ final class PeriodCloser {
     }
 
     private final Environment environment;
+    private final long retentionMs;
     private Map<Integer, Attempt> attempts = new HashMap<>();
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
 
-    PeriodCloser(Environment environment) {
+    PeriodCloser(Environment environment, Duration historyRetention) {
+        this.retentionMs = historyRetention.toMillis();
         this.environment = environment;
     }
 
@@ -90,7 +97,7 @@ final class PeriodCloser {
         }
     }
 
-    private static Optional<Window.Closing> advanceOpenPeriod(
+    private Optional<Window.Closing> advanceOpenPeriod(
             AppliedState state, PublishedRanking ranking, Window.Calendar defined) {
         Window.Calendar calendar = defined.resolveZone().orElse(null);
         if (calendar == null || state.clock().findTimeMs().isEmpty()) {
@@ -110,7 +117,22 @@ final class PeriodCloser {
             return Optional.of(createClosing(calendar, nextStartMs, nowMs));
         }
         return Optional.of(createClosing(calendar, closing.window().startMs(), nowMs))
-                .filter(Window.Closing::isDue);
+                .filter(Window.Closing::isDue)
+                .or(() -> findZoneUpdate(state, ranking, calendar, nowMs)
+                        .map(updated -> createClosing(updated, closing.window().startMs(), nowMs)));
+    }
+
+    /** A site that is cut off would go on counting by the old rules, and replicas with different JDKs would alternate. */
+    private Optional<Window.Calendar> findZoneUpdate(
+            AppliedState state, PublishedRanking ranking, Window.Calendar calendar, long nowMs) {
+        return new Window.Calendar(calendar.period(), calendar.zoneId())
+                .resolveZone()
+                .map(Window.Calendar::zoneRules)
+                .flatMap(rules -> ZoneRuleUpdates.findUpdate(calendar, rules, nowMs + RULES_DELAY_MS))
+                .filter(unused -> environment.isZoneDatabaseShared()
+                        && state.sites().stream()
+                                .filter(site -> ranking.view().definition().selectsSite(site.labels()))
+                                .allMatch(site -> site.reachable() || site.state() == Answer.SiteState.RETIRED));
     }
 
     private Optional<Window.Closing> advanceDuePeriod(
@@ -129,7 +151,7 @@ final class PeriodCloser {
         boolean isStored = attempt.finalWrite
                 .filter(write -> write.isDone() && !write.isCompletedExceptionally())
                 .isPresent();
-        boolean isOverdue = nowMs >= window.getGraceEndMs() + MAX_WAIT_MS || (next.isDue() && closing.isAtLimit());
+        boolean isOverdue = nowMs >= window.getGraceEndMs() + retentionMs || (next.isDue() && closing.isAtLimit());
         return Optional.of(next)
                 .filter(unused -> isStored || (isOverdue && monotonicMs - attempt.startedAtMs >= MIN_WAIT_MS));
     }

@@ -5,6 +5,7 @@ import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.coordinator.replication.RemovalCheck;
 import io.edgetopk.coordinator.replication.ReplicaReport;
+import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param siteAddress its site listener, as HOST:PORT, to which a follower relays
  * @param historySources the peers whose stored answers it has; null from release 0.3
+ * @param zoneDatabase the version of its JDK's time zone database; null from release 0.3
  */
 record ReplicaDetails(
         String siteAddress,
@@ -22,7 +24,11 @@ record ReplicaDetails(
         int siteLinks,
         WanCounters wan,
         Statistics statistics,
-        @Nullable Set<String> historySources) {
+        @Nullable Set<String> historySources,
+        @Nullable String zoneDatabase) {
+    static final String LOCAL_ZONE_DATABASE =
+            ZoneRulesProvider.getVersions("Etc/UTC").lastKey();
+
     static ReplicaDetails fromReport(ReplicaReport report) {
         return Json.MAPPER.convertValue(report.details(), ReplicaDetails.class);
     }

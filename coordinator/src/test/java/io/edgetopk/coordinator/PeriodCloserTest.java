@@ -12,8 +12,11 @@ import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.ranking.ZoneRuleUpdates;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +27,13 @@ import org.junit.jupiter.api.Test;
 class PeriodCloserTest implements PeriodCloser.Environment {
     private static final Window.Calendar HOUR = new Window.Calendar(Window.Period.HOUR, ZoneId.of("UTC"));
     private static final long GRACE_END_MS = HOUR_MS + HOUR.graceMs();
+    private static final long RETENTION_MS = 30 * 24 * HOUR_MS;
 
     private final StateSequence states = new StateSequence();
-    private final PeriodCloser closer = new PeriodCloser(this);
+    private final PeriodCloser closer = new PeriodCloser(this, Duration.ofMillis(RETENTION_MS));
     private final List<byte[]> commands = new ArrayList<>();
     private final List<PeriodAnswer> stored = new ArrayList<>();
+    private boolean isZoneDatabaseShared = true;
     private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
     @Test
@@ -61,19 +66,19 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     }
 
     @Test
-    void waitsADayForALostSiteAndThenStoresTheAnswerWithoutIt() {
+    void waitsForALostSiteUntilTheRetentionEndsAndThenStoresTheAnswerWithoutIt() {
         states.closing = createClosing(0, true);
         states.sites = List.of(createSite("s1", ACTIVE, START_MS + HOUR_MS), createSite("s2", ACTIVE, START_MS));
         states.closingSites = List.of(createSite("s1", ACTIVE, START_MS), createSite("s2", ACTIVE, 0));
         applyEntry(GRACE_END_MS);
-        applyEntry(GRACE_END_MS + 24 * HOUR_MS - 1);
+        applyEntry(GRACE_END_MS + RETENTION_MS - 1);
         assertThat(commands).isEmpty();
         assertThat(stored).isEmpty();
 
-        applyEntry(GRACE_END_MS + 24 * HOUR_MS);
+        applyEntry(GRACE_END_MS + RETENTION_MS);
         checkProposed(HOUR_MS, true);
         states.closing = createClosing(HOUR_MS, true);
-        applyEntry(GRACE_END_MS + 24 * HOUR_MS + 1000);
+        applyEntry(GRACE_END_MS + RETENTION_MS + 1000);
 
         assertThat(commands).as("the next period gets time for its proof").isEmpty();
         assertThat(stored).singleElement().satisfies(answer -> {
@@ -187,6 +192,33 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         states.definition = states.definition.withWindow(new Window.Calendar(Window.Period.HOUR, "Mars/Olympus"));
         applyEntry(1000);
         assertThat(commands).isEmpty();
+    }
+
+    @Test
+    void newRulesOfTheZoneAreProposedOnceEveryReplicaHasThemAndEverySiteIsReachable() {
+        var outdated = new Window.Calendar(
+                Window.Period.HOUR, "UTC", ZoneOffset.of("+02:00").getRules(), HOUR.graceMs());
+        states.definition = states.definition.withWindow(outdated);
+        states.closing = new Window.Closing(outdated, 0, START_MS, false);
+        isZoneDatabaseShared = false;
+        applyEntry(1000);
+        isZoneDatabaseShared = true;
+        states.isReachable = false;
+        applyEntry(2000);
+        assertThat(commands).isEmpty();
+
+        states.isReachable = true;
+        applyEntry(3000);
+
+        Window.Calendar updated =
+                ZoneRuleUpdates.findUpdate(outdated, HOUR.zoneRules(), START_MS).orElseThrow();
+        var expected = new Window.Closing(updated, 0, START_MS, false);
+        assertThat(commands).containsExactly(Commands.setClosings(1, new TreeMap<>(Map.of("r", expected))));
+    }
+
+    @Override
+    public boolean isZoneDatabaseShared() {
+        return isZoneDatabaseShared;
     }
 
     @Override

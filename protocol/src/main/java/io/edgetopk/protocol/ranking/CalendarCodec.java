@@ -19,7 +19,7 @@ import java.util.Objects;
  * rules that follow them.
  */
 public final class CalendarCodec {
-    private static final Instant OLDEST_TIME = Instant.parse("2020-01-01T00:00:00Z");
+    static final Instant OLDEST_TIME = Instant.parse("2020-01-01T00:00:00Z");
 
     private CalendarCodec() {}
 

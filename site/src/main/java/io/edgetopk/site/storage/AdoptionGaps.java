@@ -32,7 +32,31 @@ record AdoptionGaps(StoreState state, BatchTimes batchTimes, long toleranceMs) {
                 gapsByNumber.put(number, new WindowDamage(0, untilMs, 0));
             }
         });
+        for (RankingCatalog.Entry entry : catalog.allEntries()) {
+            state.getCounts().findByEntry(entry).ifPresent(ranking -> {
+                long untilMs =
+                        findPaneClosedTooEarly(ranking, entry.definition().window());
+                if (untilMs > 0) {
+                    gapsByNumber.put(ranking.getNumber(), new WindowDamage(0, untilMs, 0));
+                }
+            });
+        }
         return gapsByNumber;
+    }
+
+    /** Returns the start of the last pane that has omitted an event under a shorter grace than that of {@code next}, or 0. */
+    private long findPaneClosedTooEarly(RankingCounts ranking, Window next) {
+        long lastMs = 0;
+        if (next instanceof Window.Closing closing
+                && ranking.getDefinition().window() instanceof Window.Closing previous
+                && closing.calendar().graceMs() > previous.calendar().graceMs()) {
+            for (long paneMs = closing.startMs();
+                    paneMs <= batchTimes.getMaxTimeMs();
+                    paneMs = closing.getPaneEndMs(paneMs)) {
+                lastMs = ranking.isPaneClosed(paneMs) ? paneMs : lastMs;
+            }
+        }
+        return lastMs;
     }
 
     /** Returns a time in or after the last pane of {@code entry} that lacks events, or 0 if none does. */

@@ -82,6 +82,24 @@ class ClosingPeriodTest {
         assertThat(cut.getWatermark()).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void longerGraceMarksAPeriodOnlyIfItHasOmittedAnEvent(boolean hasLateEvent) throws IOException {
+        openStore(1);
+        List<StoreModel.Event> events = List.of(new StoreModel.Event("a", null, 1, START_MS));
+        commitEvents(events, START_MS);
+        commitEvents(events, START_MS + HOUR_MS + GRACE_MS - (hasLateEvent ? 0 : 1));
+
+        var longer = new Window.Calendar(Window.Period.HOUR, ZoneOffset.UTC, 2 * GRACE_MS);
+        catalog = catalog.withClosing(catalog.version() + 1, "r", longer, START_MS, true);
+        fixture.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog));
+        fixture.restartAfterPowerLoss();
+
+        Cut cut = fixture.store.sealCut(
+                catalog.findClosingEntry("r").orElseThrow().id(), START_MS);
+        assertThat(cut.getCoverage().windowEndMs() > START_MS + HOUR_MS).isEqualTo(hasLateEvent);
+    }
+
     @Test
     void closingPeriodInTheFutureDoesNotMoveTheTimeOfEvents() throws IOException {
         openStore(1);

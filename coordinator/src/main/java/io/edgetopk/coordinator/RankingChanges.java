@@ -1,0 +1,61 @@
+package io.edgetopk.coordinator;
+
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.transport.http.HttpException;
+import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a request to define a ranking means if that ranking exists. */
+final class RankingChanges {
+    /** A period that becomes due while the command is committed would keep the shorter grace. */
+    private static final long COMMIT_MARGIN_MS = 5000;
+
+    private RankingChanges() {}
+
+    /**
+     * Returns {@code requested}, with the existing ranking's zone rules, and its value of each setting that {@code fields}
+     * omit. Throws {@link HttpException} if a longer grace is too late for a period that has no final answer.
+     */
+    static RankingDefinition resolveDefinition(
+            AppliedState state, String name, RankingDefinition requested, Map<String, ?> fields) {
+        PublishedRanking ranking = state.rankings().get(name);
+        if (ranking == null || !ranking.view().definition().countsSameEvents(requested)) {
+            return requested;
+        }
+        RankingDefinition existing = ranking.view().definition();
+        Window window = requested.window();
+        if (window instanceof Window.Calendar next && existing.window() instanceof Window.Calendar previous) {
+            long graceMs = fields.get("grace") == null ? previous.graceMs() : next.graceMs();
+            if (graceMs > previous.graceMs()) {
+                checkGraceHasNotEnded(state, state.closings().get(name));
+            }
+            window = new Window.Calendar(
+                    next.period(),
+                    next.zoneId(),
+                    (previous.zoneRules() == null ? next : previous).zoneRules(),
+                    graceMs);
+        }
+        return new RankingDefinition(
+                requested.projection(),
+                window,
+                (fields.get("k") == null ? existing : requested).k(),
+                (fields.get("exact_counts") == null ? existing : requested).exactCounts(),
+                requested.siteLabels());
+    }
+
+    private static void checkGraceHasNotEnded(AppliedState state, @Nullable ClosingPeriod closing) {
+        if (closing != null
+                && (closing.window().isDue()
+                        || state.clock().estimateTimeMs() + COMMIT_MARGIN_MS
+                                >= closing.window().getGraceEndMs())) {
+            throw new HttpException(
+                    409,
+                    "refused",
+                    "the period from " + Instant.ofEpochMilli(closing.window().startMs())
+                            + " has passed its grace, or is about to, and sites omit its later events:"
+                            + " raise grace once that period is final");
+        }
+    }
+}
