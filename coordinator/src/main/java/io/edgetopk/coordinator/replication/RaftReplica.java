@@ -87,7 +87,7 @@ public final class RaftReplica implements Closeable {
                 stateMachine,
                 details,
                 List.of(),
-                settings.dataDirectory().toFile()::getUsableSpace);
+                new QuotaProbe(settings.dataDirectory(), MonotonicClock::getNowMs));
     }
 
     /** @param interceptors see each request from a peer before the restart gate does */
