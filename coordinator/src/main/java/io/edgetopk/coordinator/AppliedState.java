@@ -97,14 +97,26 @@ record AppliedState(
      * Returns the current state of {@code protocol}.
      *
      * @param stamp of the last applied entry, or null after a snapshot
+     * @param restoredTrends those of that snapshot, by the ranking's name
      */
-    AppliedState captureNext(CoordinatorProtocol protocol, long nextLogIndex, @Nullable Stamp stamp) {
+    AppliedState captureNext(
+            CoordinatorProtocol protocol,
+            long nextLogIndex,
+            @Nullable Stamp stamp,
+            Map<String, RankingTrend> restoredTrends) {
         OptionalLong id = protocol.getClusterId();
         var nextRankings = new TreeMap<String, PublishedRanking>();
         if (id.isPresent()) {
+            // The replicas' trends can differ at a level whose snapshots lack them, so they start again at a new level.
+            Map<String, PublishedRanking> previous = protocol.getFeatureLevel() == featureLevel ? rankings : Map.of();
             protocol.getRankings()
-                    .forEach((name, view) ->
-                            nextRankings.put(name, PublishedRanking.capture(name, view, rankings.get(name))));
+                    .forEach((name, view) -> nextRankings.put(
+                            name,
+                            stamp == null
+                                    ? PublishedRanking.capture(name, view, previous.get(name))
+                                    : PublishedRanking.capture(name, view, previous.get(name), stamp)));
+            restoredTrends.forEach((name, trend) ->
+                    nextRankings.computeIfPresent(name, (unused, ranking) -> ranking.withTrend(trend)));
         }
         Map<String, ClosingPeriod> nextClosings = new TreeMap<>();
         for (String name : nextRankings.keySet()) {

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,7 +105,7 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
             var stamp = new Stamp(term, monotonicMs, epochMs);
             runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs));
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
-            publishState(logIndex, stamp);
+            publishState(logIndex, stamp, Map.of());
             adoptionWaiters.completeWaiters(protocol);
             return protocol.getLastCommandError();
         });
@@ -112,14 +113,20 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
 
     @Override
     public Supplier<List<byte[]>> captureSnapshot() {
-        return callAndWait(protocol::captureSnapshot);
+        Supplier<List<byte[]>> protocolChunks = callAndWait(protocol::captureSnapshot);
+        AppliedState state = recentStates.getLatest();
+        return state.featureLevel() < TrendSnapshot.MIN_FEATURE_LEVEL
+                ? protocolChunks
+                : () -> Stream.concat(Stream.of(TrendSnapshot.encodeTrends(state)), protocolChunks.get().stream())
+                        .toList();
     }
 
     @Override
     public void restoreSnapshot(long logIndex, byte[] snapshot) {
         callAndWait(() -> {
-            protocol.restoreSnapshot(snapshot);
-            publishState(logIndex, null);
+            TrendSnapshot decoded = TrendSnapshot.decodeSnapshot(snapshot);
+            protocol.restoreSnapshot(decoded.protocolSnapshot());
+            publishState(logIndex, null, decoded.trends());
             return Optional.empty();
         });
     }
@@ -287,9 +294,9 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
         runStep(protocol::handleTimer);
     }
 
-    private void publishState(long logIndex, @Nullable Stamp stamp) {
+    private void publishState(long logIndex, @Nullable Stamp stamp, Map<String, RankingTrend> restoredTrends) {
         AppliedState previous = recentStates.getLatest();
-        AppliedState current = previous.captureNext(protocol, logIndex, stamp);
+        AppliedState current = previous.captureNext(protocol, logIndex, stamp, restoredTrends);
         environment.sampleAnswers(previous, current);
         recentStates.addState(current);
         environment.handleNewState(previous, current);

@@ -6,6 +6,7 @@ import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +26,20 @@ record PublishedRanking(
         @Nullable PublishedAnswer currentAnswerWithRates,
         RankingTrend trend) {
 
-    /** An answer that is unchanged since {@code previous} keeps its encodings. */
+    /** Returns the ranking as of a snapshot, which has no stamp. */
     static PublishedRanking capture(String name, RankingStatus view, @Nullable PublishedRanking previous) {
+        return capture(name, view, previous, new Stamp(RankingTrend.NO_TERM, 0, 0));
+    }
+
+    /** An answer that is unchanged since {@code previous} keeps its encodings. */
+    static PublishedRanking capture(String name, RankingStatus view, @Nullable PublishedRanking previous, Stamp stamp) {
         PublishedRanking base =
                 previous != null && previous.view.id() == view.id() && previous.view.createdAtMs() == view.createdAtMs()
                         ? previous
                         : new PublishedRanking(name, view, null, null, null, null, null, RankingTrend.EMPTY);
         PublishedAnswer current = reuseOrPublish(base.currentAnswer, view.currentAnswer(), view.createdAtMs());
         boolean isNew = current != null && !current.equals(base.currentAnswer);
-        RankingTrend trend = current != null && isNew ? base.trend.withAnswer(current.getAnswer()) : base.trend;
-        // A sliding window steps too often for an interval without expiry.
-        boolean hasKeyRates = !(view.definition().window() instanceof Window.Sliding);
+        RankingTrend trend = current != null && isNew ? base.trend.withAnswer(current.getAnswer(), stamp) : base.trend;
         return new PublishedRanking(
                 name,
                 view,
@@ -43,10 +47,15 @@ record PublishedRanking(
                 reuseOrPublish(base.reachableAnswer, view.reachableAnswer(), view.createdAtMs()),
                 reuseOrPublish(base.prefixAnswer, view.prefixAnswer(), view.createdAtMs()),
                 current,
-                current != null && isNew
-                        ? new PublishedAnswer(current.getAnswer(), () -> trend.addRates(current.getTopK(), hasKeyRates))
-                        : base.currentAnswerWithRates,
+                current != null && isNew ? addRates(view, current, trend) : base.currentAnswerWithRates,
                 trend);
+    }
+
+    /** {@code restored} ends with the current answer, if there is one. */
+    PublishedRanking withTrend(RankingTrend restored) {
+        PublishedAnswer withRates = currentAnswer == null ? null : addRates(view, currentAnswer, restored);
+        return new PublishedRanking(
+                name, view, answer, reachableAnswer, prefixAnswer, currentAnswer, withRates, restored);
     }
 
     Optional<Answer> findCurrentAnswer() {
@@ -86,6 +95,12 @@ record PublishedRanking(
                         .map(scope -> TopK.Scope.valueOf(scope.name()))
                         .orElse(null),
                 AnswerConverter.convertCreationTime(view.createdAtMs()));
+    }
+
+    private static PublishedAnswer addRates(RankingStatus view, PublishedAnswer current, RankingTrend trend) {
+        // A sliding window steps too often for an interval without expiry.
+        boolean hasKeyRates = !(view.definition().window() instanceof Window.Sliding);
+        return new PublishedAnswer(current.getAnswer(), () -> trend.addRates(current.getTopK(), hasKeyRates));
     }
 
     private static @Nullable PublishedAnswer reuseOrPublish(

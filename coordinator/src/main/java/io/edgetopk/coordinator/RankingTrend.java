@@ -3,17 +3,19 @@ package io.edgetopk.coordinator;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Stamp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the successive versions of a current view prove together: lower bounds that do not fall, and bounds on rates
- * (journal/displayed-rates.md). Immutable, and not replicated.
+ * (journal/displayed-rates.md). Immutable. It depends on the log alone, and {@link TrendSnapshot} stores it.
  */
 final class RankingTrend {
     static final RankingTrend EMPTY = new RankingTrend(List.of());
@@ -24,9 +26,12 @@ final class RankingTrend {
     /** A sample holds every site's position, so all but the last two are at least this far apart. */
     private static final long SAMPLE_INTERVAL_MS = 3_000;
 
+    /** The term of a sample whose time is unknown. */
+    static final long NO_TERM = -1;
+
     /** In rank order, with raised lower bounds. The keys are the protocol's instances, since many samples are kept. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Entries(List<Key> keys, long[] countMins, long[] countMaxes) {
+    record Entries(List<Key> keys, long[] countMins, long[] countMaxes) {
         static final Entries NONE = new Entries(List.of(), new long[0], new long[0]);
 
         /** Returns the index here of each of {@code others}, or -1. */
@@ -42,7 +47,8 @@ final class RankingTrend {
         }
     }
 
-    private record Sample(long timeMs, List<Answer.Site> sites, Entries entries) {
+    /** @param timeMs when the answer was proved, by the monotonic clock of the leader of {@code term}, which may be {@link #NO_TERM} */
+    record Sample(long term, long timeMs, long asOfEpochMs, List<Answer.Site> sites, Entries entries) {
         /** Returns the largest age of a fresh site's cut, or -1 if no site is fresh. */
         long getMaxLagMs() {
             return sites.stream()
@@ -70,11 +76,16 @@ final class RankingTrend {
     /** Oldest first. They can differ in their sites, since the view changes its scope back and forth. */
     private final List<Sample> samples;
 
-    private RankingTrend(List<Sample> samples) {
+    RankingTrend(List<Sample> samples) {
         this.samples = samples;
     }
 
-    RankingTrend withAnswer(Answer answer) {
+    List<Sample> getSamples() {
+        return samples;
+    }
+
+    /** {@code stamp} is that of the entry which published {@code answer}. Wall clocks can step, so they measure no interval. */
+    RankingTrend withAnswer(Answer answer, Stamp stamp) {
         List<Sample> kept = new ArrayList<>();
         Entries earlierEntries = Entries.NONE;
         for (int index = 0; index < samples.size(); index++) {
@@ -82,14 +93,27 @@ final class RankingTrend {
             if (sample.matchesSites(answer.sites(), RankingTrend::hasOnlyGrown)) {
                 earlierEntries = sample.entries();
             }
-            long ageMs = answer.asOfEpochMs() - sample.timeMs();
+            long ageMs = stamp.monotonicMs() - sample.timeMs();
             boolean isSpaced = kept.isEmpty()
                     || sample.timeMs() - kept.get(kept.size() - 1).timeMs() >= SAMPLE_INTERVAL_MS;
-            if (ageMs >= 0 && ageMs <= WINDOW_MS && (isSpaced || index == samples.size() - 1)) {
+            if (sample.term() == stamp.term()
+                    && sample.term() != NO_TERM
+                    && ageMs <= WINDOW_MS
+                    && (isSpaced || index == samples.size() - 1)) {
                 kept.add(sample);
             }
         }
-        kept.add(new Sample(answer.asOfEpochMs(), answer.sites(), raiseLowerBounds(answer, earlierEntries)));
+        // A version that changes only flags or the scope has an earlier proof.
+        Optional<Sample> sameProof = kept.stream()
+                .filter(sample -> sample.asOfEpochMs() == answer.asOfEpochMs())
+                .findAny();
+        boolean isNewProof = answer.asOfEpochMs() == stamp.epochMs();
+        kept.add(new Sample(
+                isNewProof || sameProof.isPresent() ? stamp.term() : NO_TERM,
+                isNewProof ? stamp.monotonicMs() : sameProof.map(Sample::timeMs).orElse(0L),
+                answer.asOfEpochMs(),
+                answer.sites(),
+                raiseLowerBounds(answer, earlierEntries)));
         return new RankingTrend(kept);
     }
 
@@ -118,7 +142,7 @@ final class RankingTrend {
         long endMs = getLatest().timeMs();
         long lagMs = getLatest().getMaxLagMs();
         return samples.stream()
-                .filter(sample -> lagMs >= 0 && endMs - sample.timeMs() > lagMs)
+                .filter(sample -> sample.term() == getLatest().term() && lagMs >= 0 && endMs - sample.timeMs() > lagMs)
                 .map(sample -> new Interval(
                         sample, endMs - sample.timeMs() - lagMs, endMs - sample.timeMs() + sample.getMaxLagMs()))
                 .toList();

@@ -1,11 +1,13 @@
 package io.edgetopk.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.RankingChange;
 import io.edgetopk.client.api.TopK;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
@@ -96,6 +98,39 @@ class CurrentViewApiTest {
             TopK next = cluster.awaitAnswer(follower, CURRENT, answer -> answer.total() == 1_651_005);
             assertThat(next.version()).isGreaterThan(last.version());
             assertThat(next.createdAt()).isEqualTo(complete.createdAt());
+        }
+    }
+
+    @Test
+    void replicaThatLoadsASnapshotGivesAVersionTheSameRates() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1", "c2", "c3")) {
+            cluster.sendPost("c1", "/v1/admin/init", "");
+            TestSite site = cluster.connectSite("s1");
+            String path = CURRENT + "?rates=true";
+            site.addEvents("/a", 1000);
+            cluster.awaitAnswer("c3", path, answer -> answer.eventRate() != null && answer.total() == 1000);
+            long sampledIndex = cluster.getStatus("c3").appliedIndex();
+            // Each replica takes a snapshot after a deletion, and deletes its log.
+            cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/other", "{}");
+            cluster.sendCommand("c1", "DELETE", "/v1/admin/rankings/other", "");
+            await().atMost(TestCoordinators.TIMEOUT).ignoreExceptions().until(() -> {
+                site.addEvents("/a", 7);
+                try (var files = Files.walk(directory.resolve("c3/raft"))) {
+                    return files.anyMatch(file -> file.toString().matches(".*/snapshot\\.\\d+_\\d+")
+                            && Long.parseLong(file.toString().replaceAll(".*_", "")) > sampledIndex);
+                }
+            });
+            cluster.stopServer("c3");
+            cluster.startServer("c3");
+
+            List<TopK> answers = await().atMost(TestCoordinators.TIMEOUT)
+                    .until(
+                            () -> List.of(
+                                    cluster.awaitAnswer("c1", path, answer -> answer.eventRate() != null),
+                                    cluster.awaitAnswer("c3", path, answer -> true)),
+                            pair -> pair.get(0).version() == pair.get(1).version());
+
+            assertThat(answers.get(1)).isEqualTo(answers.get(0));
         }
     }
 

@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.lang.management.ManagementFactory;
@@ -99,6 +100,6 @@ class PublishedMemoryTest {
                 Answer.Scope.ALL);
         var status = new RankingStatus(
                 1, RankingDefinition.fromFields(Map.of()), 0, answer, answer, answer, answer, EventCounts.ZERO, true);
-        return PublishedRanking.capture("r", status, previous);
+        return PublishedRanking.capture("r", status, previous, new Stamp(1, version, version));
     }
 }

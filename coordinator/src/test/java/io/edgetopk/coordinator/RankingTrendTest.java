@@ -6,6 +6,7 @@ import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Stamp;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ class RankingTrendTest {
     private static final long RATE_PER_MS = 2;
 
     private RankingTrend trend = RankingTrend.EMPTY;
+    private long wallClockErrorMs;
 
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 100_000})
@@ -54,6 +56,14 @@ class RankingTrendTest {
                 .isNull();
         assertThat(addAnswer(60_000, 9000, 9000, createSite("s1", 1, 9000, 10)).ranking())
                 .containsExactly(new TopK.Entry(1, "/a", 9000, 9000));
+    }
+
+    @Test
+    void stepOfTheWallClockDoesNotChangeARate() {
+        addAnswer(0, 100, 100, createSite("s1", 1, 100, 0));
+        wallClockErrorMs = 20_000;
+        assertThat(addAnswer(4000, 500, 500, createSite("s1", 1, 500, 0)).eventRate())
+                .isEqualTo(new TopK.Rate(100, 100));
     }
 
     @Test
@@ -96,7 +106,7 @@ class RankingTrendTest {
                 timeMs,
                 1,
                 Answer.Status.LIVE,
-                timeMs,
+                timeMs + wallClockErrorMs,
                 List.of(),
                 null,
                 List.of(new Answer.RankedKey(Key.of("/a"), countMin, countMax)),
@@ -104,7 +114,7 @@ class RankingTrendTest {
                 List.of(),
                 countMax,
                 Answer.Scope.ALL);
-        trend = trend.withAnswer(answer);
+        trend = trend.withAnswer(answer, new Stamp(1, timeMs, answer.asOfEpochMs()));
         return trend.addRates(AnswerConverter.convertAnswer(answer), true);
     }
 
