@@ -109,6 +109,10 @@ class CurrentViewApiTest {
             String path = CURRENT + "?rates=true";
             site.addEvents("/a", 1000);
             cluster.awaitAnswer("c3", path, answer -> answer.eventRate() != null && answer.total() == 1000);
+            cluster.awaitAnswer("c3", path, answer -> {
+                site.addEvents("/a", 500);
+                return answer.eventRate().min() > 0;
+            });
             long sampledIndex = cluster.getStatus("c3").appliedIndex();
             // Each replica takes a snapshot after a deletion, and deletes its log.
             cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/other", "{}");
