@@ -45,6 +45,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.PeerProxyMap;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.slf4j.Logger;
@@ -68,6 +69,7 @@ final class RaftNode implements Closeable {
     /** Ratis keeps the first address that it learns for an id until the process ends, even after a removal. */
     private final Map<String, String> firstAddresses;
 
+    private final CommitMark commitMark;
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -86,13 +88,17 @@ final class RaftNode implements Closeable {
         ExitUtils.disableSystemExit();
         configuredAddresses = settings.peers();
         firstAddresses = new ConcurrentHashMap<>(configuredAddresses);
-        stateMachine = new RatisStateMachine(delegate, settings.snapshotThresholdBytes(), this::requestSnapshot);
+        commitMark = CommitMark.open(raftDirectory);
+        stateMachine = new RatisStateMachine(
+                delegate, settings.snapshotThresholdBytes(), this::requestSnapshot, this::markCommitted);
         var appendGuard = new AppendGuard(this::getDivision, settings.getRequestTimeoutMs());
+        var voter = new NonMemberVoter(this::getDivision, this::getLastEntry, settings.getMinElectionTimeoutMs());
         // The interceptor that is added first runs last.
-        GrpcServices.Customizer guardedCustomizer =
-                (builder, types) -> customizer.customize(builder.intercept(appendGuard), types);
+        GrpcServices.Customizer guardedCustomizer = (builder, types) ->
+                customizer.customize(builder.intercept(voter).intercept(appendGuard), types);
         var properties = RatisConfiguration.createProperties(settings, raftDirectory);
-        TornLogTail.truncateOpenSegments(raftDirectory, RaftServerConfigKeys.Log.Appender.bufferByteLimit(properties));
+        TornLogTail.truncateOpenSegments(
+                raftDirectory, RaftServerConfigKeys.Log.Appender.bufferByteLimit(properties), commitMark.getIndex());
         deleteBootstrapMembership(raftDirectory);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(settings.id()))
@@ -102,6 +108,7 @@ final class RaftNode implements Closeable {
                 .setParameters(RatisConfiguration.createParameters(settings, guardedCustomizer))
                 .setStateMachine(stateMachine)
                 .build();
+        SnapshotFlowControl.installInterceptor(getPeerClients(server));
         division = server.getDivision(GROUP_ID);
         electionSwitch = new ElectionSwitch(division, this::submitElectionPause, settings.getRequestTimeoutMs());
     }
@@ -255,9 +262,7 @@ final class RaftNode implements Closeable {
     /** Returns the channels of Ratis's votes and appends to {@code peerId}, or none if it does not know that peer. Blocks. */
     List<ManagedChannel> findChannels(String peerId) {
         try {
-            Object peerClient = ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc())
-                    .getProxies()
-                    .getProxy(RaftPeerId.valueOf(peerId));
+            Object peerClient = getPeerClients(server).getProxy(RaftPeerId.valueOf(peerId));
             var channels = new ArrayList<ManagedChannel>();
             for (Field field : channelFields) {
                 channels.add((ManagedChannel) field.get(peerClient));
@@ -321,6 +326,24 @@ final class RaftNode implements Closeable {
         }
     }
 
+    /**
+     * Only a leader confirms commands, and a follower's flush index is too high while it truncates its log. In a group of
+     * several, the restart gate keeps the entry from being lost, so the mark needs no sync.
+     */
+    private void markCommitted(long logIndex) {
+        if (logIndex > commitMark.getIndex() && division.getInfo().isLeaderReady()) {
+            RaftConfiguration configuration = division.getRaftConf();
+            boolean isOnlyCopy = configuration.getCurrentPeers().size() == 1
+                    || configuration.getPreviousPeers().size() == 1;
+            try {
+                // Ratis keeps the commit index at or below the flush index.
+                commitMark.writeIndex(division.getRaftLog().getLastCommittedIndex(), isOnlyCopy);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot write the commit mark", e);
+            }
+        }
+    }
+
     private void requestSnapshot() {
         Futures.onCompletion(
                 submitRequest(() -> server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
@@ -356,6 +379,10 @@ final class RaftNode implements Closeable {
     private static void deleteBootstrapMembership(Path raftDirectory) throws IOException {
         Files.deleteIfExists(
                 raftDirectory.resolve(GROUP_ID.getUuid().toString()).resolve("current/raft-meta.bootstrap"));
+    }
+
+    private static PeerProxyMap<?> getPeerClients(RaftServer server) {
+        return ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies();
     }
 
     private static List<Field> resolveChannelFields() {
