@@ -1,18 +1,12 @@
-# Damage to a site's last acknowledged frame can be cut off as a torn write
+# Damage to a site's last acknowledged frame was cut off as a torn write
 
-**Open.** A fix was written, and is reverted.
-
-**Found by** a model reading the storage's documents.
-
-**Symptom.** After a power loss, a damaged last frame is cut off without an error, although it was acknowledged.
-
-**Cause.** The commit mark, which tells damage from a torn write, is never synced. It can be as old as the kernel's last writeback.
-
-**Attempt.** Commit f14faac syncs the mark after each sync of the log, before the acknowledgement. Its test passed, and it needs no new format.
-It costs a second sync for each commit, at sites and mirrors, which was not measured.
-
-**Why it is reverted.** The added sync shifts the simulator's schedule, and seed 150 then meets another open bug: a connection that was dropped
-silently is found by a probe, and its replacement takes 0.7 s inside a check of freshness. The only quick way to pass was a longer deadline in
-that check, which would hide the other bug. The dropped connection must be fixed first; f14faac then applies again.
-
-**Test.** `checks/known-bugs/operator/damaged-last-frame-is-truncated`, which is expected to fail.
+- **Found by:** a model reading the storage's documents.
+- **Symptom:** after a power loss, a site whose last acknowledged frame was damaged started without that frame and without an error.
+- **Cause:** the commit mark, which tells a damaged frame from a torn one, was never synced.
+- **Fix:** the mark is synced after the frame and before the acknowledgement, at sites and mirrors. On a full copy-on-write file system its write
+  takes space from the reserve.
+- **Other attempts:** one sync cannot cover both, because a mark that reached the disk first would make a torn frame look damaged. The same change,
+  f14faac, was reverted once: it shifted the simulator's seed 150 into the bug of silently dropped connections.
+- **Cost:** two consecutive syncs for each commit instead of one. If the mark and the last frame, which are in two files, are both damaged, the frame
+  still looks torn.
+- **Tests:** `RecoveryTest.reportsDamageToTheLastAcknowledgedFrameAfterAPowerLoss`, `DiskFailureTest.commitMarkTakesTheReserveOfAFullCopyOnWriteDisk`.

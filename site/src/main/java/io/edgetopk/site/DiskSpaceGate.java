@@ -1,16 +1,21 @@
 package io.edgetopk.site;
 
+import io.edgetopk.site.mirror.ReplicaDirectory;
+import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Delays a site's start while its disk is full. The site cannot report earlier: the coordinator would learn of an
  * incarnation that a crash can still erase, and would then take the log for a rolled-back one.
  */
 final class DiskSpaceGate {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskSpaceGate.class);
     private static final String PROBE_FILE_NAME = "space-probe.tmp";
 
     /** More than a start writes: a new store, a mirror epoch, an incarnation and a registration. */
@@ -29,6 +34,17 @@ final class DiskSpaceGate {
             return Optional.of("the site starts when it can write to data directory " + disk + ": " + e.getMessage());
         } finally {
             disk.deleteFile(PROBE_FILE_NAME);
+        }
+    }
+
+    /** A recovery deletes the unfinished files that may have filled the disk. One that needs space is repeated later. */
+    static void tryRecover(ReplicaDirectory replica) throws CorruptDataException {
+        try {
+            replica.recover();
+        } catch (CorruptDataException e) {
+            throw e;
+        } catch (IOException e) {
+            LOG.warn("Cannot recover the log until the disk has space: {}", e.getMessage());
         }
     }
 

@@ -140,8 +140,7 @@ public final class SiteServer {
         if (DiskSpaceGate.findWriteFailure(disk).isEmpty()) {
             return true;
         }
-        // A recovery needs no space, and deletes the unfinished files that may have filled the disk.
-        replica.recover();
+        DiskSpaceGate.tryRecover(replica);
         DiskReserve.releaseForStart(disk, settings.store());
         return DiskSpaceGate.waitUntilWritable(disk, queue, stopRequested::isDone);
     }

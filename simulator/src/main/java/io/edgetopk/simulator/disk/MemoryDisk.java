@@ -36,6 +36,8 @@ public final class MemoryDisk implements Disk {
     private long operationsUntilCrash = Long.MAX_VALUE;
     private boolean crashesInSync;
     private boolean syncFailing;
+    private boolean isCopyOnWrite;
+    private boolean isCapacityHidden;
     private int openFileCount;
 
     /** Ends the process. Unsynced changes stay visible, and stay unsynced. */
@@ -87,6 +89,16 @@ public final class MemoryDisk implements Disk {
     /** Limits the sum of the file sizes. A write past it stores what fits, and throws. */
     public synchronized void setCapacityBytes(long bytes) {
         capacityBytes = bytes;
+    }
+
+    /** Makes a write in place need as much free space as it has bytes. */
+    public synchronized void enableCopyOnWrite() {
+        isCopyOnWrite = true;
+    }
+
+    /** Makes the capacity a quota, which {@link #getUsableBytes} does not show. */
+    public synchronized void hideCapacity() {
+        isCapacityHidden = true;
     }
 
     /** The writes of a file whose sync fails stay visible, and become durable only if they are repeated. */
@@ -154,7 +166,7 @@ public final class MemoryDisk implements Disk {
     @Override
     public synchronized long getUsableBytes() {
         countOperation();
-        return Math.max(0, capacityBytes - getUsedBytes());
+        return isCapacityHidden ? Long.MAX_VALUE / 2 : Math.max(0, capacityBytes - getUsedBytes());
     }
 
     @Override
@@ -164,6 +176,7 @@ public final class MemoryDisk implements Disk {
         operationsUntilCrash = 0;
         var next = new MemoryDisk();
         next.capacityBytes = capacityBytes;
+        next.isCopyOnWrite = isCopyOnWrite;
         return next;
     }
 
@@ -230,6 +243,9 @@ public final class MemoryDisk implements Disk {
             synchronized (MemoryDisk.this) {
                 checkUsable();
                 long freeBytes = Math.max(0, Math.min(capacityBytes - getUsedBytes(), length));
+                if (isCopyOnWrite && freeBytes < length) {
+                    throw new IOException("No space left on device");
+                }
                 int storedLength = (int) Math.max(0, Math.min(length, file.getSize() - position + freeBytes));
                 file.write((int) position, source, offset, storedLength);
                 if (storedLength < length) {

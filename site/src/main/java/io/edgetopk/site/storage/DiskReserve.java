@@ -2,8 +2,10 @@ package io.edgetopk.site.storage;
 
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.DiskFile;
+import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.SplittableRandom;
 
 /**
@@ -16,24 +18,34 @@ public final class DiskReserve {
     /** Another process may take whatever is released and not used at once. */
     private static final int RELEASE_BYTES = 64 << 10;
 
+    private final StoreDirectory directory;
     private final Disk disk;
     private final int byteCount;
-    private long heldBytes;
     private boolean isInUse;
 
-    DiskReserve(Disk disk, StoreSettings settings) throws IOException {
-        this.disk = disk;
+    DiskReserve(StoreDirectory directory, StoreSettings settings) {
+        this.directory = directory;
+        disk = directory.getDisk();
         byteCount = settings.getReserveBytes();
-        if (disk.listFiles().contains(FILE_NAME)) {
-            try (DiskFile file = disk.openFile(FILE_NAME)) {
-                heldBytes = file.getSize();
-            }
-        }
     }
 
     /** Frees enough for a site to start on a full disk. */
     public static void releaseForStart(Disk disk, StoreSettings settings) throws IOException {
-        new DiskReserve(disk, settings).releaseBytes(2 * RELEASE_BYTES);
+        new DiskReserve(new StoreDirectory(disk, Runnable::run), settings).releaseBytes(2 * RELEASE_BYTES);
+    }
+
+    /** Repeats a failed write while something is left to release. */
+    void overwriteFile(DiskFile file, long position, byte[] bytes, int length) throws IOException {
+        while (true) {
+            try {
+                directory.writeFile(file, position, bytes, length);
+                return;
+            } catch (IOException e) {
+                if (!releaseBytes(RELEASE_BYTES)) {
+                    throw e;
+                }
+            }
+        }
     }
 
     boolean isInUse() {
@@ -52,13 +64,14 @@ public final class DiskReserve {
     /** Releases what the disk lacks of {@code neededBytes}, unless that is more than is left. */
     void releaseUntilUsable(long neededBytes) throws IOException {
         long missingBytes = neededBytes - disk.getUsableBytes();
-        if (missingBytes > 0 && missingBytes <= heldBytes) {
+        if (missingBytes > 0 && missingBytes <= readHeldBytes()) {
             releaseBytes(missingBytes + RELEASE_BYTES);
         }
     }
 
     /** Makes the file whole if that leaves as much space again. */
     void restore() throws IOException {
+        long heldBytes = readHeldBytes();
         if (heldBytes < byteCount) {
             boolean hasSpace = disk.getUsableBytes() + heldBytes >= 2L * byteCount;
             isInUse = !hasSpace || (!tryFillFile() && isInUse);
@@ -66,13 +79,13 @@ public final class DiskReserve {
     }
 
     private boolean releaseBytes(long releasedBytes) throws IOException {
+        long heldBytes = readHeldBytes();
         if (heldBytes == 0) {
             return false;
         }
-        heldBytes = Math.max(0, heldBytes - releasedBytes);
         isInUse = true;
         try (DiskFile file = disk.openFile(FILE_NAME)) {
-            file.truncate(heldBytes);
+            file.truncate(Math.max(0, heldBytes - releasedBytes));
         }
         return true;
     }
@@ -82,11 +95,19 @@ public final class DiskReserve {
         new SplittableRandom(0).nextBytes(content); // A file system that compresses would store no zeros.
         try (DiskFile file = disk.createFile(FILE_NAME)) {
             file.write(0, content, 0, byteCount);
-            heldBytes = byteCount;
+            return true;
         } catch (IOException quotaExceeded) {
             disk.deleteFile(FILE_NAME);
-            heldBytes = 0;
+            return false;
         }
-        return heldBytes > 0;
+    }
+
+    /** An operator who needs space may delete the file at any time. */
+    private long readHeldBytes() throws IOException {
+        try (DiskFile file = disk.openFile(FILE_NAME)) {
+            return file.getSize();
+        } catch (NoSuchFileException e) {
+            return 0;
+        }
     }
 }

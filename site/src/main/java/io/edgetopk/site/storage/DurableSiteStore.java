@@ -73,7 +73,7 @@ final class DurableSiteStore implements SiteStore {
         log = logged.getLog();
         group = new CommitGroup(state);
         spillPolicy = new SpillPolicy(settings, counts);
-        reserve = new DiskReserve(logged.getDirectory().getDisk(), settings);
+        reserve = logged.getReserve();
         projections = ActiveProjections.collectFrom(counts.getRankings());
         recoveredTimes = state.getBatchTimes();
         markKeysLogged();

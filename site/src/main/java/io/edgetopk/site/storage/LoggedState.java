@@ -42,6 +42,7 @@ final class LoggedState implements ReplicaStore {
 
     private final StoreDirectory directory;
     private final StoreState state;
+    private final DiskReserve reserve;
     private final WriteAheadLog log;
     private final LogRecords records;
     private final Snapshotter snapshotter;
@@ -50,7 +51,9 @@ final class LoggedState implements ReplicaStore {
             throws IOException {
         this.directory = directory;
         this.state = state;
-        log = new WriteAheadLog(directory, state.getLogId(), position, settings.minSnapshotLogBytes());
+        reserve = new DiskReserve(directory, settings);
+        log = new WriteAheadLog(
+                directory, state.getLogId(), position, settings.minSnapshotLogBytes(), reserve::overwriteFile);
         records = new LogRecords(directory, state);
         snapshotter = new Snapshotter(directory, settings, state, log);
     }
@@ -100,6 +103,10 @@ final class LoggedState implements ReplicaStore {
 
     Snapshotter getSnapshotter() {
         return snapshotter;
+    }
+
+    DiskReserve getReserve() {
+        return reserve;
     }
 
     StoreDirectory getDirectory() {

@@ -222,6 +222,48 @@ final class DiskFailureTest {
         assertThat(openMirror(restartedDisk.losePower(fixture.random)).getEnd()).isEqualTo(fixture.store.getEnd());
     }
 
+    @Test
+    void commitMarkTakesTheReserveOfAFullCopyOnWriteDisk() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        fixture.disk.enableCopyOnWrite();
+        List<AppendResult> results = new ArrayList<>();
+        fixture.store.append(StoreFixture.createBatch(List.of("a")), results::add);
+        fixture.store.write();
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+        fixture.store.sync();
+        fixture.store.apply();
+
+        assertThat(results).containsExactly(new AppendResult.Saved(1, 1, false, 0, 0));
+        StoreFixture.assertRefused(fixture.commitKeys("b"), AppendResult.Reason.DISK_FULL);
+    }
+
+    @Test
+    void recoveryRewritesAnUnsyncedFrameOnAFullCopyOnWriteDisk() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        fixture.store.append(StoreFixture.createBatch(List.of("a")), result -> {});
+        fixture.store.write();
+        fixture.disk.enableCopyOnWrite();
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+
+        fixture.open(fixture.disk.killProcess());
+
+        assertThat(fixture.getCount("a")).isEqualTo(1);
+    }
+
+    @Test
+    void deletedReserveIsRestored() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        fixture.disk.enableCopyOnWrite();
+        fixture.disk.deleteFile(DiskReserve.FILE_NAME);
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+        fixture.saveRankings(ALL_CLIENTS);
+        assertThat(fixture.store.getRegistration()).isEmpty();
+
+        fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+        fixture.finishTasks();
+        assertThat(StoreFixture.readFile(fixture.disk, DiskReserve.FILE_NAME)).hasSize(1 << 20);
+    }
+
     private static ReplicaStore openMirror(MemoryDisk disk) throws IOException {
         return ReplicaStore.open(disk, DEFAULT_SETTINGS, new PageMemory(), Runnable::run);
     }

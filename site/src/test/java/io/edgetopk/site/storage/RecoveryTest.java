@@ -84,6 +84,20 @@ final class RecoveryTest {
     }
 
     @Test
+    void reportsDamageToTheLastAcknowledgedFrameAfterAPowerLoss() throws IOException {
+        for (int seed = 0; seed < 50; seed++) {
+            var fixture = new StoreFixture(DEFAULT_SETTINGS, seed);
+            long damagedOffset = fixture.store.getEnd().position();
+            fixture.commitKeys("a");
+            MemoryDisk disk = fixture.disk.copyAfterPowerLoss(fixture.random);
+            flipBit(disk, fixture.findFile(WriteAheadLog.PREFIX), damagedOffset + 9);
+
+            assertThatThrownBy(() -> fixture.open(disk), "seed=%d", seed)
+                    .hasMessageContaining("offset=" + damagedOffset + ", and the log was synced");
+        }
+    }
+
+    @Test
     void refusesAnotherFormatVersion() throws IOException {
         var fixture = new StoreFixture(DEFAULT_SETTINGS);
         MemoryDisk disk = fixture.disk.copy();

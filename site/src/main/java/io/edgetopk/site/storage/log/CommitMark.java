@@ -8,30 +8,27 @@ import io.edgetopk.site.storage.disk.DiskFile;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import java.io.Closeable;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A lower bound on the synced log position, which tells a damaged last frame from a torn one.
  *
- * <p>It is overwritten after each sync and is not synced itself. It is therefore exact after a process crash, and as
- * old as the kernel's last writeback after a power loss.
+ * <p>It is overwritten and synced after each sync of the log, so it covers every acknowledged frame.
  */
 public final class CommitMark implements Closeable {
     public static final String FILE_NAME = "commit-mark";
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(CommitMark.class);
-
     private final StoreDirectory directory;
     private final long logId;
     private final DiskFile file;
+    private final WriteAheadLog.FileOverwriter overwriter;
     private final ByteWriter buffer = new ByteWriter();
 
-    CommitMark(StoreDirectory directory, long logId) throws IOException {
+    CommitMark(StoreDirectory directory, long logId, WriteAheadLog.FileOverwriter overwriter) throws IOException {
+        this.overwriter = overwriter;
         this.directory = directory;
         this.logId = logId;
         Disk disk = directory.getDisk();
-        file = disk.listFiles().contains(FILE_NAME) ? disk.openFile(FILE_NAME) : disk.createFile(FILE_NAME);
+        file = disk.listFiles().contains(FILE_NAME) ? disk.openFile(FILE_NAME) : createFile(disk);
     }
 
     /** Returns the position, or 0 if the file is empty or torn. */
@@ -40,20 +37,23 @@ public final class CommitMark implements Closeable {
         return payload == null ? 0 : payload.readLong();
     }
 
-    void update(long syncedPosition) {
+    void writeAndSync(long syncedPosition) throws IOException {
         buffer.clear();
         int start = Blocks.beginBlock(buffer);
         buffer.writeLong(syncedPosition);
         Blocks.endBlock(buffer, start, logId, directory.getFormatVersion());
-        try {
-            directory.writeFile(file, 0, buffer.getBytes(), buffer.getSize());
-        } catch (IOException e) {
-            LOGGER.debug("cannot write {}; the previous position remains a valid lower bound", FILE_NAME, e);
-        }
+        overwriter.overwriteFile(file, 0, buffer.getBytes(), buffer.getSize());
+        file.sync();
     }
 
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private static DiskFile createFile(Disk disk) throws IOException {
+        disk.createFile(FILE_NAME).close();
+        disk.syncDirectory();
+        return disk.openFile(FILE_NAME);
     }
 }

@@ -49,7 +49,13 @@ public final class WriteAheadLog implements Closeable {
         long writeFrames(DiskFile segment) throws IOException;
     }
 
+    /** Writes bytes that the log cannot do without. Even in place they need space on a copy-on-write file system. */
+    public interface FileOverwriter {
+        void overwriteFile(DiskFile file, long position, byte[] bytes, int length) throws IOException;
+    }
+
     private final StoreDirectory directory;
+    private final FileOverwriter overwriter;
     private final Disk disk;
     private final long logId;
     private final long segmentBytes;
@@ -65,8 +71,10 @@ public final class WriteAheadLog implements Closeable {
     private boolean isFailing;
 
     /** Opens the segments that hold {@code startPosition} and what follows. {@link #replay} must be called next. */
-    public WriteAheadLog(StoreDirectory directory, long logId, long startPosition, long segmentBytes)
+    public WriteAheadLog(
+            StoreDirectory directory, long logId, long startPosition, long segmentBytes, FileOverwriter overwriter)
             throws IOException {
+        this.overwriter = overwriter;
         this.directory = directory;
         this.disk = directory.getDisk();
         this.logId = logId;
@@ -83,7 +91,7 @@ public final class WriteAheadLog implements Closeable {
             throw new CorruptDataException("the log segment with position=" + startPosition + " is missing");
         }
         endPosition = startPosition;
-        commitMark = new CommitMark(directory, logId);
+        commitMark = new CommitMark(directory, logId, overwriter);
         lastSegment = disk.openFile(getSegmentName(segmentStarts.last()));
     }
 
@@ -107,8 +115,7 @@ public final class WriteAheadLog implements Closeable {
             }
         }
         truncateTornFrame();
-        syncedPosition = endPosition;
-        commitMark.update(syncedPosition);
+        markSynced();
     }
 
     public long getEndPosition() {
@@ -173,8 +180,7 @@ public final class WriteAheadLog implements Closeable {
         disk.renameFile(temporaryName, name);
         switchToSegment(disk.openFile(name));
         endPosition += length;
-        syncedPosition = endPosition;
-        commitMark.update(syncedPosition);
+        markSynced();
         reportWriteResult(null);
         return true;
     }
@@ -195,11 +201,10 @@ public final class WriteAheadLog implements Closeable {
         if (syncedPosition < endPosition) {
             try {
                 lastSegment.sync();
+                markSynced();
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot sync the log at position=" + endPosition, e);
             }
-            syncedPosition = endPosition;
-            commitMark.update(syncedPosition);
         }
     }
 
@@ -264,6 +269,12 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
+    /** The frames must be durable first: a mark above a torn frame would make it look damaged. */
+    private void markSynced() throws IOException {
+        commitMark.writeAndSync(endPosition);
+        syncedPosition = endPosition;
+    }
+
     /** Logs the first of consecutive failures, and the success that ends them. */
     private void reportWriteResult(@Nullable IOException failure) {
         if (failure != null && !isFailing) {
@@ -310,14 +321,16 @@ public final class WriteAheadLog implements Closeable {
         long start = segmentStarts.last();
         long position = Math.max(start, Math.max(endPosition, commitMark.read()));
         long size = lastSegment.getSize();
-        if (Blocks.readBlockLength(lastSegment, position - start, size, getTag(position)) < 0) {
-            return;
+        long endOffset = position - start;
+        int frameLength;
+        while ((frameLength = Blocks.readBlockLength(lastSegment, endOffset, size, getTag(start + endOffset))) >= 0) {
+            endOffset += frameLength;
         }
         byte[] chunk = new byte[SCAN_BYTES];
-        for (long offset = position - start; offset < size; offset += chunk.length) {
-            int length = (int) Math.min(chunk.length, size - offset);
+        for (long offset = position - start; offset < endOffset; offset += chunk.length) {
+            int length = (int) Math.min(chunk.length, endOffset - offset);
             lastSegment.read(offset, chunk, 0, length);
-            directory.writeFile(lastSegment, offset, chunk, length);
+            overwriter.overwriteFile(lastSegment, offset, chunk, length);
         }
     }
 
