@@ -77,6 +77,11 @@ public final class EventLoops implements AutoCloseable {
      * @throws IOException with a message that names the address and the cause, such as a port in use
      */
     public Listener listen(InetSocketAddress address, Consumer<Channel> initializer) throws IOException {
+        return listen(address, initializer, AcceptLimiter.Budget.PROCESS);
+    }
+
+    Listener listen(InetSocketAddress address, Consumer<Channel> initializer, AcceptLimiter.Budget budget)
+            throws IOException {
         InetSocketAddress resolved = Addresses.resolve(address);
         Listener listener = new Listener(group.next());
         ChannelFuture bound = new ServerBootstrap()
@@ -84,6 +89,7 @@ public final class EventLoops implements AutoCloseable {
                 .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .handler(new AcceptLimiter(budget))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
