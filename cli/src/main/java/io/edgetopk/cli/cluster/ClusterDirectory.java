@@ -2,6 +2,7 @@ package io.edgetopk.cli.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import io.edgetopk.files.PrivateDirectories;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
 import java.net.URI;
@@ -40,7 +41,7 @@ public final class ClusterDirectory implements AutoCloseable {
     /** Creates or reopens the directory, checks that its ports are free, and issues any missing certificates. */
     public static ClusterDirectory open(ClusterSettings settings) throws IOException {
         Path root = settings.dataDirectory();
-        Files.createDirectories(root);
+        PrivateDirectories.createOrRestrict(root);
         FileChannel lockChannel =
                 FileChannel.open(root.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {

@@ -17,8 +17,25 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class FileDiskTest {
+    @ParameterizedTest
+    @CsvSource({",700", "755,700", "777,700", "750,750", "1777,1777"})
+    void directoryBecomesPrivateUnlessItIsShared(String initialMode, String expectedMode, @TempDir Path parent)
+            throws IOException {
+        Path dataDirectory = parent.resolve("data");
+        if (initialMode != null) {
+            Files.setAttribute(Files.createDirectory(dataDirectory), "unix:mode", Integer.parseInt(initialMode, 8));
+        }
+
+        FileDisk.open(dataDirectory).close();
+
+        assertThat(Integer.toOctalString((int) Files.getAttribute(dataDirectory, "unix:mode") & 01777))
+                .isEqualTo(expectedMode);
+    }
+
     @TempDir
     Path directory;
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.edgetopk.files.PrivateDirectories;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,12 +32,13 @@ public final class FileDisk implements Disk {
     }
 
     /**
-     * Creates the directory if it is missing, and locks it until {@link #close()}.
+     * Creates the directory if it is missing, makes it private, and locks it until {@link #close()}.
      *
      * @throws IOException if the directory is locked or not writable
      */
     public static FileDisk open(Path directory) throws IOException {
         createDirectoriesAndSync(directory.toAbsolutePath());
+        PrivateDirectories.createOrRestrict(directory);
         FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
         try {
             if (lockChannel.tryLock() == null) {
