@@ -783,6 +783,7 @@ components:
               too_old: {$ref: "#/components/schemas/Count"}
               untimed: {$ref: "#/components/schemas/Count", description: Counted at the site's time for lack of one.}
               future: {$ref: "#/components/schemas/Count", description: Over 10 minutes ahead and counted at the site's time.}
+              over_limit: {$ref: "#/components/schemas/Count", description: The total at the site would pass 2^60.}
 
     TopK:
       type: object

@@ -36,7 +36,7 @@ final class ShipMetrics {
                 shipper,
                 "skipped",
                 "Lines that a ranking could not use.",
-                outcome -> outcome.skipped() + outcome.invalid());
+                outcome -> outcome.skipped() + outcome.invalid() + outcome.overLimit());
         addRankingCounter(metrics, shipper, "too_old", "Lines whose time a window had passed.", RankingOutcome::tooOld);
         addRankingCounter(
                 metrics,

@@ -7,6 +7,7 @@ import io.edgetopk.transport.link.PersistentLink;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A site's links to every coordinator replica, and its relay. Their events wait until a driver takes them. */
 final class CoordinatorLinks {
@@ -14,6 +15,7 @@ final class CoordinatorLinks {
     private final LinkInbox inbox;
     private final List<PersistentLink> directLinks;
     private final RelayConnector relay;
+    private @Nullable CutReaders readers;
 
     /** Starts to connect. */
     CoordinatorLinks(LinkClient client, List<InetSocketAddress> addresses, WakeupSignal wakeup) {
@@ -26,7 +28,13 @@ final class CoordinatorLinks {
     }
 
     SiteProtocolDriver createDriver(SiteProtocol protocol, SiteLog log) {
-        return new SiteProtocolDriver(protocol, log, new CutReaders(log, wakeup), inbox, relay, directLinks);
+        readers = new CutReaders(log, wakeup);
+        return new SiteProtocolDriver(protocol, log, readers, inbox, relay, directLinks);
+    }
+
+    /** Returns true while the driver reads a cut. Writer thread only. */
+    boolean hasRunningRead() {
+        return readers != null && readers.hasRunningRead();
     }
 
     /** Ends all links permanently. Writer thread only. */

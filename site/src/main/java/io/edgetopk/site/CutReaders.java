@@ -26,6 +26,7 @@ final class CutReaders {
     private final Queue<CompletableFuture<TaskResult>> completedReads = new ConcurrentLinkedQueue<>();
     private final SiteLog log;
     private final WakeupSignal wakeup;
+    private int undeliveredCount;
 
     CutReaders(SiteLog log, WakeupSignal wakeup) {
         this.log = log;
@@ -34,6 +35,7 @@ final class CutReaders {
 
     /** Starts {@code task}, and returns true. */
     boolean startRead(StoreTask task) {
+        undeliveredCount++;
         var read = new CompletableFuture<TaskResult>();
         var unused = read.completeAsync(() -> TaskRunner.performTask(task, log), threads)
                 .whenComplete((result, failure) -> {
@@ -43,9 +45,14 @@ final class CutReaders {
         return true;
     }
 
+    boolean hasRunningRead() {
+        return undeliveredCount > 0;
+    }
+
     /** Passes each completed read to {@code handler} on the calling thread, or throws its failure there. */
     void deliverReads(Consumer<TaskResult> handler) {
         for (CompletableFuture<TaskResult> read = completedReads.poll(); read != null; read = completedReads.poll()) {
+            undeliveredCount--;
             handler.accept(read.join());
         }
     }

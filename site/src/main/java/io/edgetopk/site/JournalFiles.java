@@ -70,8 +70,12 @@ final class JournalFiles implements JournalStore {
             } else {
                 Path temporary = Files.createDirectories(directory).resolve(rankingId + ".tmp");
                 Files.deleteIfExists(temporary);
-                writeFile(temporary, records, StandardOpenOption.CREATE_NEW, /* sync= */ true);
-                Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+                try {
+                    writeFile(temporary, records, StandardOpenOption.CREATE_NEW, /* sync= */ true);
+                    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+                } finally {
+                    Files.deleteIfExists(temporary); // Its keys would outlast the ranking's deletion.
+                }
                 scheduleSync(directory);
             }
             return true;

@@ -51,6 +51,8 @@ public final class MirrorServer {
     private final LinkInbox inbox = new LinkInbox(wakeup);
     private volatile MirrorProtocol.Status status = new MirrorProtocol.Status(Optional.empty(), 0, false, false);
 
+    private volatile boolean isWaitingForSpace;
+
     public MirrorServer(MirrorServerSettings settings) {
         this.settings = settings;
         siteId = MirrorId.parseSiteId(settings.mirrorId());
@@ -92,6 +94,7 @@ public final class MirrorServer {
                 nextMaintenanceMs = SiteWriter.getNowMs() + SiteWriter.MAINTENANCE_INTERVAL_MS;
             }
             status = protocol.getStatus();
+            isWaitingForSpace = protocol.isWaitingForSpace();
             wakeup.awaitSignal(nextMaintenanceMs - SiteWriter.getNowMs());
         }
     }
@@ -111,6 +114,8 @@ public final class MirrorServer {
         MirrorProtocol.Status current = status;
         if (!current.isConnected()) {
             return Optional.of("site " + siteId + " is not connected");
+        } else if (isWaitingForSpace) {
+            return Optional.of("the mirror confirms no batch, because the disk of its data directory is nearly full");
         }
         return current.isCopying() || current.end().isEmpty()
                 ? Optional.of("the mirror does not have a current copy of the log yet")

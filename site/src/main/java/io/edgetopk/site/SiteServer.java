@@ -186,7 +186,8 @@ public final class SiteServer {
         protocol.setLaggingSenderSource(senderMonitor::getLaggingCount);
         protocol.restoreCertificates(new JournalFiles(settings.dataDirectory()));
         SiteProtocolDriver driver = links.createDriver(protocol, store);
-        var writer = new SiteWriter(store, committer, queue, driver, wakeup);
+        var expiry = new WindowExpiry(store, () -> driver.getStatus().leaderId() != null || links.hasRunningRead());
+        var writer = new SiteWriter(store, committer, queue, driver, expiry, wakeup);
         var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);
         monitor = started;

@@ -17,13 +17,20 @@ final class SiteWriter {
     private final Committer committer;
     private final IngestQueue queue;
     private final SiteProtocolDriver driver;
+    private final WindowExpiry expiry;
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
 
     SiteWriter(
-            SiteStore store, Committer committer, IngestQueue queue, SiteProtocolDriver driver, WakeupSignal wakeup) {
+            SiteStore store,
+            Committer committer,
+            IngestQueue queue,
+            SiteProtocolDriver driver,
+            WindowExpiry expiry,
+            WakeupSignal wakeup) {
+        this.expiry = expiry;
         this.store = store;
         this.committer = committer;
         this.queue = queue;
@@ -42,6 +49,7 @@ final class SiteWriter {
         while (!isStopping) {
             committer.handlePendingEvents();
             driver.handlePendingEvents();
+            expiry.advanceWindows(getNowMs());
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(reason -> queue.refuseWaiting(store, reason));

@@ -33,6 +33,16 @@ class JournalFilesTest {
     }
 
     @Test
+    void failedReplacementLeavesNoKeysBehind() throws IOException {
+        Path directory = dataDirectory.resolve("certificates");
+        Files.createDirectories(directory.resolve("7/obstacle"));
+
+        assertThat(new JournalFiles(dataDirectory).writeRecords(7, List.of(FIRST), Mode.REPLACE))
+                .isFalse();
+        assertThat(directory.resolve("7.tmp")).doesNotExist();
+    }
+
+    @Test
     void readsTheJournalOfAnyRankingId() {
         JournalFiles files = new JournalFiles(dataDirectory);
         files.writeRecords(Integer.MAX_VALUE, List.of(FIRST), Mode.REPLACE);

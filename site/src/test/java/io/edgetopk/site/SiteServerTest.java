@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.client.api.IngestAck.RecordError;
 import io.edgetopk.client.api.Json;
@@ -233,6 +234,22 @@ class SiteServerTest extends SiteFixture {
         startReadySite();
         assertThat(postEvents("", "{\"path\":\"/a\"}", NDJSON).status()).isEqualTo(200);
         assertThat(postEvents("?format=csv", "path\n/a\n").status()).isEqualTo(200);
+    }
+
+    @Test
+    void replyNamesARankingAtItsLimit() throws Exception {
+        leader.submitCommand(Commands.putRanking("heavy", RankingDefinition.fromFields(Map.of("weight", "bytes"))));
+        startReadySite();
+        String body = "key,bytes\n" + ("a," + (1L << 40) + "\n").repeat(600_000);
+        assertThat(toAck(postEvents("?format=csv", body)).rankings()).isEmpty();
+
+        for (boolean isRetry : List.of(false, true)) {
+            JsonNode reply = postEvents("?format=csv", body, "Producer-Id", "p", "Producer-Sequence", "1")
+                    .json();
+            assertThat(reply.get("duplicate").asBoolean()).isEqualTo(isRetry);
+            assertThat(reply.get("rankings"))
+                    .hasToString("{\"default\":{\"counted\":600000},\"heavy\":{\"over_limit\":600000}}");
+        }
     }
 
     @Test

@@ -158,7 +158,8 @@ final class BatchSubmitter {
         }
         Map<String, RankingOutcome> rankings = parsed.getBatch().getOutcomes();
         boolean hasProblem = rankings.values().stream().anyMatch(ranking -> ranking.countProblems() > 0);
-        boolean reportsRankings = options.isDryRun() || (hasProblem && !saved.duplicate());
+        boolean isOverLimit = rankings.values().stream().anyMatch(ranking -> ranking.overLimit() > 0);
+        boolean reportsRankings = options.isDryRun() || isOverLimit || (hasProblem && !saved.duplicate());
         return new Outcome(
                 saved, parsed.getRejections(), parsed.getUntimedCount(), reportsRankings ? rankings : Map.of());
     }

@@ -10,11 +10,17 @@ import io.edgetopk.site.storage.ReplicaStore;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Saves what the {@link LogSender} of one connection sends, and acknowledges it after the sync. */
+/**
+ * Saves what the {@link LogSender} of one connection sends, and acknowledges it after the sync.
+ *
+ * <p>While the disk is short of space, the acknowledgement of a batch is deferred. That stops the site's next batches,
+ * but not the deletions and window starts that free space, whose acknowledgements repeat the earlier position.
+ */
 final class LogReceiver implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogReceiver.class);
 
@@ -23,15 +29,30 @@ final class LogReceiver implements Closeable {
     private final Connection connection;
     private @Nullable FrameAssembler partialFrames;
     private boolean isCopying;
+    private boolean isAckDeferred;
+    private long acknowledgedPosition;
 
     LogReceiver(ReplicaDirectory replica, Connection connection) {
         this.replica = replica;
         this.staging = replica.getStagingArea();
         this.connection = connection;
+        acknowledgedPosition = Ack.toPosition(replica.getEnd());
     }
 
     boolean isCopying() {
         return isCopying;
+    }
+
+    boolean isAckDeferred() {
+        return isAckDeferred;
+    }
+
+    /** Call it after the replica's maintenance. */
+    void sendDeferredAckIfSpace() {
+        if (isAckDeferred
+                && replica.getStore().filter(ReplicaStore::isShortOfSpace).isEmpty()) {
+            sendDeferredAck();
+        }
     }
 
     void handleData(Data data) throws IOException, TransferException {
@@ -39,6 +60,7 @@ final class LogReceiver implements Closeable {
             handleFrames(frames);
         } else if (data instanceof CopyStart start && !isCopying && partialFrames == null) {
             startCopy(start.totalBytes());
+            sendDeferredAck();
             sendAck();
         } else if (data instanceof FileChunk chunk && isCopying) {
             saveChunk(chunk);
@@ -62,7 +84,15 @@ final class LogReceiver implements Closeable {
     }
 
     private void sendAck() {
-        connection.send(MirrorMessageCodec.encode(new Ack(Ack.toPosition(replica.getEnd()))));
+        acknowledgedPosition = isAckDeferred ? acknowledgedPosition : Ack.toPosition(replica.getEnd());
+        connection.send(MirrorMessageCodec.encode(new Ack(acknowledgedPosition)));
+    }
+
+    private void sendDeferredAck() {
+        if (isAckDeferred) {
+            isAckDeferred = false;
+            sendAck();
+        }
     }
 
     private void handleFrames(Frames frames) throws IOException, TransferException {
@@ -86,13 +116,37 @@ final class LogReceiver implements Closeable {
     }
 
     private void saveFrames(ReplicaStore store, byte[] frames) throws IOException, TransferException {
+        long watermark = store.getWatermark();
+        long incarnationId = store.getEnd().incarnationId();
+        int deletionCount = store.getDeletionCount();
+        var isAcknowledged = new AtomicBoolean();
+        Runnable syncListener = () -> {
+            if (!isAckDeferred && !store.isShortOfSpace()) {
+                isAcknowledged.set(true);
+                sendAck();
+            }
+        };
         try {
-            if (!store.appendFramesAndSync(frames, this::sendAck)) {
+            if (!store.appendFramesAndSync(frames, syncListener)) {
                 throw new TransferException("the receiver cannot write to its data directory, whose disk may be full");
             }
         } catch (IllegalArgumentException e) {
             throw new TransferException("received an invalid frame", e);
         }
+        if (isAcknowledged.get()) {
+            return;
+        }
+        // A site needs a confirmed log to start, and to log the spill that drops a deleted ranking's keys.
+        if (store.getEnd().incarnationId() != incarnationId || store.getDeletionCount() > deletionCount) {
+            sendDeferredAck();
+        } else if (!isAckDeferred && store.getWatermark() > watermark) {
+            LOG.warn(
+                    "The disk is nearly full, so no batch after watermark={} is confirmed until it has space",
+                    watermark);
+            isAckDeferred = true;
+            return;
+        }
+        sendAck();
     }
 
     private void startCopy(long totalBytes) throws IOException, TransferException {

@@ -80,6 +80,14 @@ public final class MirrorProtocol implements Closeable {
     /** Call it about once a second. */
     public void maintain() throws IOException {
         replica.maintain();
+        if (session != null) {
+            session.receiver.sendDeferredAckIfSpace();
+        }
+    }
+
+    /** Returns true while the mirror confirms no batch for lack of disk space. */
+    public boolean isWaitingForSpace() {
+        return session != null && session.receiver.isAckDeferred();
     }
 
     public Status getStatus() {

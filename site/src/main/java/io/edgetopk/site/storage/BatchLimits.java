@@ -2,9 +2,11 @@ package io.edgetopk.site.storage;
 
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.table.KeyColumn;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Optional;
@@ -17,6 +19,9 @@ final class BatchLimits {
 
     /** The memory limit is checked between batches. One column of the largest body takes 56 MB. */
     private static final long MAX_NEW_KEY_BYTES = 64_000_000;
+
+    /** Smaller batches and disks are not compared. */
+    private static final long MIN_CHECKED_BYTES = 1 << 20;
 
     /** What a key takes in the table besides its bytes. */
     private static final int KEY_OVERHEAD_BYTES = 22;
@@ -51,12 +56,27 @@ final class BatchLimits {
             return Optional.of("the batch can take " + bytesPerEvent * batch.getEventCount()
                     + " bytes in the log, for all rankings together, and the site's heap allows " + maxEventBytes
                     + "; send smaller batches, or raise -Xmx");
-        } else if (sumKeyBytes(keyColumns) > MAX_NEW_KEY_BYTES
-                && exceedsNewKeyLimit(keyColumns, counts.getDictionary())) {
+        } else if (exceedsNewKeyLimit(keyColumns, counts.getDictionary(), MAX_NEW_KEY_BYTES)) {
             return Optional.of("the new keys of the batch take more than " + MAX_NEW_KEY_BYTES
                     + " bytes, for all rankings together; send smaller batches");
         }
         return Optional.empty();
+    }
+
+    /**
+     * Returns true if the new keys of {@code batch} may not fit {@code disk}. They would get ids, and no later batch could
+     * be logged before them. A disk that is nearly full is left to the write, whose failure makes the site not ready.
+     */
+    static boolean exceedsDiskSpace(EventBatch batch, Counts counts, Disk disk) throws IOException {
+        Set<KeyColumn> keyColumns = new HashSet<>();
+        for (RankingCounts ranking : counts.getRankings()) {
+            keyColumns.add(batch.getColumn(ranking.getDefinition().projection()).keys());
+        }
+        if (sumKeyBytes(keyColumns) <= MIN_CHECKED_BYTES) {
+            return false;
+        }
+        long usableBytes = disk.getUsableBytes();
+        return usableBytes >= MIN_CHECKED_BYTES && exceedsNewKeyLimit(keyColumns, counts.getDictionary(), usableBytes);
     }
 
     private static long sumKeyBytes(Set<KeyColumn> keyColumns) {
@@ -66,11 +86,14 @@ final class BatchLimits {
     }
 
     /** New keys are told apart by their hashes, whose rare collisions do not matter to a limit. */
-    private static boolean exceedsNewKeyLimit(Set<KeyColumn> keyColumns, KeyDictionary dictionary) {
+    private static boolean exceedsNewKeyLimit(Set<KeyColumn> keyColumns, KeyDictionary dictionary, long maxBytes) {
+        if (sumKeyBytes(keyColumns) <= maxBytes) {
+            return false;
+        }
         var newHashes = new IntOpenHashSet();
         long newKeyBytes = 0;
         for (KeyColumn keys : keyColumns) {
-            for (int index = 0; index < keys.getSize() && newKeyBytes <= MAX_NEW_KEY_BYTES; index++) {
+            for (int index = 0; index < keys.getSize() && newKeyBytes <= maxBytes; index++) {
                 int offset = keys.getOffset(index);
                 byte[] key = Arrays.copyOfRange(keys.getBytes(), offset, offset + keys.getLength(index));
                 int hash = dictionary.getHasher().computeHash(key);
@@ -79,6 +102,6 @@ final class BatchLimits {
                 }
             }
         }
-        return newKeyBytes > MAX_NEW_KEY_BYTES;
+        return newKeyBytes > maxBytes;
     }
 }

@@ -9,6 +9,7 @@ import io.edgetopk.site.storage.dedup.ProducerState;
 import io.edgetopk.site.storage.dedup.Sender;
 import io.edgetopk.site.storage.dedup.SenderStates;
 import io.edgetopk.site.storage.disk.ByteWriter;
+import io.edgetopk.site.storage.disk.Disk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,9 +31,14 @@ final class CommitGroup implements SenderStates {
     private static final AppendResult.Refused STALE_PROJECTIONS = new AppendResult.Refused(
             AppendResult.Reason.STALE_PROJECTIONS, "the site has adopted a ranking since the batch was parsed");
 
+    private static final AppendResult.Refused KEYS_EXCEED_DISK = new AppendResult.Refused(
+            AppendResult.Reason.DISK_FULL,
+            "the new keys of the batch exceed the free space of the site's data directory");
+
     private record Completion(Consumer<AppendResult> callback, AppendResult result) {}
 
     private final StoreState state;
+    private final Disk disk;
     private final ByteWriter records = new ByteWriter();
     private final BatchEncoder encoder;
     private final List<Completion> completions = new ArrayList<>();
@@ -46,7 +52,8 @@ final class CommitGroup implements SenderStates {
 
     private boolean isClockChecked;
 
-    CommitGroup(StoreState state) {
+    CommitGroup(StoreState state, Disk disk) {
+        this.disk = disk;
         this.state = state;
         encoder = new BatchEncoder(state, records);
     }
@@ -150,7 +157,12 @@ final class CommitGroup implements SenderStates {
         Sender producer = Sender.forProducer(producerId);
         var previous = new ProducerState(getState(producer));
         if (batch.getSequence() != previous.getLastSequence() + 1) {
-            return resolveRetry(previous, batch);
+            AppendResult retry = resolveRetry(previous, batch);
+            if (retry instanceof AppendResult.Saved saved) {
+                // The first reply may have been lost.
+                RankingOutcomes.markOverLimit(batch, state, ranking -> mayLackBatch(ranking, saved.timeMs()));
+            }
+            return retry;
         }
         AppendResult result = writeBatch(batch);
         if (result instanceof AppendResult.Saved saved) {
@@ -163,6 +175,11 @@ final class CommitGroup implements SenderStates {
                             new ProducerState.Batch(fingerprint, saved.first(), saved.watermark(), saved.timeMs())));
         }
         return result;
+    }
+
+    /** The log does not say which batches a ranking has left out, only whether it is still incomplete. */
+    private static boolean mayLackBatch(RankingCounts ranking, long batchTimeMs) {
+        return ranking.isStopped() || batchTimeMs < ranking.getDamage().overflowEndMs();
     }
 
     /** Returns the result for a batch that is not its producer's next one. */
@@ -194,6 +211,8 @@ final class CommitGroup implements SenderStates {
         Optional<String> excess = BatchLimits.findExcess(batch, state.getCounts(), BatchLimits.MAX_EVENT_BYTES);
         if (excess.isPresent()) {
             return new AppendResult.Oversized(excess.get());
+        } else if (batch.getEventCount() > 0 && BatchLimits.exceedsDiskSpace(batch, state.getCounts(), disk)) {
+            return KEYS_EXCEED_DISK;
         } else if (batch.hasSourceRanges()) {
             return writeNewOffsets(batch);
         }
@@ -251,7 +270,11 @@ final class CommitGroup implements SenderStates {
         }
         long first = getEndWatermark() + 1;
         if (newRecords.length > 0) {
-            encoder.writeRecords(batch, newRecords, selectRankings(batch, newRecords));
+            List<RankingCounts> selected = selectRankings(batch, newRecords);
+            if (selected.size() < state.getCounts().getRankings().size()) {
+                RankingOutcomes.markOverLimit(batch, state, ranking -> !selected.contains(ranking));
+            }
+            encoder.writeRecords(batch, newRecords, selected);
             recordCount += newRecords.length;
             futureEventCount += batch.countFutureEvents(newRecords);
         }

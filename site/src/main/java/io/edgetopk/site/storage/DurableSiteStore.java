@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** The origin of a log's frames: turns batches into frames. */
 final class DurableSiteStore implements SiteStore {
@@ -28,9 +29,6 @@ final class DurableSiteStore implements SiteStore {
             AppendResult.Reason.DISK_FULL, "the site cannot write to its data directory, whose disk may be full");
     private static final AppendResult.Refused OVERLOADED = new AppendResult.Refused(
             AppendResult.Reason.OVERLOADED, "the site is at its memory limit while cold keys move to disk");
-
-    /** A block of the file system, and one of its directory. */
-    private static final int EMPTY_RUN_BYTES = 8192;
 
     /** More new keys take several frames, so that no node needs a second copy of them in its heap. */
     private static final int KEY_BYTES_PER_FRAME = 2 << 20;
@@ -55,7 +53,11 @@ final class DurableSiteStore implements SiteStore {
     /** The ids from this one on have no {@code KEYS} record yet. */
     private int loggedKeyCount;
 
+    private long loggedKeyBytes;
     private boolean writeFailed;
+
+    /** How many calls of {@link #maintain} have found the current group written and not applied. */
+    private int unappliedMaintenanceCount;
 
     /** What earlier processes have left for the first agreement of the clocks to judge. */
     private BatchTimes recoveredTimes;
@@ -71,7 +73,7 @@ final class DurableSiteStore implements SiteStore {
         state = logged.getState();
         counts = state.getCounts();
         log = logged.getLog();
-        group = new CommitGroup(state);
+        group = new CommitGroup(state, logged.getDirectory().getDisk());
         spillPolicy = new SpillPolicy(settings, counts);
         reserve = logged.getReserve();
         projections = ActiveProjections.collectFrom(counts.getRankings());
@@ -171,10 +173,12 @@ final class DurableSiteStore implements SiteStore {
         phase = Phase.APPENDING;
         group.complete();
         runMaintenance(false);
+        unappliedMaintenanceCount = 0;
     }
 
     @Override
     public void maintain() {
+        unappliedMaintenanceCount += phase == Phase.APPENDING ? 0 : 1;
         runMaintenance(true);
     }
 
@@ -193,6 +197,13 @@ final class DurableSiteStore implements SiteStore {
             // On a full disk the windows keep their starts, and their cuts say so.
             trySaveRecord(output -> output.writeBytes(records.getBytes(), 0, records.getSize()));
         }
+    }
+
+    @Override
+    public Map<Integer, Long> getWindowStarts() {
+        return counts.getRankings().stream()
+                .filter(ranking -> !ranking.isClosing() && ranking.getWindowStartMs() > 0)
+                .collect(Collectors.toMap(RankingCounts::getRankingId, RankingCounts::getWindowStartMs));
     }
 
     @Override
@@ -367,8 +378,8 @@ final class DurableSiteStore implements SiteStore {
         try {
             logged.collectTasks();
             if (withRetries) {
-                if (isDiskFull()) {
-                    freeDiskSpace();
+                if (isDiskFull() || isDeletionDelayed()) {
+                    logged.freeDiskSpace();
                 }
                 logged.retryTasks();
                 reserve.restore();
@@ -386,22 +397,18 @@ final class DurableSiteStore implements SiteStore {
         }
     }
 
-    /** Emptying a run, and the snapshot that drops a ranking, each write before they free anything. */
-    private void freeDiskSpace() throws IOException {
-        if (counts.hasObsoleteRuns()) {
-            reserve.releaseUntilUsable(EMPTY_RUN_BYTES);
-        }
-        logged.getSnapshotter().discardObsoleteRuns();
-        reserve.releaseUntilUsable(logged.getSnapshotter().getAwaitedBytes());
-    }
-
     /** A spill needs no logged keys but those that have counts, and drops the others. */
     private void startSnapshotIfDue() throws IOException {
         Snapshotter snapshotter = logged.getSnapshotter();
         if (snapshotter.isBusy()) {
             return;
         }
-        int[] retainedIds = spillPolicy.pollSpill().orElse(null);
+        if (writeFailed && areRefusedKeysBlocking()) {
+            spillPolicy.requestSpill();
+        }
+        // A mirror that is short of space confirms one group after a deletion, so the spill must precede the next.
+        int[] retainedIds =
+                spillPolicy.pollSpill(/* waitsForPlan= */ isDeletionDelayed()).orElse(null);
         if (retainedIds == null) {
             if (loggedKeyCount == counts.getDictionary().getKeyCount() && !spillPolicy.isPlanning()) {
                 snapshotter.startSnapshotIfDue();
@@ -412,6 +419,18 @@ final class DurableSiteStore implements SiteStore {
         } else {
             spillPolicy.handleSpillFailed();
         }
+    }
+
+    /** Returns true if the keys of refused batches, which precede any later batch, are all that the disk cannot take. */
+    private boolean areRefusedKeysBlocking() throws IOException {
+        return counts.getDictionary().getKeyBytes() - loggedKeyBytes > settings.getReserveBytes()
+                && !reserve.isInUse()
+                && logged.getDirectory().hasSpaceFor(settings.getReserveBytes());
+    }
+
+    /** Returns true if a ranking is deleted, and the group has waited for a mirror from one maintenance to the next. */
+    private boolean isDeletionDelayed() {
+        return unappliedMaintenanceCount > 1 && counts.hasDeletedRankings();
     }
 
     /**
@@ -459,6 +478,7 @@ final class DurableSiteStore implements SiteStore {
 
     private void markKeysLogged() {
         loggedKeyCount = counts.getDictionary().getKeyCount();
+        loggedKeyBytes = counts.getDictionary().getKeyBytes();
     }
 
     /** Writes, syncs and applies records in a frame of their own. */

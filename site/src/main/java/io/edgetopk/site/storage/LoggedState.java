@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.SharedRunFiles;
 import io.edgetopk.site.storage.disk.BlockChunkReader;
@@ -15,6 +16,7 @@ import io.edgetopk.site.storage.log.WriteAheadLog;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +39,12 @@ final class LoggedState implements ReplicaStore {
 
     private static final int BACKLOG_BYTES = 64 << 10;
 
+    /** A block of the file system, and one of its directory. */
+    private static final int EMPTY_RUN_BYTES = 8192;
+
+    /** A replica is short of space unless this many of its largest writes fit. */
+    private static final int HEADROOM_WRITE_COUNT = 4;
+
     /** A received frame, at the offsets {@code [start, end)} of its message. */
     private record Frame(int start, int end, ByteReader payload, boolean isSpill) {}
 
@@ -46,6 +54,8 @@ final class LoggedState implements ReplicaStore {
     private final WriteAheadLog log;
     private final LogRecords records;
     private final Snapshotter snapshotter;
+    private final long minSpillGrowthBytes;
+    private long maxWriteBytes;
 
     private LoggedState(StoreDirectory directory, StoreSettings settings, StoreState state, long position)
             throws IOException {
@@ -55,6 +65,7 @@ final class LoggedState implements ReplicaStore {
         log = new WriteAheadLog(
                 directory, state.getLogId(), position, settings.minSnapshotLogBytes(), reserve::overwriteFile);
         records = new LogRecords(directory, state);
+        minSpillGrowthBytes = settings.tableBytes() / 8;
         snapshotter = new Snapshotter(directory, settings, state, log);
     }
 
@@ -116,7 +127,7 @@ final class LoggedState implements ReplicaStore {
     /** Applies the records of a synced frame. A spill must be the log's last frame. */
     void applyFrame(ByteReader payload) throws IOException {
         boolean isSpill = LogRecords.isSpill(payload);
-        if (isSpill && !snapshotter.finishPending()) {
+        if (isSpill && !finishPendingSnapshot()) {
             throw new IOException("the disk has no space for the snapshot that must precede a spill");
         }
         records.applyRecords(payload);
@@ -142,6 +153,15 @@ final class LoggedState implements ReplicaStore {
         mergeRuns(true);
     }
 
+    /** Emptying a run, and the snapshot that drops a ranking, each write before they free anything. */
+    void freeDiskSpace() throws IOException {
+        if (state.getCounts().hasObsoleteRuns()) {
+            reserve.releaseUntilUsable(EMPTY_RUN_BYTES);
+        }
+        snapshotter.discardObsoleteRuns();
+        reserve.releaseUntilUsable(snapshotter.getAwaitedBytes());
+    }
+
     /** Returns where an incarnation ended, if the log holds it. */
     Optional<History.Incarnation> findIncarnationEnd(long incarnationId) {
         return state.getHistory()
@@ -162,10 +182,8 @@ final class LoggedState implements ReplicaStore {
             List<Frame> unit = selectWriteUnit(parsed.subList(index, parsed.size()));
             int start = unit.get(0).start();
             int length = unit.get(unit.size() - 1).end() - start;
-            if ((unit.get(0).isSpill() && !snapshotter.finishPending())
-                    || !(unit.size() == 1
-                            ? log.tryAppend(frames, start, length)
-                            : log.tryAppendSegment(frames, start, length))) {
+            if ((unit.get(0).isSpill() && !finishPendingSnapshot())
+                    || !tryAppendUnit(frames, start, length, unit.size())) {
                 return false;
             }
             log.sync();
@@ -177,6 +195,9 @@ final class LoggedState implements ReplicaStore {
                 applyFrame(frame.payload());
             }
         }
+        if (hasOutgrownSpill()) {
+            snapshotter.finishPending();
+        }
         collectTasks();
         snapshotter.startSnapshotIfDue();
         return true;
@@ -185,8 +206,29 @@ final class LoggedState implements ReplicaStore {
     @Override
     public void maintain() throws IOException {
         collectTasks();
+        if (isShortOfSpace() || snapshotter.isWaitingForSpace()) {
+            freeDiskSpace();
+        }
         retryTasks();
+        reserve.restore();
         snapshotter.startSnapshotIfDue();
+    }
+
+    @Override
+    public boolean isShortOfSpace() {
+        try {
+            // The site's next spill cannot be saved before a waiting one.
+            return reserve.isInUse()
+                    || (snapshotter.isWaitingForSpace() && snapshotter.isBusy())
+                    || !directory.hasSpaceFor(HEADROOM_WRITE_COUNT * maxWriteBytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the free space of the data directory", e);
+        }
+    }
+
+    @Override
+    public int getDeletionCount() {
+        return state.getCounts().getDeletionCount();
     }
 
     @Override
@@ -229,6 +271,36 @@ final class LoggedState implements ReplicaStore {
         try (state) {
             log.close();
         }
+    }
+
+    /** Returns false if a spill must still wait, although what is obsolete has been freed. */
+    private boolean finishPendingSnapshot() throws IOException {
+        if (snapshotter.finishPending()) {
+            return true;
+        }
+        freeDiskSpace();
+        return snapshotter.finishPending();
+    }
+
+    /** Takes space from the reserve if necessary. */
+    private boolean tryAppendUnit(byte[] frames, int start, int length, int frameCount) throws IOException {
+        maxWriteBytes = Math.max(maxWriteBytes, length);
+        while (!(frameCount == 1
+                ? log.tryAppend(frames, start, length)
+                : log.tryAppendSegment(frames, start, length))) {
+            if (!reserve.releaseStep()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A replica does not know its site's memory limit, but the size at which the tables spilled implies it. */
+    private boolean hasOutgrownSpill() {
+        Counts counts = state.getCounts();
+        return snapshotter.getSpillProgress().isPresent()
+                && counts.getUsedBytes() - counts.getUsedBytesAtSpill()
+                        > Math.max(minSpillGrowthBytes, SpillPolicy.estimateMaxGrowthBytes(counts));
     }
 
     private void mergeRuns(boolean startsAll) throws IOException {

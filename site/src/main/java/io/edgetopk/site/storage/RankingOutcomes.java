@@ -8,6 +8,8 @@ import io.edgetopk.site.storage.count.RankingCounts;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Tells a batch's sender what each ranking does with its records, so that wrong options do not go unnoticed. */
 final class RankingOutcomes {
@@ -22,9 +24,7 @@ final class RankingOutcomes {
     static Map<String, RankingOutcome> computeAll(EventBatch batch, StoreState state) {
         Map<String, RankingOutcome> outcomes = new LinkedHashMap<>();
         Map<Input, RankingOutcome> outcomesByInput = new HashMap<>();
-        RankingCatalog catalog =
-                state.getHistory().getRegistration().map(Registration::catalog).orElse(RankingCatalog.INITIAL);
-        for (RankingCatalog.Entry entry : catalog.listRankings()) {
+        for (RankingCatalog.Entry entry : getCatalog(state).listRankings()) {
             state.getCounts()
                     .findById(entry.id())
                     .filter(ranking -> batch.getEventCount() > 0 && batch.canSupply(ranking.getDefinition()))
@@ -34,6 +34,31 @@ final class RankingOutcomes {
                                     createInput(batch, ranking), input -> computeOutcome(batch, input))));
         }
         return outcomes;
+    }
+
+    /** Changes the outcome of each ranking for whose counts, or those of its final answers, {@code isLeftOut} is true. */
+    static void markOverLimit(EventBatch batch, StoreState state, Predicate<RankingCounts> isLeftOut) {
+        RankingCatalog catalog = getCatalog(state);
+        Map<String, RankingOutcome> outcomes = new LinkedHashMap<>(batch.getOutcomes());
+        outcomes.replaceAll((name, outcome) ->
+                Stream.concat(catalog.findEntry(name).stream(), catalog.findClosingEntry(name).stream())
+                                .flatMap(entry -> state.getCounts().findByEntry(entry).stream())
+                                .anyMatch(isLeftOut)
+                        ? new RankingOutcome(
+                                0,
+                                outcome.filtered(),
+                                outcome.skipped(),
+                                outcome.invalid(),
+                                outcome.tooOld(),
+                                0,
+                                0,
+                                outcome.counted())
+                        : outcome);
+        batch.setOutcomes(outcomes);
+    }
+
+    private static RankingCatalog getCatalog(StoreState state) {
+        return state.getHistory().getRegistration().map(Registration::catalog).orElse(RankingCatalog.INITIAL);
     }
 
     private static Input createInput(EventBatch batch, RankingCounts ranking) {

@@ -53,6 +53,12 @@ public sealed interface ReplicaStore extends MirroredLog, Closeable permits Logg
      */
     boolean appendFramesAndSync(byte[] frames, Runnable syncListener) throws IOException;
 
+    /** Returns true if further batches could take the space that a deletion or an expiry behind them needs. */
+    boolean isShortOfSpace();
+
+    /** Returns how many rankings the log has ever deleted. */
+    int getDeletionCount();
+
     /** See {@link SiteStore#maintain()}. */
     void maintain() throws IOException;
 

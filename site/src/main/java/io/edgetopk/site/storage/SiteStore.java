@@ -10,6 +10,7 @@ import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -103,6 +104,9 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
 
     /** Returns the position before which frames can have keys of a deleted ranking, and should not be retained. */
     long getPurgePosition();
+
+    /** Returns the start of each window that has one, by ranking id, without the periods that await a final answer. */
+    Map<Integer, Long> getWindowStarts();
 
     /** Seals a cut of the built-in ranking. */
     default Cut sealCut() {

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class Snapshotter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
 
+    /** What the estimate of a snapshot lacks: headers, and the rounding of its files to blocks. */
+    private static final int FILE_OVERHEAD_BYTES = 32 << 10;
+
     private final StoreDirectory directory;
     private final StoreSettings settings;
     private final StoreState state;
@@ -27,6 +30,9 @@ final class Snapshotter {
 
     private long snapshotCount;
     private long purgePosition;
+
+    /** True if the latest snapshot that drops keys could not end their segment, as none can during a replay. */
+    private boolean hasUnpurgedSegment;
     /** Captured and not saved yet. Without a task, it waits for disk space. */
     private @Nullable Snapshot pending;
 
@@ -61,7 +67,9 @@ final class Snapshotter {
 
     /** Returns the usable disk space that the pending snapshot waits for, or 0. */
     long getAwaitedBytes() {
-        return pending == null || task != null ? 0 : StoreDirectory.addHeadroom(pending.estimateBytes());
+        return pending == null || task != null
+                ? 0
+                : StoreDirectory.addHeadroom(pending.estimateBytes()) + FILE_OVERHEAD_BYTES;
     }
 
     /** Frees what needs no snapshot to be freed. */
@@ -93,6 +101,7 @@ final class Snapshotter {
                 && logBytes > 0
                 && (eventBytes >= Math.max(settings.minSnapshotLogBytes(), snapshotBytes / 2)
                         || counts.hasDeletedRankings()
+                        || hasUnpurgedSegment
                         || counts.getExpiredRunBytes() > snapshotBytes
                         || state.getSenders().getUsedBytes() > settings.senderBytes());
     }
@@ -108,8 +117,9 @@ final class Snapshotter {
     /** Captures the state at the end of the log, which must be synced and applied. */
     void startSnapshot() throws IOException {
         pending = new Snapshot(state, log.getEndPosition(), directory.getFormatVersion(), settings.senderBytes());
-        if (pending.getSpillProgress().isPresent() || state.getCounts().hasDeletedRankings()) {
+        if (pending.getSpillProgress().isPresent() || state.getCounts().hasDeletedRankings() || hasUnpurgedSegment) {
             log.tryStartSegment(); // The last segment can hold expired and deleted keys.
+            hasUnpurgedSegment = log.isInsideSegment(log.getEndPosition());
         }
         purgePosition = state.getCounts().hasDeletedRankings() ? log.getEndPosition() : purgePosition;
         capturedKeyBytes = getKeyBytes();

@@ -35,7 +35,7 @@ final class SpillPolicy {
     SpillPolicy(StoreSettings settings, Counts counts) {
         this.settings = settings;
         this.counts = counts;
-        hasDeletedRanking = counts.hasDeletedRankings();
+        hasDeletedRanking = counts.hasDeletionSinceSpill();
     }
 
     /** Makes the keys of a deleted ranking leave with the next spill, however few they are. */
@@ -44,9 +44,14 @@ final class SpillPolicy {
         planTask = null; // It may retain them.
     }
 
+    /** Makes the keys that no ranking counts leave with the next spill, unless one is being planned. */
+    void requestSpill() {
+        hasDeletedRanking |= planTask == null;
+    }
+
     /** Makes the plan of a spill that could not be logged be made again. */
     void handleSpillFailed() {
-        hasDeletedRanking = counts.hasDeletedRankings();
+        hasDeletedRanking = counts.hasDeletionSinceSpill();
         droppedEntryCount = counts.getDictionary().getKeyCount();
     }
 
@@ -55,11 +60,11 @@ final class SpillPolicy {
     }
 
     /** Returns the ids to retain if the tables must spill now. Call it only while no spill is running. */
-    Optional<int[]> pollSpill() throws IOException {
+    Optional<int[]> pollSpill(boolean waitsForPlan) throws IOException {
         if (planTask == null) {
             startPlanIfDue();
         }
-        if (planTask == null || !planTask.isDone()) {
+        if (planTask == null || !(waitsForPlan || planTask.isDone())) {
             return Optional.empty();
         }
         SpillPlan plan = planTask.getResult();
@@ -84,6 +89,11 @@ final class SpillPolicy {
         return counts.getUsedBytes() - startBytes > allowance * (settings.tableBytes() - startBytes);
     }
 
+    /** Returns how far a site lets the next table grow during the current spill, if full tables have caused that. */
+    static long estimateMaxGrowthBytes(Counts counts) {
+        return (long) (LAST_SPILL_ALLOWANCE * counts.getUsedBytesAtSpill() * (1 / getSpillFraction(counts) - 1));
+    }
+
     private void startPlanIfDue() {
         droppedEntryCount += counts.takeDroppedEntryCount();
         double deadKeyLimit =
@@ -97,8 +107,12 @@ final class SpillPolicy {
     }
 
     /** The rest of the memory takes the new tables until the frozen ones are on disk, which takes longer for several. */
+    private static double getSpillFraction(Counts counts) {
+        return counts.getRankings().size() > 1 ? 2.0 / 3 : 0.75;
+    }
+
     private long getSpillBytes() {
-        return counts.getRankings().size() > 1 ? settings.tableBytes() / 3 * 2 : settings.tableBytes() / 4 * 3;
+        return (long) (settings.tableBytes() * getSpillFraction(counts));
     }
 
     private boolean isFull() {

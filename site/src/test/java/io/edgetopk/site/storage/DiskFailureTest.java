@@ -98,7 +98,6 @@ final class DiskFailureTest {
                 .containsExactlyInAnyOrder("a=1", refusedKey + "=1", "b=1");
     }
 
-    /** The keys take three frames, of which only the first fits. */
     @Test
     void refusedBatchOfSeveralFramesTakesNoDiskSpace() throws IOException {
         var fixture = new StoreFixture(DEFAULT_SETTINGS);
@@ -116,6 +115,38 @@ final class DiskFailureTest {
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(1);
         assertThat(fixture.getCount("a")).isEqualTo(1);
+    }
+
+    @Test
+    void batchThatExceedsTheFreeSpaceDoesNotBlockTheNext() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + (3 << 20));
+
+        List<AppendResult> results = fixture.commitGroup(
+                StoreFixture.createBatch(createRandomKeys(1, 40_000, 200)), StoreFixture.createBatch(List.of("a")));
+
+        StoreFixture.assertRefused(results.get(0), AppendResult.Reason.DISK_FULL);
+        assertThat(results.get(1)).isEqualTo(new AppendResult.Saved(1, 1, false, 0, 0));
+        assertThat(fixture.store.getWriteRefusal()).isEmpty();
+    }
+
+    /** The keys take three frames, of which only the first fits. */
+    @Test
+    void keysOfABatchThatExceedsAQuotaAreDropped() throws IOException {
+        var fixture = new StoreFixture(DEFAULT_SETTINGS);
+        fixture.commitKeys("a");
+        long usedBytes = fixture.disk.getUsedBytes();
+        fixture.disk.setCapacityBytes(usedBytes + (3 << 20));
+        fixture.disk.hideCapacity();
+        StoreFixture.assertRefused(fixture.commitKeys(createRandomKeys(1, 40_000, 200)), AppendResult.Reason.DISK_FULL);
+        assertThat(fixture.disk.getUsedBytes()).isEqualTo(usedBytes);
+
+        fixture.finishTasks();
+
+        assertThat(fixture.commitKeys("a", "b")).isEqualTo(new AppendResult.Saved(2, 3, false, 0, 0));
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.store.getStatistics().memoryKeyCount()).isEqualTo(2);
+        assertThat(fixture.getCount("a")).isEqualTo(2);
     }
 
     @Test

@@ -79,6 +79,7 @@ final class FormatTest {
             mirror.maintain();
         }
 
+        disk.deleteFile(DiskReserve.FILE_NAME); // It has no blocks.
         assertThat(disk.listFiles()).doesNotContain(snapshotName);
         assertThat(listFormatVersions(disk, "")).containsExactly(1);
         var fixture = new StoreFixture(SETTINGS);

@@ -4,6 +4,7 @@ import static io.edgetopk.site.storage.StoreFixture.createDefinition;
 import static io.edgetopk.site.storage.StoreFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.client.api.RankingOutcome;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingDefinition;
@@ -159,6 +160,30 @@ final class WindowTest {
         assertThat(stopped.getWatermark()).isEqualTo(2);
         assertThat(stopped.getCount(Key.of("a"))).isEqualTo(Coverage.MAX_PROGRESS);
         assertThat(fixture.getCount("a")).isEqualTo(5);
+    }
+
+    @Test
+    void outcomeNamesTheRankingsThatLeaveABatchOut() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.DEFAULT_SETTINGS);
+        fixture.saveRankings(
+                ALL_KEYS, createDefinition(StoreModel.BYTES, Window.ALL), createDefinition(StoreModel.BYTES, MINUTE));
+        var counted = new RankingOutcome(1, 0, 0, 0, 0, 0, 0);
+        var leftOut = new RankingOutcome(0, 0, 0, 0, 0, 0, 0, 1);
+
+        // The last two are a retry, and a batch that would fit the window.
+        assertThat(commitSequence(fixture, 1, Coverage.MAX_PROGRESS - 1)).containsExactly(counted, counted, counted);
+        assertThat(commitSequence(fixture, 2, 2)).containsExactly(counted, leftOut, leftOut);
+        fixture.restartAfterPowerLoss();
+        assertThat(commitSequence(fixture, 2, 2)).containsExactly(counted, leftOut, leftOut);
+        assertThat(commitSequence(fixture, 3, 1)).containsExactly(counted, leftOut, counted);
+        assertThat(fixture.getCount("a")).isEqualTo(3);
+    }
+
+    private static List<RankingOutcome> commitSequence(StoreFixture fixture, long sequence, long bytes) {
+        EventBatch batch = createBatch(List.of(new StoreModel.Event("a", null, bytes, START_MS)));
+        batch.setProducer("producer", sequence, bytes);
+        assertThat(fixture.commitGroup(batch).get(0)).isInstanceOf(AppendResult.Saved.class);
+        return List.copyOf(batch.getOutcomes().values());
     }
 
     @Test

@@ -47,6 +47,7 @@ public final class Counts implements Closeable {
     private @Nullable Spill spill;
     private int nextNumber;
     private long usedBytesAtSpill;
+    private boolean hasDeletionSinceSpill;
 
     /** Has no ranking. */
     public Counts(StoreDirectory directory, PageMemory memory, KeyHasher hasher) {
@@ -80,6 +81,7 @@ public final class Counts implements Closeable {
                 rankingsByNumber.remove(ranking.getNumber());
                 retainedTotalsByNumber.remove(ranking.getNumber());
                 deletedRankings.add(ranking);
+                hasDeletionSinceSpill = true;
             }
         }
         for (RankingCatalog.Entry entry : catalog.allEntries()) {
@@ -142,8 +144,17 @@ public final class Counts implements Closeable {
         return context.scanCount().get();
     }
 
+    public int getDeletionCount() {
+        return nextNumber - rankingsByNumber.size();
+    }
+
     public boolean hasDeletedRankings() {
         return !deletedRankings.isEmpty();
+    }
+
+    /** Returns true if the dictionary may have keys of a deleted ranking. Unlike its runs, they outlast a snapshot. */
+    public boolean hasDeletionSinceSpill() {
+        return hasDeletionSinceSpill;
     }
 
     /** Returns true if {@link #discardObsoleteRuns} would empty a run. */
@@ -199,6 +210,7 @@ public final class Counts implements Closeable {
                 retainedIds,
                 getRankings().stream().map(ranking -> ranking.startSpill(next)).toList());
         dictionary = next;
+        hasDeletionSinceSpill = false;
         usedBytesAtSpill = getUsedBytes();
     }
 

@@ -185,6 +185,11 @@ public final class WriteAheadLog implements Closeable {
         return true;
     }
 
+    /** Returns true if frames from before {@code position} share a segment with those after it. */
+    public boolean isInsideSegment(long position) {
+        return position > segmentStarts.first() && !segmentStarts.contains(position);
+    }
+
     /** Ends the last segment, so that a snapshot at this position makes all frames obsolete. It may have no effect. */
     public void tryStartSegment() {
         // The end position of a log that is being replayed is not its end yet.

@@ -1,0 +1,120 @@
+package io.edgetopk.site.mirror;
+
+import static io.edgetopk.site.storage.StoreFixture.createBatch;
+import static io.edgetopk.site.storage.StoreFixture.createRandomKeys;
+import static io.edgetopk.site.storage.StoreFixture.createSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.StoreSettings;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mirror whose disk or memory fills. */
+final class MirrorCapacityTest {
+    private static final int BATCH_KEY_COUNT = 500;
+
+    /** The cases have their keys in the log alone, in a spill that waits for space, and in runs. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000_000, 30_000, 4000})
+    void deletionFreesAFullMirror(int maxKeysInMemory) {
+        MirroredSite system = startSystem(createSettings(maxKeysInMemory, 16 << 20, 1 << 20));
+        Machine<MirrorProtocol> mirror = system.mirrors.get(0);
+        mirror.limitDisk(6 << 20);
+        commitUntilUnconfirmed(system);
+        mirror.limitDisk(0);
+
+        var emptyCatalog = new RankingCatalog(1, List.of(), false);
+        system.runOnSite(
+                system.site,
+                unused -> system.getStore().saveRegistrationAndSync(new Registration(1, 1, false, 1, emptyCatalog)));
+        runSeconds(system, 10);
+
+        assertThat(mirror.disk.getUsedBytes())
+                .as("files=%s", mirror.disk.listFiles())
+                .isLessThan(1500 << 10);
+        assertThat(commitKeys(system, List.of("a"))).singleElement().isInstanceOf(AppendResult.Saved.class);
+    }
+
+    @Test
+    void batchIsConfirmedWhenSpaceReturns() {
+        MirroredSite system = startSystem(createSettings(1_000_000, 16 << 20, 1 << 20));
+        Machine<MirrorProtocol> mirror = system.mirrors.get(0);
+        mirror.limitDisk(1 << 20);
+        List<AppendResult> results = commitUntilUnconfirmed(system);
+        runSeconds(system, 3);
+        assertThat(results).isEmpty();
+        assertThat(mirror.protocol.isWaitingForSpace()).isTrue();
+
+        mirror.removeDiskLimit();
+        runSeconds(system, 1);
+
+        assertThat(results).singleElement().isInstanceOf(AppendResult.Saved.class);
+        long watermark = system.getStore().getWatermark();
+        system.site.replaceDisk(new MemoryDisk());
+        system.startAll();
+        system.runUntilIdle();
+        assertThat(system.getStore().getWatermark()).isEqualTo(watermark);
+    }
+
+    /** The mirror's background thread never runs, so only the writer can finish a spill. */
+    @Test
+    void mirrorFinishesItsSpillBeforeTheNextTablePassesTheSitesLimit() {
+        MirroredSite system = startSystem(StoreSettings.forMemoryLimit(64 << 20));
+        long tableBytes = StoreSettings.forMemoryLimit(64 << 20).tableBytes();
+        long spilledBytes = 0;
+        for (int seed = 0; spilledBytes < tableBytes / 2; seed++) {
+            system.commitBatch(createBatch(createRandomKeys(seed, BATCH_KEY_COUNT, 200)));
+            boolean hasProgress = true;
+            while (hasProgress) {
+                MirroredSite.Link link = system.links.get(0);
+                hasProgress = link.deliverToMirror() | link.deliverToSite() | system.site.runNextTask();
+            }
+            system.runOnSite(system.site, unused -> system.getStore().maintain());
+            spilledBytes += system.getStore().getStatistics().spillCount() * BATCH_KEY_COUNT * 200;
+        }
+
+        assertThat(system.getStore().getStatistics().spillCount()).isEqualTo(1);
+        assertThat(system.mirrors.get(0).disk.listFiles()).anyMatch(name -> name.startsWith("counts-"));
+    }
+
+    private static MirroredSite startSystem(StoreSettings settings) {
+        var system = new MirroredSite(1, settings, new SplittableRandom(1));
+        system.startAll();
+        runSeconds(system, 2);
+        return system;
+    }
+
+    /** Returns the list that will receive the result of the last batch. */
+    private static List<AppendResult> commitUntilUnconfirmed(MirroredSite system) {
+        for (int seed = 0; ; seed++) {
+            List<AppendResult> results = commitKeys(system, createRandomKeys(seed, BATCH_KEY_COUNT, 200));
+            if (results.isEmpty()) {
+                runSeconds(system, 2);
+                if (results.isEmpty()) {
+                    return results;
+                }
+            }
+        }
+    }
+
+    private static List<AppendResult> commitKeys(MirroredSite system, List<String> keys) {
+        List<AppendResult> results = system.commitBatch(createBatch(keys));
+        runSeconds(system, 1);
+        return results;
+    }
+
+    private static void runSeconds(MirroredSite system, int secondCount) {
+        for (int second = 0; second < secondCount; second++) {
+            system.runUntilIdle();
+            system.advanceClock(system.site, 1000);
+        }
+        system.runUntilIdle();
+    }
+}
