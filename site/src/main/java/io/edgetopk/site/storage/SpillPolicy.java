@@ -116,7 +116,9 @@ final class SpillPolicy {
     }
 
     private boolean isFull() {
-        return counts.getUsedBytes() >= getSpillBytes()
+        // A spill cannot free a table that a query still reads, and one of a nearly empty table would drop the hot
+        // keys.
+        return (counts.getUsedBytes() >= getSpillBytes() && !counts.isSpilledTableInUse())
                 || counts.getHeapBytes() >= MAX_DELTA_BYTES
                 || counts.getDictionary().getKeyCount() >= settings.maxKeysInMemory();
     }

@@ -74,7 +74,7 @@ final class MirrorCapacityTest {
             boolean hasProgress = true;
             while (hasProgress) {
                 MirroredSite.Link link = system.links.get(0);
-                hasProgress = link.deliverToMirror() | link.deliverToSite() | system.site.runNextTask();
+                hasProgress = link.deliverToMirror() || link.deliverToSite() || system.site.runNextTask();
             }
             system.runOnSite(system.site, unused -> system.getStore().maintain());
             spilledBytes += system.getStore().getStatistics().spillCount() * BATCH_KEY_COUNT * 200;

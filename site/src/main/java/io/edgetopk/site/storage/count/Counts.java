@@ -43,6 +43,10 @@ public final class Counts implements Closeable {
 
     private final Map<Integer, long[]> retainedTotalsByNumber = new HashMap<>();
     private final SharedRunFiles sharedFiles = new SharedRunFiles();
+
+    /** The dictionaries of finished spills, which stay in memory until the queries that began before have ended. */
+    private final List<KeyDictionary> spilledDictionaries = new ArrayList<>();
+
     private KeyDictionary dictionary;
     private @Nullable Spill spill;
     private int nextNumber;
@@ -123,6 +127,11 @@ public final class Counts implements Closeable {
         return Math.max(0, context.memory().getUsedBytes() - minBytes) + HEAP_OVERHEAD_FACTOR * getHeapBytes();
     }
 
+    /** Returns true while a part of {@link #getUsedBytes} belongs to tables that are on disk already. */
+    public boolean isSpilledTableInUse() {
+        return !spilledDictionaries.stream().allMatch(KeyDictionary::isFreed);
+    }
+
     public long getHeapBytes() {
         long bytes = 0;
         for (RankingCounts ranking : getRankings()) {
@@ -191,6 +200,7 @@ public final class Counts implements Closeable {
     public BackgroundTask<SpillPlan> startSpillPlan() {
         List<SpillPlan.Input> inputs = getRankings().stream()
                 .map(ranking -> new SpillPlan.Input(
+                        ranking.getDefinition().k(),
                         ranking.listParts().stream()
                                 .flatMap(part -> part.deltas().stream())
                                 .toList(),
@@ -228,6 +238,8 @@ public final class Counts implements Closeable {
             }
             retainedTotalsByNumber.keySet().retainAll(rankingsByNumber.keySet());
             spill.keys().release();
+            spilledDictionaries.removeIf(KeyDictionary::isFreed);
+            spilledDictionaries.add(spill.keys());
             spill = null;
         }
         updateSharedFiles();

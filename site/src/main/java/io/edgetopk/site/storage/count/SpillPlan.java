@@ -6,6 +6,7 @@ import io.edgetopk.site.storage.table.DeltaMerger;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import io.edgetopk.site.storage.table.LargestIds;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -29,8 +30,14 @@ public record SpillPlan(int[] retainedIds, int deadKeyCount) {
      */
     private static final int NEAR_TOP_DIVISOR = 8;
 
-    /** One ranking's deltas, and the totals that its first ids had when they were retained. */
-    record Input(List<Delta> deltas, long[] retainedTotals) {}
+    /** A ranking needs the keys down to its border, which lies below rank k, however many rankings share the table. */
+    private static final int KEYS_PER_RANK = 4;
+
+    /** Those keys take at most this fraction of the table, in all rankings together. */
+    private static final int RANKED_DIVISOR = 4;
+
+    /** One ranking's k, its deltas, and the totals that its first ids had when they were retained. */
+    record Input(int k, List<Delta> deltas, long[] retainedTotals) {}
 
     /** Looks at the first {@code keyCount} keys, which have {@code keyBytes}. */
     static SpillPlan create(KeyDictionary keys, int keyCount, long keyBytes, List<Input> rankings) {
@@ -61,12 +68,35 @@ public record SpillPlan(int[] retainedIds, int deadKeyCount) {
                 retainIds(keys, nearTop.selectIds(), keyBytes / divisor, retainedIds);
             }
         }
+        retainRankedIds(keys, keyCount, keyBytes, rankings, capacity, retainedIds);
         int liveCount = liveIds.cardinality();
         // A table that is mostly dead keeps its few live keys, and so writes no run.
         if (liveCount <= Math.min(MAX_HOT_KEY_COUNT, keyCount / 2)) {
             retainIds(keys, liveIds.stream().toArray(), keyBytes / 2, retainedIds);
         }
         return new SpillPlan(retainedIds.stream().toArray(), keyCount - liveCount);
+    }
+
+    /** Serves the rankings for which {@code capacity} is too small and whose top k can fit, by ascending k. A key that they share counts once. */
+    private static void retainRankedIds(
+            KeyDictionary keys, int keyCount, long keyBytes, List<Input> rankings, int capacity, BitSet retainedIds) {
+        int remainingCount = keyCount / RANKED_DIVISOR;
+        long remainingBytes = keyBytes / RANKED_DIVISOR;
+        for (Input ranking : rankings.stream()
+                .filter(input -> KEYS_PER_RANK * input.k() > capacity && input.k() <= keyCount / RANKED_DIVISOR)
+                .sorted(Comparator.comparingInt(Input::k))
+                .toList()) {
+            var largest = new LargestIds(KEYS_PER_RANK * ranking.k(), 1);
+            new DeltaMerger().visitSums(ranking.deltas(), largest::offerId);
+            for (int id : largest.selectIds()) {
+                if (!retainedIds.get(id)) {
+                    if (--remainingCount < 0 || (remainingBytes -= keys.getKey(id).length) < 0) {
+                        return;
+                    }
+                    retainedIds.set(id);
+                }
+            }
+        }
     }
 
     /** Stops at {@code maxKeyBytes}, so that long keys cannot fill the next table. */

@@ -41,6 +41,7 @@ public final class KeyDictionary {
     private final long[] recordAddresses = new long[GROUP_SIZE];
     private final long[] recordEndAddresses = new long[GROUP_SIZE];
     private final ReferenceCount references = new ReferenceCount();
+    private volatile boolean isFreed;
     private IndexPage[] directory;
 
     /** The address of each page of {@link #directory}. Reading it from the page's object is one more cache miss. */
@@ -156,7 +157,13 @@ public final class KeyDictionary {
         if (references.release()) {
             Arrays.stream(directory).distinct().forEach(page -> memory.freePage(page.address));
             arena.free();
+            isFreed = true;
         }
+    }
+
+    /** Returns true once the memory has been freed. Thread-safe. */
+    public boolean isFreed() {
+        return isFreed;
     }
 
     KeyArena getArena() {
