@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnknownFieldSet;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.logs.Logger;
@@ -21,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -146,6 +149,24 @@ class IngestEncodingTest extends SiteFixture {
                 .startsWith("invalid_");
         assertThat(new String(postLogs(query, "application/json", truncated).body(), UTF_8))
                 .startsWith("{\"message\":\"invalid_");
+    }
+
+    @Test
+    void otlpReplyWarnsOfARankingAtItsLimit() throws Exception {
+        leader.submitCommand(Commands.putRanking("heavy", RankingDefinition.fromFields(Map.of("weight", "bytes"))));
+        startReadySite();
+        for (int batch = 0; batch < 2; batch++) {
+            postEvents("?format=csv", "key,bytes\n" + ("a," + (1L << 40) + "\n").repeat(600_000));
+        }
+        String logs = """
+                {"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": "a"},
+                  "attributes": [{"key": "bytes", "value": {"intValue": "1"}}]}]}]}]}""";
+
+        assertThat(new String(
+                        postLogs("?key_field=body", "application/json", logs.getBytes(UTF_8))
+                                .body(),
+                        UTF_8))
+                .contains("\"rejectedLogRecords\":\"0\"", "ranking heavy has over_limit=1");
     }
 
     private void exportLogs(String query, Consumer<Logger> emitter) {

@@ -14,6 +14,7 @@ import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletionStage;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -112,7 +113,16 @@ public final class IngestApi {
         if (outcome.saved() == null) {
             throw new HttpException(400, "invalid_records", message);
         }
-        return OtlpResponses.createSuccess(rejectedCount, message, isJson);
+        var warnings = new StringJoiner("; ");
+        if (rejectedCount > 0) {
+            warnings.add(message);
+        }
+        outcome.rankings().forEach((name, ranking) -> {
+            if (ranking.overLimit() > 0) {
+                warnings.add("ranking " + name + " has over_limit=" + ranking.overLimit());
+            }
+        });
+        return OtlpResponses.createSuccess(rejectedCount, warnings.toString(), isJson);
     }
 
     private static String describeFirstError(Outcome outcome) {

@@ -18,12 +18,12 @@ public final class OtlpResponses {
 
     private OtlpResponses() {}
 
-    /** Returns an {@code ExportLogsServiceResponse}. */
+    /** Returns an {@code ExportLogsServiceResponse}. A {@code message} without rejected records is a warning. */
     public static Response createSuccess(int rejectedCount, String message, boolean isJson) {
         if (isJson) {
             return Response.ofJson(200, json -> {
                 json.writeStartObject();
-                if (rejectedCount > 0) {
+                if (!message.isEmpty()) {
                     json.writeObjectFieldStart("partialSuccess");
                     json.writeStringField("rejectedLogRecords", Integer.toString(rejectedCount));
                     json.writeStringField("errorMessage", message);
@@ -33,7 +33,7 @@ public final class OtlpResponses {
             });
         }
         var reply = UnknownFieldSet.newBuilder();
-        if (rejectedCount > 0) {
+        if (!message.isEmpty()) {
             ByteString partialSuccess = startMessage(message)
                     .mergeVarintField(1, rejectedCount)
                     .build()
