@@ -43,10 +43,15 @@ public final class Counts implements Closeable {
 
     private final Map<Integer, long[]> retainedTotalsByNumber = new HashMap<>();
     private final SharedRunFiles sharedFiles = new SharedRunFiles();
+
+    /** The dictionaries of finished spills, which stay in memory until the queries that began before have ended. */
+    private final List<KeyDictionary> spilledDictionaries = new ArrayList<>();
+
     private KeyDictionary dictionary;
     private @Nullable Spill spill;
     private int nextNumber;
     private long usedBytesAtSpill;
+    private boolean hasDeletionSinceSpill;
 
     /** Has no ranking. */
     public Counts(StoreDirectory directory, PageMemory memory, KeyHasher hasher) {
@@ -80,6 +85,7 @@ public final class Counts implements Closeable {
                 rankingsByNumber.remove(ranking.getNumber());
                 retainedTotalsByNumber.remove(ranking.getNumber());
                 deletedRankings.add(ranking);
+                hasDeletionSinceSpill = true;
             }
         }
         for (RankingCatalog.Entry entry : catalog.allEntries()) {
@@ -121,6 +127,11 @@ public final class Counts implements Closeable {
         return Math.max(0, context.memory().getUsedBytes() - minBytes) + HEAP_OVERHEAD_FACTOR * getHeapBytes();
     }
 
+    /** Returns true while a part of {@link #getUsedBytes} belongs to tables that are on disk already. */
+    public boolean isSpilledTableInUse() {
+        return !spilledDictionaries.stream().allMatch(KeyDictionary::isFreed);
+    }
+
     public long getHeapBytes() {
         long bytes = 0;
         for (RankingCounts ranking : getRankings()) {
@@ -142,8 +153,17 @@ public final class Counts implements Closeable {
         return context.scanCount().get();
     }
 
+    public int getDeletionCount() {
+        return nextNumber - rankingsByNumber.size();
+    }
+
     public boolean hasDeletedRankings() {
         return !deletedRankings.isEmpty();
+    }
+
+    /** Returns true if the dictionary may have keys of a deleted ranking. Unlike its runs, they outlast a snapshot. */
+    public boolean hasDeletionSinceSpill() {
+        return hasDeletionSinceSpill;
     }
 
     /** Returns true if {@link #discardObsoleteRuns} would empty a run. */
@@ -180,6 +200,7 @@ public final class Counts implements Closeable {
     public BackgroundTask<SpillPlan> startSpillPlan() {
         List<SpillPlan.Input> inputs = getRankings().stream()
                 .map(ranking -> new SpillPlan.Input(
+                        ranking.getDefinition().k(),
                         ranking.listParts().stream()
                                 .flatMap(part -> part.deltas().stream())
                                 .toList(),
@@ -199,6 +220,7 @@ public final class Counts implements Closeable {
                 retainedIds,
                 getRankings().stream().map(ranking -> ranking.startSpill(next)).toList());
         dictionary = next;
+        hasDeletionSinceSpill = false;
         usedBytesAtSpill = getUsedBytes();
     }
 
@@ -216,6 +238,8 @@ public final class Counts implements Closeable {
             }
             retainedTotalsByNumber.keySet().retainAll(rankingsByNumber.keySet());
             spill.keys().release();
+            spilledDictionaries.removeIf(KeyDictionary::isFreed);
+            spilledDictionaries.add(spill.keys());
             spill = null;
         }
         updateSharedFiles();
