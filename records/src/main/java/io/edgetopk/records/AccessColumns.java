@@ -74,8 +74,8 @@ final class AccessColumns {
         pathColumn = findColumn("uri", "document_uri", "cs-uri-stem");
         isPathDecoded = findColumn("uri", "document_uri") != ABSENT;
         queryColumn = findColumn("args", "query_string", "cs-uri-query");
-        // In CloudFront's logs, cs(Host) is the distribution's name, and x-host-header is what the client asked for.
-        hostColumn = findColumn("host", "http_host", "server_name", "x-host-header", "cs-host", "cs(host)");
+        // CloudFront writes the requested host as cs-host in real-time logs, and as x-host-header in standard logs.
+        hostColumn = findColumn("host", "http_host", "server_name", "cs-host", "x-host-header", "cs(host)");
         bytesColumn = findColumn("body_bytes_sent", "bytes_sent", "sc-bytes");
         int timestampColumn = findColumn(
                 "msec", "time_iso8601", "time_local", "timestamp", "timestamp(ms)", "datetime", "time", "date");
@@ -148,15 +148,13 @@ final class AccessColumns {
                 record.setField(copies[index + 1], line, starts[copies[index]], ends[copies[index]]);
             }
         }
-        if (clientAddressColumn != ABSENT) { // An IPv6 address has colons too, so the port follows the last.
-            int start = starts[clientAddressColumn];
-            int colon = ByteArrays.findLast(line, start, ends[clientAddressColumn], ':');
-            record.setField(fields.clientIndex, line, start, colon < 0 ? ends[clientAddressColumn] : colon);
+        if (clientAddressColumn != ABSENT) {
+            setClientAddress(line, starts[clientAddressColumn], ends[clientAddressColumn]);
         }
         if (forwardedForColumn != ABSENT && !isUnset(line, forwardedForColumn)) {
             int start = starts[forwardedForColumn];
-            record.setField(
-                    fields.clientIndex, line, start, ByteArrays.find(line, start, ends[forwardedForColumn], ','));
+            int end = ByteArrays.find(line, start, ends[forwardedForColumn], ',');
+            fields.setClient(line, start, RequestFields.trimEnd(line, start, end));
         }
         if (hostColumn != ABSENT) {
             fields.setHost(line, starts[hostColumn], ends[hostColumn]);
@@ -164,26 +162,34 @@ final class AccessColumns {
         if (bytesColumn != ABSENT) {
             fields.setBytes(line, starts[bytesColumn], ends[bytesColumn]);
         }
+        if (durationColumn != ABSENT) {
+            setDuration(line, starts[durationColumn], ends[durationColumn]);
+        }
         if (timeColumn != ABSENT) {
             setTime(line);
         }
         return rejection;
     }
 
-    /** A duration says that the time stamp is the request's start. Its end is when the line is written. */
+    /** Reads {@code ADDRESS:PORT}. In HAProxy's first column, it follows any prefix of the line. */
+    private void setClientAddress(byte[] line, int columnStart, int end) {
+        int start = Math.max(columnStart, ByteArrays.findLast(line, columnStart, end, ' ') + 1);
+        int colon = ByteArrays.findLast(line, start, end, ':'); // An IPv6 address has colons too.
+        fields.setClient(line, start, colon < 0 ? end : colon);
+    }
+
+    private void setDuration(byte[] line, int start, int end) {
+        long integer = ByteArrays.parseDigits(line, start, end);
+        double duration = integer >= 0 ? (double) integer : ParsedRecord.parseNumber(line, start, end);
+        record.setDurationMs(duration > 0 ? (int) (duration * durationUnitMs) : 0);
+    }
+
     private void setTime(byte[] line) {
         Timestamps timestamps = record.getTimestamps();
         long timeMs = dateColumn == ABSENT
                 ? timestamps.parseTime(line, starts[timeColumn], ends[timeColumn])
                 : timestamps.parseDateAndTime(
                         line, starts[dateColumn], ends[dateColumn], starts[timeColumn], ends[timeColumn]);
-        if (durationColumn != ABSENT && timeMs != ParsedRecord.UNREADABLE_TIME) {
-            long integer = ByteArrays.parseDigits(line, starts[durationColumn], ends[durationColumn]);
-            double duration = integer >= 0
-                    ? (double) integer
-                    : ParsedRecord.parseNumber(line, starts[durationColumn], ends[durationColumn]);
-            timeMs += duration > 0 ? (int) (duration * durationUnitMs) : 0;
-        }
         record.setTimeMs(timeMs);
     }
 
@@ -206,7 +212,7 @@ final class AccessColumns {
             return setUriWithArgs(line, starts[column], ends[column]);
         } else if (column == targetColumn) {
             fields.setTarget(line, starts[column], ends[column]);
-        } else if (queryColumn == ABSENT || isUnset(line, queryColumn)) {
+        } else if (queryColumn == ABSENT || isUnset(line, queryColumn) || hasQueryInPath(line)) {
             setPathAndQuery(line, starts[column], ends[column], ends[column]);
         } else {
             int pathLength = ends[pathColumn] - starts[pathColumn];
@@ -219,6 +225,11 @@ final class AccessColumns {
             setPathAndQuery(target, start, start + pathLength, start + pathLength + 1 + queryLength);
         }
         return null;
+    }
+
+    /** In CloudFront's real-time logs, {@code cs-uri-stem} includes the query. */
+    private boolean hasQueryInPath(byte[] line) {
+        return !isPathDecoded && ByteArrays.find(line, starts[pathColumn], ends[pathColumn], '?') < ends[pathColumn];
     }
 
     /** A question mark in a decoded path was {@code %3F}. In any other, it starts the query. */

@@ -6,6 +6,7 @@ import static io.edgetopk.records.ByteArrays.findUnescapedQuote;
 import static io.edgetopk.records.ByteArrays.isAt;
 import static io.edgetopk.records.ByteArrays.skipDigits;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CombinedLineParser implements LineParser {
     private static final int TIME_FIELD_LENGTH = "[08/Jan/2027:10:00:10 +0000] ".length();
+    private static final int MIN_CLIENT_PORT = 1024;
+    private static final byte[] UNIX_SOCKET_PREFIX = "unix:".getBytes(StandardCharsets.US_ASCII);
 
     private final ParsedRecord record;
     private final RequestFields fields;
@@ -46,6 +49,9 @@ final class CombinedLineParser implements LineParser {
         if (rejection != null) {
             return rejection;
         }
+        if (JoinedLines.hasRequestAfterTime(line, closingQuote + 1, end)) {
+            return Rejection.JOINED_LINES;
+        }
         if (needsTime) {
             record.parseTime(line, timeStart + 1, openingQuote - 2);
         }
@@ -67,9 +73,9 @@ final class CombinedLineParser implements LineParser {
         int firstEnd = findListEnd(line, start, end);
         int secondEnd = findListEnd(line, firstEnd + 1, end);
         int thirdEnd = find(line, secondEnd + 1, end, ' ');
-        if (thirdEnd == end - 1 || (secondEnd < end && RequestFields.isUnset(line, firstEnd + 1, secondEnd))) {
+        if (thirdEnd == end - 1 || (secondEnd < end && isDash(line, firstEnd + 1, secondEnd))) {
             setClient(line, start, firstEnd);
-        } else if (thirdEnd < end && RequestFields.isUnset(line, secondEnd + 1, thirdEnd)) {
+        } else if (thirdEnd < end && isDash(line, secondEnd + 1, thirdEnd)) {
             readTwoColumns(line, start, firstEnd, secondEnd);
         }
     }
@@ -78,7 +84,9 @@ final class CombinedLineParser implements LineParser {
     private void readTwoColumns(byte[] line, int start, int firstEnd, int end) {
         int secondStart = firstEnd + 1;
         boolean isFirstList = find(line, start, firstEnd, ',') < firstEnd;
-        if (!isFirstList && !IpAddresses.isAddress(line, start, firstEnd)) {
+        if (isPublicClientWithPort(line, start, firstEnd) && IpAddresses.isPrivate(line, secondStart, end)) {
+            setClient(line, start, firstEnd);
+        } else if (!isFirstList && !IpAddresses.isAddress(line, start, firstEnd)) {
             setClient(line, secondStart, end);
             if (isHost(line, start, firstEnd)) {
                 fields.setHost(line, start, firstEnd);
@@ -99,10 +107,28 @@ final class CombinedLineParser implements LineParser {
         // Of two other addresses, either can be the client's, so both fields stay absent.
     }
 
-    private void setClient(byte[] line, int start, int end) {
-        boolean isQuoted = end - start >= 2 && line[start] == '"';
-        int listEnd = isQuoted ? end - 1 : end;
-        record.setField(fields.clientIndex, line, isQuoted ? start + 1 : start, find(line, start, listEnd, ','));
+    /** Only a server has a port below {@link #MIN_CLIENT_PORT}. */
+    private static boolean isPublicClientWithPort(byte[] line, int start, int end) {
+        int addressEnd = IpAddresses.findAddressEnd(line, start, end);
+        return addressEnd < end
+                && ByteArrays.parseDigits(line, findLast(line, start, end, ':') + 1, end) >= MIN_CLIENT_PORT
+                && !IpAddresses.isPrivate(line, line[start] == '[' ? start + 1 : start, addressEnd);
+    }
+
+    /** Leaves the client absent if a prefix, such as the file name that grep writes, is attached to it. */
+    private void setClient(byte[] line, int columnStart, int columnEnd) {
+        boolean isQuoted = columnEnd - columnStart >= 2 && line[columnStart] == '"';
+        int start = isQuoted ? columnStart + 1 : columnStart;
+        int end = find(line, start, isQuoted ? columnEnd - 1 : columnEnd, ',');
+        if (IpAddresses.isAddress(line, start, end)
+                || isHost(line, start, end)
+                || ByteArrays.startsWith(line, start, end, UNIX_SOCKET_PREFIX)) {
+            fields.setClient(line, start, end);
+        }
+    }
+
+    private static boolean isDash(byte[] line, int start, int end) {
+        return end == start + 1 && line[start] == '-';
     }
 
     private void readResponseFields(byte[] line, int start, int end) {

@@ -1,8 +1,5 @@
 package io.edgetopk.records;
 
-import java.util.List;
-import java.util.Objects;
-
 /** The values of the parameter {@code format}. The vendors' formats are nginx format strings of their leading fields. */
 enum FormatType {
     KEYS,
@@ -21,9 +18,6 @@ enum FormatType {
             LinePattern.parse("$type $time_iso8601 $elb $client_address $target_address"
                     + " $request_processing_time $target_processing_time $response_processing_time $status $target_status"
                     + " $received_bytes $bytes_sent \"$request\" \"$http_user_agent\"");
-    private static final LinePattern S3_PATTERN = LinePattern.parse("$bucket_owner $bucket [$time_local] $remote_addr"
-            + " $requester $request_id $operation $object \"$request\" $status $error_code $bytes_sent $object_size"
-            + " $duration_ms $turn_around_time \"$http_referer\" \"$http_user_agent\"");
     private static final LinePattern HAPROXY_PATTERN = LinePattern.parse("$client_address [$time_local] $frontend"
             + " $backend/$server $request_ms/$queue_ms/$connect_ms/$response_ms/$duration_ms $status $bytes_sent $request_cookie $response_cookie $termination_state"
             + " $details \"$request\"");
@@ -40,7 +34,6 @@ enum FormatType {
 
     /** Creates a parser that fills {@code record}, and also reads the line's time stamp if {@code needsTime}. */
     LineParser createParser(LogFormat format, ParsedRecord record, boolean needsTime) {
-        List<String> requiredNames = format.requiresKey() ? format.getKeyFields() : List.of();
         return switch (this) {
             case KEYS ->
                 (line, start, end) -> {
@@ -50,14 +43,10 @@ enum FormatType {
             case COMBINED -> new CombinedLineParser(record, needsTime);
             case JSON -> new JsonRecordParser(record, format.getKeyFields());
             case W3C -> new W3cLineParser(record, needsTime);
-            case CSV -> new TableLineParser(',', requiredNames, record);
-            case TSV -> new TableLineParser('\t', requiredNames, record);
-            case NGINX -> {
-                LinePattern pattern = LinePattern.parse(Objects.requireNonNull(format.getParameter("log_format")));
-                yield new PatternLineParser(pattern, this, record, needsTime);
-            }
+            case CSV, TSV -> new TableLineParser(format, record);
+            case NGINX -> new PatternLineParser(format.getLinePattern(), this, record, needsTime);
             case ALB -> new PatternLineParser(ALB_PATTERN, this, record, needsTime);
-            case S3 -> new PatternLineParser(S3_PATTERN, this, record, needsTime);
+            case S3 -> new S3LineParser(record, needsTime);
             case HAPROXY -> new PatternLineParser(HAPROXY_PATTERN, this, record, needsTime);
             case SQUID -> new PatternLineParser(SQUID_PATTERN, this, record, needsTime);
         };

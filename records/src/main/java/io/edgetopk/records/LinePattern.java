@@ -24,6 +24,9 @@ record LinePattern(List<String> variables, List<String> literals) {
             "\\$\\{?(?:document_)?uri}?\\$\\{?is_args}?\\$(?:\\{(?:args|query_string)}|(?:args|query_string)\\b)");
     private static final Pattern VARIABLE = Pattern.compile("\\$(?:\\{(\\w+)}|(\\w+))");
 
+    /** They only add empty lines to a log. */
+    private static final Pattern OUTER_LINE_BREAKS =
+            Pattern.compile("^(?:\\\\[rn]|[\\r\\n])++|(?:\\\\[rn]|[\\r\\n])++\\z");
     /** A comment, the end of a directive, or a string in single quotes, in double quotes or without any. */
     private static final Pattern TOKEN =
             Pattern.compile("(?s)#[^\\n]*|(;)|'((?:[^'\\\\]|\\\\.)*+)'|\"((?:[^\"\\\\]|\\\\.)*+)\"|([^\\s;]+)");
@@ -41,6 +44,7 @@ record LinePattern(List<String> variables, List<String> literals) {
         if (isDirective || logFormat.strip().startsWith("'")) {
             text = String.join("", tokens.subList(isDirective ? (escape.isEmpty() ? 2 : 3) : 0, tokens.size()));
         }
+        text = OUTER_LINE_BREAKS.matcher(text).replaceAll("");
         String uriVariable = escape.matches("escape=(json|none)") ? URI_WITH_ARGS : URI_WITH_ARGS_OR_DASH;
         text = URI_AND_ARGS
                 .matcher(text.replaceAll("\\\\([\"'])", "$1").replace("\\t", "\t"))
@@ -71,6 +75,19 @@ record LinePattern(List<String> variables, List<String> literals) {
         return lastLiteral.isEmpty()
                 ? VARIABLES_WITH_SPACES.contains(variables.get(variables.size() - 1))
                 : lastLiteral.endsWith(" ");
+    }
+
+    /** Returns true if a line can start like a wrapper, as it does if the format describes the wrapper too. */
+    boolean canStartLikeWrapper() {
+        String literal = literals.get(0);
+        if (!literal.isEmpty()) {
+            return !literal.startsWith("[") && !literal.startsWith("\"");
+        }
+        return switch (ColumnSyntax.forColumn(this, 0)) {
+            case ADDRESS, FORWARDED_FOR, HOST, SERVER_NAME, NUMBER, STATUS, METHOD, SCHEME, TARGET, DECODED_URI ->
+                false;
+            default -> true;
+        };
     }
 
     boolean isFollowedBySpace(int column) {

@@ -69,7 +69,17 @@ final class LineUnwrapper {
         isFromRuntime = false;
         isPartial = false;
         offsetMs = 0;
-        if (dockerParser != null && line[start] == '{' && (isRequired || startsWith(line, start, end, DOCKER_PREFIX))) {
+        Rejection rejection = removeWrapper(number);
+        // A program in a container can write a syslog header too.
+        return rejection == null && isFromRuntime && acceptsSyslog && end > start
+                ? unwrapSyslog(findTimeEnd())
+                : rejection;
+    }
+
+    private @Nullable Rejection removeWrapper(int number) {
+        if (dockerParser != null
+                && bytes[start] == '{'
+                && (isRequired || startsWith(bytes, start, end, DOCKER_PREFIX))) {
             return unwrapDocker(number, dockerParser);
         }
         int timeEnd = findTimeEnd();
@@ -77,8 +87,13 @@ final class LineUnwrapper {
             start = Math.min(timeEnd + CRI_TAGS_LENGTH + 1, end);
             return joinParts(number, isStderr(bytes, timeEnd, end), bytes[timeEnd + CRI_TAGS_LENGTH - 1] == 'F');
         }
+        return unwrapSyslog(timeEnd);
+    }
+
+    private @Nullable Rejection unwrapSyslog(int timeEnd) {
         int messageStart = acceptsSyslog ? findSyslogMessage(timeEnd) : -1;
         if (messageStart < 0) {
+            start = acceptsSyslog ? skipPriority() : start; // For systemd, programs write a priority alone.
             return isRequired ? Rejection.MISSING_WRAPPER : null;
         }
         readOffset(timeEnd >= 0 ? timeEnd : skipWord(skipWord(start)));
@@ -166,12 +181,16 @@ final class LineUnwrapper {
         return isAt(bytes, digitsEnd, end, '>') ? digitsEnd + 1 : start;
     }
 
-    /** Returns the start of the message after {@code [host ]tag: } or after the header of RFC 5424, or -1. */
+    /** Returns the start of the message after {@code [host [facility.level ]]tag: } or after the header of RFC 5424, or -1. */
     private int findSyslogMessage(int timeEnd) {
         if (timeEnd >= 0) {
             int index = skipWord(timeEnd);
             if (bytes[index - 2] != ':') {
+                int wordStart = index;
                 index = skipWord(index);
+                if (bytes[index - 2] != ':' && find(bytes, wordStart, index, '.') < index) {
+                    index = skipWord(index);
+                }
             }
             return bytes[index - 2] == ':' ? index : -1;
         }

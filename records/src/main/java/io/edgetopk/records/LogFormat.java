@@ -41,7 +41,7 @@ public record LogFormat(Map<String, String> parameters) {
             "origin");
 
     /** URL-encoded, a typical header of this length fits in a request line of 8 KiB. */
-    private static final int MAX_HEADER_LENGTH = 4096;
+    static final int MAX_HEADER_LENGTH = 4096;
 
     /** Bounds the work of matching dotted paths. */
     private static final int MAX_FIELD_LIST_LENGTH = 256;
@@ -78,21 +78,25 @@ public record LogFormat(Map<String, String> parameters) {
     }
 
     /**
-     * Returns the format of the text that follows the whole lines {@code bytes[start..end)}: with the header of a table,
+     * Returns the format of the text that follows the whole lines {@code bytes[start..end)}: with the last header of a table,
      * the last {@code #Fields} line, or the streams whose line is open, so that a file can be read in independent parts.
      */
     public LogFormat advance(byte[] bytes, int start, int end) {
         FormatType type = getType();
         if (!type.hasHeader()) {
             return advanceStreams(bytes, start, end);
-        } else if (type != FormatType.W3C && parameters.containsKey("header")) {
-            return this;
         }
-        String header = null;
+        String header = parameters.get("header");
+        TableHeader tableHeader = type == FormatType.W3C ? null : new TableHeader(this);
+        if (tableHeader != null && header != null) {
+            tableHeader.setText(header);
+        }
         var lines = new LineScanner(bytes, start, end, LineScanner.Mode.RECORDS);
-        while ((header == null || type == FormatType.W3C) && lines.findNextLine()) {
+        while (lines.findNextLine()) {
             if (lines.rejection == null
-                    && (type != FormatType.W3C || W3cLineParser.isFieldsDirective(bytes, lines.start, lines.end))) {
+                    && (tableHeader == null
+                            ? W3cLineParser.isFieldsDirective(bytes, lines.start, lines.end)
+                            : tableHeader.readHeader(bytes, lines.start, lines.end))) {
                 header = decodeHeader(bytes, lines.start, lines.end);
             }
         }
@@ -218,11 +222,17 @@ public record LogFormat(Map<String, String> parameters) {
         if (wrapper != null) {
             return new LineUnwrapper(Set.of(parseEnum("wrapper", wrapper, Wrapper.class)), true, openStreams);
         }
-        return switch (getType()) {
-            case COMBINED, HAPROXY -> new LineUnwrapper(Set.of(Wrapper.values()), false, openStreams);
-            case JSON -> new LineUnwrapper(Set.of(Wrapper.SYSLOG, Wrapper.CRI), false, openStreams);
-            default -> null;
+        Set<Wrapper> recognizedWrappers = switch (getType()) {
+            case COMBINED, HAPROXY, SQUID -> Set.of(Wrapper.values());
+            case NGINX -> getLinePattern().canStartLikeWrapper() ? Set.of() : Set.of(Wrapper.values());
+            case JSON -> Set.of(Wrapper.SYSLOG, Wrapper.CRI);
+            default -> Set.of();
         };
+        return recognizedWrappers.isEmpty() ? null : new LineUnwrapper(recognizedWrappers, false, openStreams);
+    }
+
+    LinePattern getLinePattern() {
+        return LinePattern.parse(Objects.requireNonNull(parameters.get("log_format")));
     }
 
     /** In an envelope, the parts of a line are not visible before the envelope is parsed. */

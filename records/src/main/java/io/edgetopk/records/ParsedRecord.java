@@ -30,6 +30,7 @@ public final class ParsedRecord {
     private byte[] scratch = EMPTY;
     private int scratchLength;
     private long timeMs;
+    private int durationMs;
     private boolean isAscii;
 
     ParsedRecord(List<String> fieldNames) {
@@ -149,6 +150,7 @@ public final class ParsedRecord {
         }
         scratchLength = 0;
         timeMs = NO_TIME;
+        durationMs = 0;
         isAscii = isAsciiLine;
     }
 
@@ -168,11 +170,16 @@ public final class ParsedRecord {
     }
 
     void parseTime(byte[] bytes, int start, int end) {
-        timeMs = timestamps.parseTime(bytes, start, end);
+        setTimeMs(timestamps.parseTime(bytes, start, end));
     }
 
     void setTimeMs(long newTimeMs) {
-        timeMs = newTimeMs;
+        timeMs = newTimeMs == UNREADABLE_TIME ? newTimeMs : newTimeMs + durationMs;
+    }
+
+    /** A duration says that the time that is set next is the request's start. The event time is its end. */
+    void setDurationMs(int newDurationMs) {
+        durationMs = newDurationMs;
     }
 
     boolean isAscii() {

@@ -218,6 +218,9 @@ public final class RecordReader {
             rejectUnparsed(number, lineRejection, handler);
             return;
         }
+        if (timeIndex >= 0 && !record.has(timeIndex)) {
+            record.setDurationMs(0); // An envelope's time is not the request's start.
+        }
         inheritFields();
         Rejection rejection = lineRejection != null ? lineRejection : selectKey();
         if (rejection == null && timeIndex >= 0 && record.has(timeIndex)) {

@@ -25,6 +25,7 @@ public enum Rejection {
     KEY_NOT_UTF8("the key is not valid UTF-8"),
     KEY_HAS_LINE_FEED("the key contains a line feed"),
     SEVERAL_LINES("the record holds several log lines; turn off the sender's multiline rule"),
+    JOINED_LINES("the line holds a second log line; a line feed is missing between them"),
     LINE_HAS_CARRIAGE_RETURN("the line contains a carriage return (CR); convert CR line ends to LF or CRLF"),
     LINE_HAS_NUL("the line contains a NUL byte"),
     LINE_TOO_LONG("the line is longer than 1 MiB");

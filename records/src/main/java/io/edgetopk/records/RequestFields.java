@@ -121,6 +121,12 @@ final class RequestFields {
         }
     }
 
+    /** Sets the client to an address without its port and brackets. */
+    void setClient(byte[] line, int start, int end) {
+        int addressEnd = IpAddresses.findAddressEnd(line, start, end);
+        record.setField(clientIndex, line, addressEnd < end && line[start] == '[' ? start + 1 : start, addressEnd);
+    }
+
     /** Sets the host without its port, unless it is empty or {@code -}. */
     void setHost(byte[] line, int start, int end) {
         if (hostIndex >= 0 && !isUnset(line, start, end)) {

@@ -62,7 +62,7 @@ final class Timestamps {
         return isCompactTime(text, start, end) ? parseCompactTime(text, start, end) : parseEpochTime(text, start, end);
     }
 
-    /** Parses {@code 2027-01-08} and {@code 10:00:10[.120][Z]} from two ranges. */
+    /** Parses {@code 2027-01-08} and {@code 10:00[:10[.120]][Z]} from two ranges. */
     long parseDateAndTime(byte[] text, int dateStart, int dateEnd, int timeStart, int timeEnd) {
         if (dateEnd - dateStart != ISO_DATE_LENGTH || text[dateStart + 4] != '-' || text[dateStart + 7] != '-') {
             return UNREADABLE_TIME;
@@ -122,12 +122,19 @@ final class Timestamps {
     }
 
     private long addTimeOfDay(long dateMs, byte[] text, int start, int end) {
-        if (end - start < TIME_LENGTH || text[start + 2] != ':' || text[start + 5] != ':') {
+        int minutesEnd = start + "10:00".length();
+        boolean hasSeconds = isAt(text, minutesEnd, end, ':');
+        int timeEnd = hasSeconds ? start + TIME_LENGTH : minutesEnd;
+        boolean hasMinuteFraction = isAt(text, minutesEnd, end, '.') || isAt(text, minutesEnd, end, ',');
+        if (timeEnd > end || text[start + 2] != ':' || hasMinuteFraction) {
             return UNREADABLE_TIME;
         }
         long localMs = addClockTime(
-                dateMs, parseTwoDigits(text, start), parseTwoDigits(text, start + 3), parseTwoDigits(text, start + 6));
-        return localMs == UNREADABLE_TIME ? localMs : applySuffix(localMs, text, start + TIME_LENGTH, end);
+                dateMs,
+                parseTwoDigits(text, start),
+                parseTwoDigits(text, start + 3),
+                hasSeconds ? parseTwoDigits(text, start + 6) : 0);
+        return localMs == UNREADABLE_TIME ? localMs : applySuffix(localMs, text, timeEnd, end);
     }
 
     /** The second 60 is a leap second. */
