@@ -187,10 +187,23 @@ final class Endpoints {
             }
             return parseBody(uri, new ByteArrayInputStream(response), type);
         } catch (HttpTimeoutException e) {
-            if (maxFactor > factor) {
+            if (maxFactor > factor && isResponding(uri)) {
                 uploadTimeoutFactor = 2 * factor;
             }
             throw e;
+        }
+    }
+
+    /** Tells a slow link from an outage, after which a long timeout would only delay the next attempt. */
+    private boolean isResponding(URI uri) throws InterruptedIOException {
+        try {
+            var unused = await(uri, BlockingExchange.start(options, "GET", uri, Map.of(), null), requestTimeout);
+            return true;
+        } catch (IOException e) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw convertInterrupt();
+            }
+            return e instanceof ApiException refusal && !refusal.isRetryable();
         }
     }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one site, with retries. Thread-safe. {@link Producer} adds batching and sequence numbers. */
@@ -96,17 +97,18 @@ public final class SiteClient {
 
     /** Tells the site how current a followed log is. It makes one attempt, as a later report replaces this one. */
     public void reportSender(String id, SenderReport report) throws IOException {
-        exchangeSender(id, "PUT", ByteBuffer.wrap(Json.toBytes(report)));
+        exchangeSender(id, "PUT", ByteBuffer.wrap(Json.toBytes(report)), failure -> false);
     }
 
     /** Makes the site stop expecting reports for a log. It makes one attempt. */
     public void forgetSender(String id) throws IOException {
-        exchangeSender(id, "DELETE", null);
+        exchangeSender(id, "DELETE", null, Endpoints::isTransient);
     }
 
-    private void exchangeSender(String id, String method, @Nullable ByteBuffer body) throws IOException {
+    private void exchangeSender(String id, String method, @Nullable ByteBuffer body, Predicate<IOException> isRetryable)
+            throws IOException {
         endpoints.retry(
-                failure -> false,
+                isRetryable,
                 baseUrl -> endpoints.exchangeBulk(method, baseUrl + "/v1/senders/" + id, Map.of(), body, Object.class));
     }
 

@@ -2,9 +2,12 @@ package io.edgetopk.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
@@ -67,7 +70,7 @@ class EndpointsTest {
         try (var server = new FakeServer(exchange -> {
             exchange.getRequestBody().readAllBytes();
             try {
-                Thread.sleep(2 * timeout.toMillis());
+                Thread.sleep(exchange.getRequestMethod().equals("POST") ? 2 * timeout.toMillis() : 0);
             } catch (InterruptedException e) {
                 throw Endpoints.convertInterrupt();
             }
@@ -79,6 +82,25 @@ class EndpointsTest {
                     Endpoints::isTransient,
                     baseUrl -> endpoints.exchangeBulk("POST", baseUrl + "/", Map.of(), body, String.class));
             assertThat(response).isEqualTo("saved");
+        }
+    }
+
+    @Test
+    void keepsTheDefaultTimeoutDuringASilentOutage() throws IOException {
+        try (var silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            URI url = URI.create("http://127.0.0.1:" + silentServer.getLocalPort());
+            var endpoints = new Endpoints(List.of(url), ClientOptions.createDefault(), Duration.ofMillis(100));
+            List<String> messages = new ArrayList<>();
+            for (int attempt = 0; attempt < 4; attempt++) {
+                messages.add(catchThrowable(() -> endpoints.exchangeBulk(
+                                "POST", url + "/", Map.of(), ByteBuffer.allocate(4 << 20), String.class))
+                        .getMessage());
+            }
+            assertThat(messages)
+                    .containsOnly(messages.get(0))
+                    .first()
+                    .asString()
+                    .contains("100 ms");
         }
     }
 }

@@ -134,6 +134,33 @@ public record LogFormat(Map<String, String> parameters) {
         return linesEnd;
     }
 
+    /**
+     * Returns true if a file that starts with {@code bytes[start..end)} can need the {@link #getContext context} at the
+     * end of the previous file: it has no header of its own, or a container runtime wrote it.
+     *
+     * @param context if not null, a header that the first line must fit
+     */
+    public boolean canContinueText(@Nullable String context, byte[] bytes, int start, int end) {
+        var lines = new LineScanner(bytes, start, end, LineScanner.Mode.RECORDS);
+        if (!lines.findNextLine() || parameters.containsKey("header")) {
+            return false;
+        } else if (getType() == FormatType.W3C) {
+            return bytes[lines.start] != '#';
+        } else if (getType().hasHeader()) {
+            var header = new TableHeader(this);
+            if (context != null) {
+                header.setText(context);
+            }
+            return header.isRow(bytes, lines.start, lines.end);
+        }
+        LineUnwrapper unwrapper = createRuntimeUnwrapper();
+        return unwrapper != null && unwrapper.isWrappedByRuntime(bytes, lines.start, lines.end);
+    }
+
+    public boolean hasHeader() {
+        return getType().hasHeader();
+    }
+
     /** Returns what {@link #advance} has taken from earlier lines, or null. */
     public @Nullable String getContext() {
         return parameters.get(getContextName());

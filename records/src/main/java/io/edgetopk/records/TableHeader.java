@@ -38,6 +38,15 @@ final class TableHeader {
         return true;
     }
 
+    /** Returns true if the first line of a file has no name of a column, and fits the header if there is one. */
+    boolean isRow(byte[] line, int start, int end) {
+        List<String> rowValues = splitValues(new String(line, start, end - start, UTF_8));
+        return (text.isEmpty() || rowValues.size() == names.size())
+                && rowValues.stream()
+                        .map(this::parseName)
+                        .noneMatch(name -> keyNames.contains(name) || (!name.isEmpty() && names.contains(name)));
+    }
+
     void setText(String header) {
         text = header;
         values = splitValues(header);

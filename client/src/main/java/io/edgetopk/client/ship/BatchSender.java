@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Sends the batches of one source, one at a time, so that each counts once. Not thread-safe.
  *
  * <p>Invariant: the cursors before and after a batch are in the state file, with its sequence, before it is sent. After a
- * crash, {@link SiteClient#cancelBatch} tells which of the two holds. Recovery therefore needs no copy of the lines, and
- * does not depend on the options or the batch boundaries being the same.
+ * crash, {@link SiteClient#cancelBatch} tells which of the two holds. That needs no copy of the lines, and does not depend
+ * on the options or the batch boundaries being the same. A {@link PendingBatchFile} only saves reading them again.
  */
 final class BatchSender {
     /** A limit on requests below this size is an error of configuration, as it would reject ordinary lines. */
@@ -33,6 +33,7 @@ final class BatchSender {
     /** The state after the last batch with a known outcome. */
     private State state;
 
+    private @Nullable PendingBatchFile batchFile;
     private boolean isStateSaved;
     private boolean hasPendingRecord;
     private int maxBatchSize = LineReader.MAX_BATCH_SIZE;
@@ -54,6 +55,11 @@ final class BatchSender {
         this.state = new State(source, null, createProducerId(), 0, List.of());
     }
 
+    /** Keeps a copy of each batch until it is acknowledged, for a source whose files can vanish. */
+    void enableBatchCopies() {
+        batchFile = stateFile == null ? null : new PendingBatchFile(stateFile);
+    }
+
     /** Settles the batch that an earlier run left in flight, and returns the resulting state, or null if there was no run. */
     @Nullable
     State recoverState() throws IOException {
@@ -69,7 +75,9 @@ final class BatchSender {
                 // After a failed sync the record can be in the page cache only, and its sequence is about to be used
                 // up.
                 stateFile.saveAndSync(content.confirmed(), content.pending());
-                cancelBatch(content.pending());
+                if (!resendBatch(content.pending())) {
+                    cancelBatch(content.pending());
+                }
             } else if (body.length > 0) {
                 site.sendLines(
                         getLogId(), state.producerId(), state.sequence(), SiteClient.KEYS_QUERY, body, 0, body.length);
@@ -131,6 +139,30 @@ final class BatchSender {
         if (hasPendingRecord) {
             saveState(state);
         }
+        if (batchFile != null) {
+            batchFile.deleteFile();
+        }
+    }
+
+    /** Returns false if there is no copy of the batch, the options have changed, or the site refuses it. */
+    private boolean resendBatch(State pending) throws IOException {
+        PendingBatchFile.Request request = batchFile == null ? null : batchFile.loadRequest(pending);
+        if (request == null || !settings.format().toQuery().equals(pending.format())) {
+            return false;
+        }
+        try {
+            byte[] body = request.body();
+            IngestAck ack = site.sendLines(
+                    getLogId(), pending.producerId(), pending.sequence(), request.query(), body, 0, body.length);
+            statistics.addCountedLines(ack.duplicate() ? 0 : ack.watermark() - ack.first() + 1);
+        } catch (ApiException e) {
+            if (e.isRetryable()) {
+                throw e;
+            }
+            return false;
+        }
+        saveState(pending);
+        return true;
     }
 
     /** Returns false if the lines have to be sent again. */
@@ -150,6 +182,9 @@ final class BatchSender {
                 state.producerId(),
                 state.sequence() + 1,
                 confirmsOptions || !hasRejectedLine ? cursors : state.cursors());
+        if (batchFile != null && confirmsOptions) {
+            batchFile.saveBatch(next, batch);
+        }
         if (stateFile != null) {
             stateFile.saveAndSync(isStateSaved ? state : null, next);
             hasPendingRecord = true;

@@ -151,7 +151,7 @@ final class CursorMatcher {
         // A new live inode indicates a rename, unless the old file is missing or this one was written last.
         if (live == null
                 || readHead(file).isEmpty()
-                || !(isLiveInodeUnchanged
+                || !((isLiveInodeUnchanged && !isLiveInodeReused(live))
                         || (isLiveCursorUnmatched && !RotationNames.hasArchiveExtension(file.path()))
                         || file.modifiedNs() > live.modifiedNs())) {
             return false;
@@ -162,12 +162,20 @@ final class CursorMatcher {
         }
     }
 
+    /** A rotation by rename frees the inode when it compresses the file, and the next live file can get it. */
+    private boolean isLiveInodeReused(FileStatus live) {
+        FileCursor cursor = cursors.get(liveIndex);
+        return listing.hasBirthTimes() && cursor.createdNs() != cursor.modifiedNs() && !hasSameInode(liveIndex, live);
+    }
+
     /**
      * Returns whether {@code file} was rotated before the followed generations. Names alone do not show that: an index
      * can grow with time, and a file that was decompressed keeps its name while the others move past it.
      */
     boolean isOldGeneration(FileStatus file) {
-        return precedesKnownGenerations(file) && (predatesCursors(file) || !canHaveNewGenerations());
+        // A state of edgetopk 0.3 has no cursors for the rotations of a link's target.
+        return (listing.targetRotations().contains(file) || precedesKnownGenerations(file))
+                && (predatesCursors(file) || !canHaveNewGenerations());
     }
 
     /** Returns whether {@code file} was last written before any generation without a fingerprint can have been. */
@@ -312,7 +320,7 @@ final class CursorMatcher {
         return canHaveNewGenerations() && !precedesKnownGenerations(file) && !predatesCursors(file);
     }
 
-    private boolean canHaveNewGenerations() {
+    boolean canHaveNewGenerations() {
         FileStatus live = listing.live();
         boolean isLiveUnrotated = live != null
                 && isLiveIntact

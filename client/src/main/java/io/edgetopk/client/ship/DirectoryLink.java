@@ -1,7 +1,5 @@
 package io.edgetopk.client.ship;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -11,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A followed path as it was given. Its directory can be a link that a deployment moves, as in {@code
- * current/access.log}, while a state belongs to the real path. The last real path is therefore saved.
+ * current/access.log}, while a state belongs to the real path. {@link LinkTargets} therefore saves the real paths.
  */
 record DirectoryLink(Path givenPath) {
     /** Resolves the directory only: the file can be absent, or a symbolic link that moves at each rotation. */
@@ -32,21 +30,5 @@ record DirectoryLink(Path givenPath) {
         } catch (NoSuchFileException e) {
             return null; // The link is being replaced.
         }
-    }
-
-    /** Returns the real path that was followed last, unless that is {@code path}. */
-    @Nullable
-    Path loadPreviousTarget(StateDirectory states, Path path) throws IOException {
-        Path file = getTargetFile(states);
-        String target = Files.exists(file) ? Files.readString(file) : path.toString();
-        return target.equals(path.toString()) ? null : Path.of(target);
-    }
-
-    void saveTarget(StateDirectory states, Path path) throws IOException {
-        StateFile.replaceAndSync(getTargetFile(states), path.toString().getBytes(UTF_8));
-    }
-
-    private Path getTargetFile(StateDirectory states) {
-        return states.resolveFollowFile(givenPath.toAbsolutePath(), ".target");
     }
 }

@@ -70,6 +70,10 @@ record FileCursor(
         return !isComplete && kind != Kind.EXCLUDED && kind != Kind.MISSING && position.offset() < contentSize;
     }
 
+    boolean hasSameInode(FileCursor other) {
+        return inode == other.inode && createdNs == other.createdNs;
+    }
+
     boolean hasMetadataOf(FileStatus file) {
         return inode == file.inode()
                 && createdNs == file.createdNs()

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class FileFollower implements Closeable {
     /** Whether the cursors are still those of {@link FollowStart}, which knows nothing of runs without following. */
     private boolean isFirstRun;
 
+    private List<FileCursor> otherCursors = List.of();
     private boolean hasResolvedFiles;
     private boolean hasPolledAllFiles;
     private boolean needsResolution = true;
@@ -90,7 +92,7 @@ final class FileFollower implements Closeable {
         }
     }
 
-    /** Completes the batch that an earlier run left in flight. It uses {@code initialCursors} without an earlier run, or if they are ahead of it. */
+    /** Completes the batch that an earlier run left in flight. It uses {@code initialCursors} without an earlier run. */
     FileFollower(
             Path path,
             BatchSender sender,
@@ -102,32 +104,24 @@ final class FileFollower implements Closeable {
         this.sender = sender;
         this.positionFinder = positionFinder;
         this.settings = settings;
+        sender.enableBatchCopies();
         StateFile.State saved = sender.recoverState();
-        isFirstRun = saved == null || hasAdvancedElsewhere(saved.cursors(), initialCursors);
+        isFirstRun = saved == null;
         if (saved != null) {
             sender.reportChangedFormat();
         }
-        (saved == null || isFirstRun ? initialCursors : saved.cursors())
+        (saved == null ? initialCursors : saved.cursors())
                 .forEach(cursor -> generations.add(new Generation(cursor, null, null)));
     }
 
-    /** Returns whether a file of {@code saved} has moved away with a directory link, and was shipped further there. */
-    private static boolean hasAdvancedElsewhere(List<FileCursor> saved, List<FileCursor> initialCursors) {
-        return saved.stream()
-                .filter(old -> old.kind() != Kind.EXCLUDED)
-                .anyMatch(old -> initialCursors.stream()
-                        .anyMatch(cursor -> cursor.kind() == Kind.MISSING
-                                && cursor.inode() == old.inode()
-                                && cursor.position()
-                                        .head()
-                                        .startsWith(old.position().head())
-                                && cursor.createdNs() == old.createdNs()
-                                && cursor.position().offset() > old.position().offset()));
+    /** Sets how far the earlier targets of a directory link were shipped. Their files can have been moved or copied here. */
+    void setOtherCursors(List<FileCursor> cursors) {
+        otherCursors = cursors;
     }
 
-    /** Returns whether no cursors have been saved for the site's log. */
-    boolean isFirstRun() {
-        return isFirstRun;
+    /** Returns whether the saved state lacks the initial or the other cursors, which the first resolution applies. */
+    boolean hasUnsavedStart() {
+        return !hasResolvedFiles && (isFirstRun || !otherCursors.isEmpty());
     }
 
     /** Treats {@code file} as a rotated file of this log. */
@@ -303,11 +297,31 @@ final class FileFollower implements Closeable {
     }
 
     private void shipLines(Generation generation, OpenFile file, boolean isFinal) throws IOException {
-        sender.shipLines(getName(generation, file), file.getReader(), isFinal, position -> {
+        LineReader reader = file.getReader();
+        if (reader.needsContext()) {
+            reader.inheritContext(listPrecedingFiles(generation).findContext(settings.format()));
+        }
+        sender.shipLines(getName(generation, file), reader, isFinal, position -> {
             List<FileCursor> cursors = listCursors();
             cursors.set(generations.indexOf(generation), generation.cursor.withPosition(position));
             return cursors;
         });
+        if (generation.cursor.kind() != Kind.LIVE) {
+            reader.trimBuffer(); // A backlog can have hundreds of open files.
+        }
+    }
+
+    private PrecedingFiles listPrecedingFiles(Generation generation) {
+        List<Generation> preceding = new ArrayList<>(generations.subList(0, generations.indexOf(generation)));
+        // The missing generations are first in the list, but one that was truncated without a copy can be the newest.
+        preceding.stream()
+                .filter(other -> other.cursor.modifiedNs() <= generation.cursor.modifiedNs())
+                .max(Comparator.comparingLong(other -> other.cursor.modifiedNs()))
+                .filter(newest -> newest.cursor.kind() == Kind.MISSING)
+                .ifPresent(preceding::add);
+        var files = new PrecedingFiles();
+        preceding.forEach(other -> files.addNewest(other.listedFile, other.getCursor()));
+        return files;
     }
 
     /** Returns false, and changes nothing, if a file was renamed or truncated meanwhile. */
@@ -387,7 +401,7 @@ final class FileFollower implements Closeable {
             }
             return new Generation(cursor, file, previous.openFile);
         } else if (file == null) {
-            if (wasLive) {
+            if (wasLive && otherCursors.stream().noneMatch(entry.cursor()::hasSameInode)) {
                 notices.add(path + " was truncated or replaced, and no rotated file has its content;"
                         + " any lines after line " + cursor.position().lineCount() + " are lost");
             }
@@ -415,6 +429,9 @@ final class FileFollower implements Closeable {
                     Objects.requireNonNullElse(previous, generations.get(generations.size() - 1))
                             .cursor
                             .modifiedNs());
+        }
+        if (!hasResolvedFiles && !isFirstRun && !otherCursors.isEmpty() && cursor.hasRemainingContent()) {
+            cursor = LinkTargets.skipShippedLines(cursor, file, otherCursors, settings.format());
         }
         if (cursor.isUnread()
                 && !isLive

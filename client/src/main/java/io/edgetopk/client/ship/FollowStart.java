@@ -117,6 +117,9 @@ final class FollowStart {
         try (LogFile file = LogFile.open(status)) {
             LineReader reader = file.createReader(ReadPosition.START, settings.format());
             while (reader.getPosition().offset() < status.size() && reader.readChunk()) {
+                if (reader.needsContext()) {
+                    reader.inheritContext(PrecedingFiles.listByName(status).findContext(settings.format()));
+                }
                 reader.consumeBatches(false, batch -> {});
             }
             return reader.getPosition();

@@ -90,7 +90,7 @@ final class LineReader {
         int previousEnd = end;
         while (end < MAX_BATCH_SIZE && (end == previousEnd || !input.wouldBlock())) {
             if (end == buffer.length) {
-                buffer = Arrays.copyOf(buffer, Math.max(INITIAL_BUFFER_SIZE, 2 * end));
+                buffer = Arrays.copyOf(buffer, Math.min(MAX_BATCH_SIZE, Math.max(INITIAL_BUFFER_SIZE, 2 * end)));
             }
             int count;
             try {
@@ -150,9 +150,10 @@ final class LineReader {
                     && "json".equalsIgnoreCase(format.parameters().get("format"))) {
                 return peekBatch(measureLines(MAX_JSON_LINE_COUNT), isFinal);
             }
-            LogFormat startFormat =
-                    position.header() == null || hasFixedHeader() ? format : format.withContext(position.header());
-            String header = startFormat.advance(buffer, start, linesEnd).getContext();
+            String context = decodeContext(position.header());
+            LogFormat startFormat = context == null ? format : format.withContext(context);
+            String header =
+                    encodeContext(startFormat.advance(buffer, start, linesEnd).getContext());
             ReadPosition endPosition = position.advance(buffer, start, linesEnd).addLines(lineCount, header);
             return new Batch(buffer, start, linesEnd, startFormat, position, endPosition, null);
         } else if (ByteArrays.find(buffer, start, limit, '\r') < limit - 1) {
@@ -164,6 +165,24 @@ final class LineReader {
                     limit, 1, maxSize == MAX_BATCH_SIZE ? Rejection.LINE_TOO_LONG.getDescription() : proxyCause);
         }
         return null;
+    }
+
+    /** Returns whether the buffer is the start of a file whose first line can depend on the previous generation. */
+    boolean needsContext() {
+        return !position.hasContent() && format.canContinueText(null, buffer, start, end);
+    }
+
+    /** Applies the {@link ReadPosition#header} at the end of the previous generation, if the first line fits it. */
+    void inheritContext(@Nullable String saved) {
+        String context = decodeContext(saved);
+        position = position.addLines(0, format.canContinueText(context, buffer, start, end) ? context : null);
+    }
+
+    /** Shrinks the buffer to the lines that are not consumed. */
+    void trimBuffer() {
+        buffer = Arrays.copyOfRange(buffer, start, end);
+        end -= start;
+        start = 0;
     }
 
     void consumeBatch(Batch batch) {
@@ -191,10 +210,22 @@ final class LineReader {
         return linesEnd - start;
     }
 
-    /** The option {@code header} of a table replaces a saved header. In a W3C log, a later directive replaces it. */
-    private boolean hasFixedHeader() {
-        return format.parameters().containsKey("header")
-                && !"w3c".equalsIgnoreCase(format.parameters().get("format"));
+    /** A header that replaced the option {@code header} is saved after it, so that it lapses if the option is corrected. */
+    private @Nullable String encodeContext(@Nullable String context) {
+        String option = format.parameters().get("header");
+        return option == null || option.equals(context) ? context : option + "\n" + context;
+    }
+
+    /** Returns null if the options decide. A W3C directive that was saved without an option replaces a new one. */
+    private @Nullable String decodeContext(@Nullable String saved) {
+        String option = format.parameters().get("header");
+        if (saved == null
+                || (option != null
+                        && !saved.startsWith(option + "\n")
+                        && !"w3c".equals(format.parameters().get("format")))) {
+            return null;
+        }
+        return saved.substring(saved.lastIndexOf('\n') + 1);
     }
 
     private Batch createSkippedBatch(int skippedEnd, int lineCount, @Nullable String problem) {
@@ -204,10 +235,7 @@ final class LineReader {
 
     /** A writer without {@code O_APPEND} leaves them after a truncation. */
     private void skipLeadingNuls() {
-        int count = 0;
-        while (!position.hasContent() && count < end && buffer[count] == 0) {
-            count++;
-        }
+        int count = position.hasContent() ? 0 : LeadingNuls.countNuls(buffer, 0, end);
         if (count > 0) {
             position = position.advance(buffer, 0, count);
             end -= count;

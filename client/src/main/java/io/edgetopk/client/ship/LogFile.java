@@ -200,9 +200,11 @@ final class LogFile implements Closeable {
 
     /** Reads from the start until {@code endOffset}, a head of {@code headLength} bytes, the end or a corruption. */
     private ReadPosition scanContent(long endOffset, int headLength) throws IOException {
-        ReadPosition position = ReadPosition.START;
+        boolean needsChecksum = isCompressed() || headLength == Integer.MAX_VALUE;
+        long start = needsChecksum ? 0 : Math.min(endOffset, LeadingNuls.findTextOffset(status, channel));
+        var position = new ReadPosition(start, 0, start, "", "", 0, null);
         byte[] buffer = new byte[SAMPLE_SIZE];
-        try (InputStream content = openContent(0)) {
+        try (InputStream content = openContent(start)) {
             while (position.offset() < endOffset && position.head().length() < headLength) {
                 // A decoder discards the bytes of the read that reaches the end of an incomplete archive.
                 int length = position.offset() < SAMPLE_SIZE ? ReadPosition.FINGERPRINT_LENGTH : buffer.length;

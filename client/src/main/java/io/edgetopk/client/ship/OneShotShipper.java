@@ -75,6 +75,10 @@ final class OneShotShipper {
                     }
                     sender.reportChangedFormat();
                 }
+                if (reader.needsContext()) {
+                    reader.inheritContext(
+                            PrecedingFiles.listByName(file.getStatus()).findContext(settings.format()));
+                }
                 shipToEnd(path.toString(), reader, hasChunk, sender, file);
                 return start.lineCount();
             }

@@ -42,10 +42,7 @@ record ReadPosition(
 
     /** Returns the position after {@code bytes[start..end)}, with the same line count and header. */
     ReadPosition advance(byte[] bytes, int start, int end) {
-        int textStart = start;
-        while (!hasContent() && textStart < end && bytes[textStart] == 0) {
-            textStart++;
-        }
+        int textStart = hasContent() ? start : start + LeadingNuls.countNuls(bytes, start, end);
         int headLength = Math.min(end - textStart, FINGERPRINT_LENGTH - head.length());
         int tailLength = Math.min(end - textStart, FINGERPRINT_LENGTH);
         return new ReadPosition(

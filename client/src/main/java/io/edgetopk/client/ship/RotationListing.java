@@ -7,22 +7,31 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotLinkException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory of a followed path at one moment.
+ * The directory of a followed path at one moment. If the path is a symbolic link, its target's rotations belong to it too.
  *
  * @param live the file at the path itself
  * @param rotated the files with names such as {@code access.log.2.gz} or {@code access.log-20270107}, oldest first
  * @param ages what the name of each rotated file states, and of each archive that is being written from one
  * @param others all other files, one of which can be the log after a rename by hand
+ * @param unsupportedArchives the other files that are rotations in an unsupported compression, without a readable copy
+ * @param targetRotations the rotated files that are named after the link's target
+ * @param archivedPaths the path that each archive among {@code ages} has without its extension
  * @param hasBirthTimes whether a file of the log has a birth time that is not merely its modification time
  */
 record RotationListing(
@@ -30,33 +39,98 @@ record RotationListing(
         List<FileStatus> rotated,
         Map<FileStatus, Age> ages,
         List<FileStatus> others,
+        List<FileStatus> unsupportedArchives,
+        Set<FileStatus> targetRotations,
+        Set<String> archivedPaths,
         boolean hasBirthTimes) {
-    static final RotationListing EMPTY = new RotationListing(null, List.of(), new HashMap<>(), List.of(), false);
+    static final RotationListing EMPTY =
+            new RotationListing(null, List.of(), new HashMap<>(), List.of(), List.of(), Set.of(), Set.of(), false);
+
+    /** The kernel's limit. */
+    private static final int MAX_LINK_COUNT = 40;
 
     static RotationListing read(Path path) throws IOException {
         FileStatus live = FileStatus.read(path);
+        Path target = findLinkTarget(path);
+        var files = new ArrayList<>(listSiblings(path, sibling -> true));
+        if (!Objects.equals(target.getParent(), path.toAbsolutePath().getParent())) {
+            files.addAll(listSiblings(
+                    target,
+                    sibling -> RotationNames.isRotationOf(target, sibling)
+                            || RotationNames.isUnsupportedArchiveOf(target, sibling)));
+        }
         var rotated = new ArrayList<FileStatus>();
         var others = new ArrayList<FileStatus>();
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path.resolveSibling("."))) {
-            for (Path entry : entries) {
-                Path sibling = path.resolveSibling(entry.getFileName());
-                FileStatus status = sibling.equals(path) ? null : readIfAllowed(sibling);
-                // A link between the path and a sibling, such as that of rotatelogs -L, is not a rotation.
-                if (status != null && (live == null || status.inode() != live.inode())) {
-                    (RotationNames.isRotationOf(path, sibling) ? rotated : others).add(status);
-                }
-            }
-        } catch (DirectoryIteratorException e) {
-            throw e.getCause();
-        }
         var ages = new HashMap<FileStatus, Age>();
-        rotated.forEach(status -> ages.put(status, RotationNames.parseAge(path, status.path())));
+        var targetRotations = new HashSet<FileStatus>();
+        for (FileStatus file : files) {
+            // A link between the path and a sibling, such as that of rotatelogs -L, is not a rotation.
+            if (live != null && file.inode() == live.inode()) {
+                continue;
+            }
+            Path livePath = RotationNames.isRotationOf(path, file.path()) ? path : target;
+            if (!RotationNames.isRotationOf(livePath, file.path())) {
+                others.add(file);
+                continue;
+            }
+            rotated.add(file);
+            ages.put(file, RotationNames.parseAge(livePath, file.path()));
+            if (!livePath.equals(path)) {
+                targetRotations.add(file);
+            }
+        }
+        Set<String> readablePaths = rotated.stream()
+                .map(file -> RotationNames.removeArchiveExtension(file.path()))
+                .collect(Collectors.toSet());
+        List<FileStatus> unsupportedArchives = others.stream()
+                .filter(file -> RotationNames.isUnsupportedArchiveOf(path, file.path())
+                        || RotationNames.isUnsupportedArchiveOf(target, file.path()))
+                .filter(file -> !readablePaths.contains(RotationNames.removeUnsupportedExtension(file.path())))
+                .toList();
+        Set<String> archivedPaths = rotated.stream()
+                .filter(file -> RotationNames.hasArchiveExtension(file.path()))
+                .map(file -> RotationNames.removeArchiveExtension(file.path()))
+                .collect(Collectors.toSet());
         rotated.removeAll(listRedundantArchives(rotated));
         rotated.sort(Comparator.comparing((FileStatus status) -> ages.get(status), Age.OLDEST_FIRST)
                 .thenComparing(FileStatus::path));
         boolean hasBirthTimes = Stream.concat(Stream.ofNullable(live), rotated.stream())
                 .anyMatch(status -> status.createdNs() != status.modifiedNs());
-        return new RotationListing(live, rotated, ages, others, hasBirthTimes);
+        return new RotationListing(
+                live, rotated, ages, others, unsupportedArchives, targetRotations, archivedPaths, hasBirthTimes);
+    }
+
+    /** Returns the file that {@code path} links to, which can be absent. Without a link or a readable directory, that is {@code path}. */
+    private static Path findLinkTarget(Path path) throws IOException {
+        Path target = path.toAbsolutePath();
+        try {
+            for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {
+                target = new DirectoryLink(target.resolveSibling(Files.readSymbolicLink(target))).resolvePath();
+            }
+            Path directory = target.resolveSibling(".");
+            if (Files.isSameFile(directory, path.resolveSibling("."))) {
+                return path.toAbsolutePath().resolveSibling(target.getFileName());
+            }
+            return Files.isReadable(directory) ? target : path.toAbsolutePath();
+        } catch (NoSuchFileException | NotLinkException | AccessDeniedException e) {
+            return path.toAbsolutePath();
+        }
+    }
+
+    private static List<FileStatus> listSiblings(Path path, Predicate<Path> filter) throws IOException {
+        var files = new ArrayList<FileStatus>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path.resolveSibling("."))) {
+            for (Path entry : entries) {
+                Path sibling = path.resolveSibling(entry.getFileName());
+                FileStatus status = sibling.equals(path) || !filter.test(sibling) ? null : readIfAllowed(sibling);
+                if (status != null) {
+                    files.add(status);
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+        }
+        return files;
     }
 
     /** Returns a listing in which {@code file} is a rotated file, whatever its name and directory. */
@@ -72,6 +146,9 @@ record RotationListing(
                         others.stream()
                                 .filter(other -> !other.path().equals(file.path()))
                                 .toList(),
+                        unsupportedArchives,
+                        targetRotations,
+                        archivedPaths,
                         hasBirthTimes);
     }
 
@@ -97,7 +174,7 @@ record RotationListing(
 
     /** A rule that compresses a name does not keep a plain file under it. */
     boolean hasArchiveOfSameName(FileStatus file) {
-        return ages.keySet().stream().anyMatch(other -> isArchiveName(other, file));
+        return archivedPaths.contains(file.path().toString());
     }
 
     /** Returns whether both listings have the same inodes under the log's names, and the same empty ones. */
@@ -152,12 +229,6 @@ record RotationListing(
         } catch (NoSuchFileException e) {
             return !archive.isCurrent();
         }
-    }
-
-    private static boolean isArchiveName(FileStatus archive, FileStatus plain) {
-        return !archive.equals(plain)
-                && RotationNames.removeArchiveExtension(archive.path())
-                        .equals(plain.path().toString());
     }
 
     /** An unrelated symbolic link can point into a directory that this user cannot search. */

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 /** The names of rotated files, such as {@code access.log.2.gz} or {@code access.log-20270107}. */
 final class RotationNames {
     private static final Pattern ARCHIVE_EXTENSION = Pattern.compile("\\.(gz|zst)\\z");
+    private static final Pattern UNSUPPORTED_EXTENSION = Pattern.compile("\\.(xz|bz2|lz4|lzma|lzo|lz|br|zip|7z|Z)\\z");
     private static final Pattern SUFFIX = Pattern.compile("[._-]([0-9][0-9._-]*?)(\\.gz|\\.zst)?");
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+(?=[^/]*\\z)");
     private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
@@ -33,12 +34,22 @@ final class RotationNames {
     private RotationNames() {}
 
     static boolean isRotationOf(Path livePath, Path other) {
-        return !getSuffix(livePath, other).isEmpty();
+        return !getSuffix(livePath, other.toString()).isEmpty();
+    }
+
+    /** Returns whether {@code other} is a rotation of {@code livePath} in a compression that cannot be read. */
+    static boolean isUnsupportedArchiveOf(Path livePath, Path other) {
+        String name = removeUnsupportedExtension(other);
+        return !name.equals(other.toString()) && !getSuffix(livePath, name).isEmpty();
+    }
+
+    static String removeUnsupportedExtension(Path path) {
+        return UNSUPPORTED_EXTENSION.matcher(path.toString()).replaceFirst("");
     }
 
     /** {@code rotatedPath} must be a rotation of {@code livePath}. */
     static Age parseAge(Path livePath, Path rotatedPath) {
-        String suffix = getSuffix(livePath, rotatedPath);
+        String suffix = getSuffix(livePath, rotatedPath.toString());
         return INDEX.matcher(suffix).matches() ? new Age(Integer.parseInt(suffix), "") : new Age(-1, suffix);
     }
 
@@ -82,9 +93,8 @@ final class RotationNames {
         return NUMBER.matcher(removeArchiveExtension(path)).replaceAll("");
     }
 
-    private static String getSuffix(Path livePath, Path other) {
+    private static String getSuffix(Path livePath, String name) {
         String prefix = livePath.toString();
-        String name = other.toString();
         Matcher matcher = SUFFIX.matcher(name.startsWith(prefix) ? name.substring(prefix.length()) : "");
         return matcher.matches() ? matcher.group(1) : "";
     }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,9 +68,10 @@ final class RotationResolver {
             copyDetector.detectCopies();
         }
         matcher.matchUnreadFiles(copyDetector::isCopy);
+        String archiveError = UnsupportedArchives.findError(cursors, listing, matcher);
         return new Resolution(
                 new RotationResolver(cursors, listing, matcher, copyDetector).createEntries(saved == null),
-                copyDetector.getAmbiguity());
+                archiveError != null ? archiveError : copyDetector.getAmbiguity());
     }
 
     private List<Entry> createEntries(boolean isFirstRun) throws IOException {
@@ -92,9 +94,16 @@ final class RotationResolver {
                 hasNewFile |= !isExcluded && file.size() > 0;
             }
         }
+        Set<FileStatus> unsupportedArchives = Set.copyOf(listing.unsupportedArchives());
         for (FileStatus file : listing.others()) {
             int index = matcher.getIndex(file);
-            if (index >= 0) {
+            if (unsupportedArchives.contains(file)
+                    && (index < 0
+                            || !cursors.get(index)
+                                    .position()
+                                    .hasContent())) { // Its cursor shows later that it is not new.
+                entries.add(0, new Entry(FileCursor.createUnreadable(file), file, index));
+            } else if (index >= 0) {
                 entries.add(continueCursor(index, file));
             }
         }
@@ -140,7 +149,8 @@ final class RotationResolver {
         }
         try (LogFile content = LogFile.open(file)) {
             if (matcher.isMatchShorter(index) && (cursor.kind() == Kind.LIVE || matcher.isOpenAndRotated(index))) {
-                return new Entry(FileCursor.createAtEnd(kind, file, content), file, -1);
+                FileCursor copy = FileCursor.createAtEnd(kind, file, content);
+                return new Entry(copy.withPosition(copy.position().addLines(0, position.header())), file, -1);
             }
             if (cursor.isUnread() && isEmpty(file)) {
                 return new Entry(FileCursor.create(kind, file, 0, false, position), file, index);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
@@ -215,74 +216,134 @@ public final class Shipper {
         var start = new FollowStart(factory, path);
         start.recordFiles();
         StateDirectory states = factory.openStateDirectory();
-        Path previousPath = link.loadPreviousTarget(states, path);
-        List<FileCursor> cursors = null;
-        if (previousPath != null && (claimedPaths.add(previousPath) || isPreviousPathClaimed)) {
-            cursors = leaveDirectory(states, previousPath);
-            claimedPaths.remove(previousPath);
-        }
+        var targets = new LinkTargets(link, states);
+        Path previousPath = targets.getFollowedPath();
+        List<FileCursor> otherCursors = previousPath == null || previousPath.equals(path)
+                ? null
+                : finishPendingTargets(states, targets, path, leaveTarget(states, previousPath, isPreviousPathClaimed));
         var nextPath = new AtomicReference<@Nullable Path>();
-        runFollower(states, path, cursors == null ? start.loadCursors() : cursors, (follower, sender) -> {
-            while (follower.isFirstRun() && stopSignal.getCount() > 0) {
-                follower.poll();
+        runFollower(states, path, otherCursors == null ? start.loadCursors() : otherCursors, (follower, sender) -> {
+            follower.setOtherCursors(Objects.requireNonNullElse(otherCursors, List.of()));
+            while (follower.hasUnsavedStart() && stopSignal.getCount() > 0) {
+                pollFollower(follower, path);
             }
-            if (!follower.isFirstRun()) {
+            if (!follower.hasUnsavedStart()) {
                 start.complete(states);
-                link.saveTarget(states, path);
-                nextPath.set(pollUntilStopped(link, path, follower, sender));
+                targets.saveFollowedPath(path);
+                nextPath.set(pollUntilStopped(link, states, targets, path, follower, sender));
             }
         });
         return nextPath.get();
     }
 
-    /** Ships the rest of the log at a link's previous target. Returns its cursors, as the new target can be a copy, or null if it has no state. */
-    private @Nullable List<FileCursor> leaveDirectory(StateDirectory states, Path previousPath) throws IOException {
-        if (states.getFollowState(previousPath).load() == null) {
-            return null;
+    /** Returns the cursors of the log that a link has left, as the next target can be a copy, or null if it has no state. */
+    private @Nullable List<FileCursor> leaveTarget(StateDirectory states, Path path, boolean isClaimed)
+            throws IOException {
+        StateFile.Content content = states.getFollowState(path).load();
+        if (!claimedPaths.add(path) && !isClaimed) { // The thread of another link follows it.
+            return content == null || content.confirmed() == null
+                    ? null
+                    : convertForOtherTarget(content.confirmed().cursors());
         }
-        factory.settings().reportNotice("the directory's link has moved away from " + previousPath);
-        boolean exists = Files.exists(previousPath.resolveSibling("."));
+        List<FileCursor> cursors = content == null ? null : finishTarget(states, path, List.of());
+        claimedPaths.remove(path);
+        return cursors;
+    }
+
+    /** Ships the targets that a link left before they were followed. Returns their cursors and {@code otherCursors}. */
+    private @Nullable List<FileCursor> finishPendingTargets(
+            StateDirectory states, LinkTargets targets, Path currentPath, @Nullable List<FileCursor> otherCursors)
+            throws IOException {
+        List<FileCursor> cursors = otherCursors;
+        for (Path path : targets.listPendingPaths()) {
+            if (!path.equals(currentPath) && claimedPaths.add(path)) {
+                cursors = finishTarget(states, path, Objects.requireNonNullElse(cursors, List.of()));
+                claimedPaths.remove(path);
+            }
+        }
+        return cursors;
+    }
+
+    /** Ships the rest of a log that a link has left. Returns its cursors, and the other generations of {@code otherCursors}. */
+    private List<FileCursor> finishTarget(StateDirectory states, Path path, List<FileCursor> otherCursors)
+            throws IOException {
+        factory.settings().reportNotice("the directory's link has moved away from " + path);
+        boolean exists = Files.exists(path.resolveSibling("."));
         var cursors = new ArrayList<FileCursor>();
-        runFollower(states, previousPath, List.of(), (follower, sender) -> {
+        runFollower(states, path, otherCursors, (follower, sender) -> {
+            follower.setOtherCursors(otherCursors);
             if (exists) {
                 follower.readToEnd();
             }
             forgetSender(sender);
-            follower.listCursors().stream()
-                    .filter(cursor -> !exists || cursor.position().hasContent())
-                    .map(cursor -> exists && cursor.kind() == Kind.LIVE ? cursor.withKind(Kind.MISSING) : cursor)
-                    .forEach(cursors::add);
+            cursors.addAll(exists ? convertForOtherTarget(follower.listCursors()) : follower.listCursors());
         });
+        List<FileCursor> earlierCursors = otherCursors.stream()
+                .filter(other -> cursors.stream()
+                        .noneMatch(cursor -> cursor.position()
+                                .head()
+                                .startsWith(other.position().head())))
+                .toList();
+        cursors.addAll(0, convertForOtherTarget(earlierCursors));
         return cursors;
+    }
+
+    private static List<FileCursor> convertForOtherTarget(List<FileCursor> cursors) {
+        return cursors.stream()
+                .filter(cursor -> cursor.position().hasContent())
+                .map(cursor -> cursor.kind() == Kind.LIVE ? cursor.withKind(Kind.MISSING) : cursor)
+                .toList();
     }
 
     /**
      * Returns null after a stop. Claims and returns another target of {@code link} once that has had a log, and this
      * log no writes, for the time in which a rotated file gets late writes.
      */
-    private @Nullable Path pollUntilStopped(DirectoryLink link, Path path, FileFollower follower, BatchSender sender)
+    private @Nullable Path pollUntilStopped(
+            DirectoryLink link,
+            StateDirectory states,
+            LinkTargets targets,
+            Path path,
+            FileFollower follower,
+            BatchSender sender)
             throws IOException {
         var lagReporter = new LagReporter(factory.site(), factory.settings(), path);
         try {
             boolean isStopped = false;
             long lastActiveNs = System.nanoTime();
+            long lastChangeNs = lastActiveNs;
+            long waitNs = factory.settings().rotationWait().toNanos();
             while (!isStopped) {
                 long pollStartNs = System.nanoTime();
                 Path target = link.findExistingTarget();
                 Path nextPath = target == null || claimedPaths.contains(target) ? null : target;
+                if (nextPath != null) {
+                    targets.addPendingPath(nextPath);
+                }
+                lastChangeNs = targets.detectChange(target) ? System.nanoTime() : lastChangeNs;
+                boolean isLinkSettled = pollStartNs - lastChangeNs > waitNs;
                 boolean hasRead = pollFollower(follower, path);
                 if (nextPath == null || hasRead) {
                     lastActiveNs = System.nanoTime();
-                } else if (pollStartNs - lastActiveNs
-                                > factory.settings().rotationWait().toNanos()
-                        && claimedPaths.add(nextPath)) {
+                } else if (isLinkSettled && pollStartNs - lastActiveNs > waitNs && claimedPaths.add(nextPath)) {
                     backlogSizes.remove(path);
                     return nextPath;
                 }
-                boolean isBehind = hasRead && follower.hasBacklog();
+                // A pause after a resolution would let frequent rotations prevent all reading.
+                boolean isBehind = hasRead && (follower.hasBacklog() || !follower.hasPolledAllFiles());
+                if (isLinkSettled
+                        && nextPath == null
+                        && target != null
+                        && !isBehind
+                        && !targets.listPendingPaths().isEmpty()) {
+                    finishPendingTargets(states, targets, path, convertForOtherTarget(follower.listCursors()));
+                    targets.clearPendingPaths();
+                }
                 backlogSizes.put(path, follower.getBacklogSize());
                 // If the directory was replaced by a link to itself, path leads to the same log as nextPath.
-                boolean readsTarget = nextPath == null || nextPath.equals(new DirectoryLink(path).findExistingTarget());
+                boolean readsTarget = nextPath == null
+                        ? targets.listPendingPaths().isEmpty()
+                        : nextPath.equals(new DirectoryLink(path).findExistingTarget());
                 if (readsTarget && !isBehind && follower.hasPolledAllFiles()) {
                     lagReporter.markComplete(pollStartNs);
                 }

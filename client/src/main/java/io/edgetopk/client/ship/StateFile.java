@@ -192,12 +192,20 @@ final class StateFile {
     }
 
     private static void writeAndSync(Path file, byte[] bytes, Set<OpenOption> options) throws IOException {
+        writeFile(file, options, /* needsSync= */ true, ByteBuffer.wrap(bytes));
+    }
+
+    /** Creates the file for its owner only. */
+    static void writeFile(Path file, Set<OpenOption> options, boolean needsSync, ByteBuffer... buffers)
+            throws IOException {
         var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
         try (FileChannel channel = FileChannel.open(file, options, ownerOnly)) {
-            for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-                channel.write(buffer);
+            while (buffers[buffers.length - 1].hasRemaining()) {
+                channel.write(buffers);
             }
-            channel.force(false);
+            if (needsSync) {
+                channel.force(false);
+            }
         } catch (IOException e) {
             throw new IOException("cannot write " + file, e);
         }

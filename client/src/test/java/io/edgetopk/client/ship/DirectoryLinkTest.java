@@ -174,6 +174,95 @@ class DirectoryLinkTest extends ShipTestBase {
         assertCounted(A + B);
     }
 
+    @Test
+    void linkThatAlternatesBetweenTwoLogsCountsEachOnce() throws Exception {
+        rotationWait = Duration.ZERO;
+        link = directory.resolve("current");
+        String expected = "";
+        for (int number = 0; number < 5; number++) {
+            Path target = Files.createDirectories(directory.resolve(number % 2 == 0 ? "blue" : "green"));
+            moveLink(link, target);
+            var targetLog = new TestLog(target.resolve("access.log"));
+            for (int generation = 0; generation < (number == 1 ? 2 : 1); generation++) {
+                if (generation == 1) {
+                    targetLog.rotateByRename();
+                }
+                expected += appendAndFollow(TestLog.createLines(number + " " + generation));
+            }
+        }
+        assertCounted(expected);
+    }
+
+    @Test
+    void rollbackRepeatsNeitherARotatedNorAnExcludedFile() throws Exception {
+        rotationWait = Duration.ZERO;
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        log.append("excluded\n");
+        log.rotateByRename();
+        appendAndFollow(A);
+        var nextLog =
+                new TestLog(Files.createDirectory(directory.resolve("next")).resolve("access.log"));
+        Files.move(log.getPath(""), nextLog.getPath(""));
+        moveLink(link, directory.resolve("next"));
+        appendAndFollow(B);
+        nextLog.rotateByRename();
+        appendAndFollow(C);
+        Files.move(nextLog.getPath(""), log.getPath(""));
+        moveLink(link, directory.resolve("logs"));
+        appendAndFollow("d\n");
+        assertCounted(A + B + C + "d\n");
+    }
+
+    @Test
+    void startsAtTheStartOfANewTargetIfAnotherLinkHasThePreviousOne() throws Exception {
+        startsAtEnd = true;
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        log.append("");
+        FutureTask<Void> run = startFollowing();
+        await().atMost(Duration.ofSeconds(100))
+                .until(() -> !site.getSenderReports().isEmpty());
+        stopFollowing(run);
+        Path previous = Files.createSymbolicLink(directory.resolve("previous"), directory.resolve("logs"));
+        moveLink(link, Files.createDirectory(directory.resolve("next")));
+        new TestLog(link.resolve("access.log")).append(A);
+        run = startFollowing(List.of(link, previous));
+        waitForLines(run, A);
+        stopFollowing(run);
+        assertCounted(A);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"logs, false", "third, false", "third, true"})
+    void shipsATargetThatTheLinkLeftBeforeItWasFollowed(String lastName, boolean isCopied) throws Exception {
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        log.append(A);
+        FutureTask<Void> run = startFollowing();
+        waitForLines(run, A);
+        Path second = Files.createDirectory(directory.resolve("second"));
+        new TestLog(second.resolve("access.log")).append(isCopied ? A + B : B);
+        moveLink(link, second);
+        int reportCount = site.getSenderReports().size(); // Two more reports have a whole poll between them.
+        await().atMost(Duration.ofSeconds(100))
+                .until(() -> site.getSenderReports().size() >= reportCount + 2);
+        stopFollowing(run);
+        moveLink(link, Files.createDirectories(directory.resolve(lastName)));
+        new TestLog(link.resolve("access.log")).append(isCopied ? A + B + C : C);
+        rotationWait = Duration.ZERO;
+        run = startFollowing();
+        waitForLines(run, B + C);
+        stopFollowing(run);
+        assertCounted(A + B + C);
+    }
+
+    /** Runs a follower until it has shipped {@code lines}, and returns them. */
+    private String appendAndFollow(String lines) throws Exception {
+        Files.writeString(link.resolve("access.log"), lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        FutureTask<Void> run = startFollowing();
+        waitForLines(run, lines);
+        stopFollowing(run);
+        return lines;
+    }
+
     private static void moveLink(Path link, Path target) throws IOException {
         Files.move(Files.createSymbolicLink(Path.of(link + ".new"), target), link, StandardCopyOption.ATOMIC_MOVE);
     }

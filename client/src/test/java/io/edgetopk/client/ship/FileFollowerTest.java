@@ -539,6 +539,20 @@ class FileFollowerTest {
     }
 
     @Test
+    void countsALiveFileThatReusesTheInodeAndRepeatsTheArchive() throws Exception {
+        log.append("same\n");
+        assertCounted("same\n");
+        stopFollower();
+        waitForClockTick();
+        long inode = FileStatus.read(log.getPath("")).inode();
+        Files.move(log.getPath(""), log.getPath(".1"));
+        log.compress(".1");
+        createFileWithInode("", inode);
+        log.append("same\nsame\n");
+        assertCounted("same\n".repeat(3));
+    }
+
+    @Test
     void doesNotContinueInAnOlderFileThatReusesTheInodeAndStartsAlike() throws Exception {
         log.append("header\nold\n");
         log.rotateByRename();

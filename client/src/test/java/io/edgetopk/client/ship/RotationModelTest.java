@@ -1,11 +1,13 @@
 package io.edgetopk.client.ship;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.FakeSite.Fault;
 import io.edgetopk.client.SiteClient;
+import io.edgetopk.records.LogFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -198,6 +202,88 @@ class RotationModelTest {
         }
         shipDirectory();
         assertCountedOnce();
+    }
+
+    /** The followed path is a link to a table whose writer repeats its header only sometimes, in any order. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    void countsEachRowOnceBehindALinkAndWithoutHeaders(int seed) throws IOException {
+        createModel(seed);
+        Path link = Files.createSymbolicLink(directory.resolve("link.log"), log.getPath(""));
+        var settings = new ShipSettings(
+                LogFormat.fromQuery("format=csv"), directory.resolve("state"), Duration.ZERO, false, history::append);
+        follower = new TestFollower(new SiteClient(site.getUrl(), NO_RETRIES), settings, link);
+        follower.pollUntilIdle();
+        log.append("key,status\n");
+        String rowFormat = "row %d,200\n";
+        for (int step = 0; step < STEP_COUNT; step++) {
+            int action = random.nextInt(10);
+            switch (action) {
+                case 0, 1, 2 -> {
+                    log.append(rowFormat.formatted(step));
+                    expected.append("row ").append(step).append('\n');
+                }
+                case 3, 4 -> rotateLog(this::pollFollower);
+                case 5 -> {
+                    boolean isKeyFirst = random.nextBoolean();
+                    log.append((isKeyFirst ? "key,status,c%d\n" : "status,key,c%d\n").formatted(step));
+                    rowFormat = isKeyFirst ? "row %d,200,x\n" : "200,row %d,x\n";
+                }
+                case 6 -> {
+                    runWithFaults(this::pollFollower);
+                    follower.close();
+                }
+                default -> pollFollower();
+            }
+            recordStep(step, action);
+        }
+        follower.pollUntilIdle();
+        assertCountedOnce();
+    }
+
+    /** Each deployment moves the directory link, and leaves the log behind, moves it or copies it. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("getSeeds")
+    void countsEachLineOnceAcrossDeployments(int seed) throws Exception {
+        createModel(seed);
+        Path link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        var settings =
+                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), Duration.ZERO, false, notice -> {});
+        log = new TestLog(link.resolve("access.log"));
+        header = "";
+        minPartCount = 1;
+        for (int step = 0; step < STEP_COUNT / 8; step++) {
+            appendLines(step);
+            var run = new Shipper(new SiteClient(site.getUrl(), NO_RETRIES), settings);
+            var task = new FutureTask<Void>(() -> {
+                run.followFiles(List.of(link.resolve("access.log")));
+                return null;
+            });
+            new Thread(task).start();
+            List<String> lines = expected.toString().lines().toList();
+            await().pollInterval(Duration.ofMillis(10))
+                    .atMost(Duration.ofSeconds(50))
+                    .until(() -> task.isDone() || Set.copyOf(site.getKeys()).containsAll(lines));
+            run.requestStop();
+            task.get();
+            assertCountedOnce();
+            if (random.nextBoolean()) {
+                log.rotateByRename();
+                log.compress(compressedSuffix);
+            }
+            appendLines(STEP_COUNT + step);
+            Path target = Files.createDirectories(directory.resolve("release-" + random.nextInt(3)));
+            int action = Files.exists(target.resolve("access.log")) ? 0 : random.nextInt(3);
+            if (action == 1) {
+                Files.move(log.getPath(""), target.resolve("access.log"));
+            } else if (action == 2) {
+                Files.copy(log.getPath(""), target.resolve("access.log"));
+            }
+            Files.delete(link);
+            Files.createSymbolicLink(link, target);
+            log.append("");
+            history.append("step %d, action %d, %s%n".formatted(step, action, target.getFileName()));
+        }
     }
 
     private void appendLines(int step) throws IOException {

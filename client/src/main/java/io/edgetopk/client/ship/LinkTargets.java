@@ -1,0 +1,109 @@
+package io.edgetopk.client.ship;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.edgetopk.client.ship.FileCursor.Kind;
+import io.edgetopk.client.ship.LogFile.Match;
+import io.edgetopk.records.LogFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The saved real paths of a {@link DirectoryLink}, one a line: the one that was followed last, and those that the link has
+ * had since, which still have to be shipped. Not thread-safe.
+ */
+final class LinkTargets {
+    private final Path file;
+    private final List<Path> pendingPaths = new ArrayList<>();
+    private @Nullable Path followedPath;
+    private List<@Nullable Object> lastObservation = List.of();
+
+    LinkTargets(DirectoryLink link, StateDirectory states) throws IOException {
+        file = states.resolveFollowFile(link.givenPath().toAbsolutePath(), ".target");
+        if (Files.exists(file)) {
+            Files.readAllLines(file).forEach(line -> pendingPaths.add(Path.of(line)));
+            followedPath = pendingPaths.remove(0);
+        }
+    }
+
+    /** Advances the cursor of {@code file} past what was shipped of it, or of its original, under other targets. */
+    static FileCursor skipShippedLines(
+            FileCursor cursor, FileStatus file, List<FileCursor> otherCursors, LogFormat format) throws IOException {
+        FileCursor result = cursor;
+        try (LogFile content = LogFile.open(file)) {
+            String head = content.readHead();
+            for (FileCursor other : otherCursors) {
+                ReadPosition position = other.position();
+                boolean isExcluded = other.kind() == Kind.EXCLUDED;
+                if (position.hasContent()
+                        && position.offset() > result.position().offset()
+                        && head.startsWith(position.head())
+                        && (!isExcluded || (cursor.isUnread() && cursor.kind() != Kind.LIVE))
+                        && content.compare(position) == Match.FULL
+                        && (other.hasSameInode(cursor)
+                                || file.modifiedNs() == other.modifiedNs()
+                                || content.parseSample(position.offset(), format)
+                                        .isDistinctive())) {
+                    result = isExcluded || (other.isComplete() && content.isCompressed())
+                            ? FileCursor.createAtEnd(isExcluded ? Kind.EXCLUDED : cursor.kind(), file, content)
+                            : cursor.withPosition(position);
+                }
+            }
+        }
+        return result;
+    }
+
+    @Nullable
+    Path getFollowedPath() {
+        return followedPath;
+    }
+
+    List<Path> listPendingPaths() {
+        return List.copyOf(pendingPaths);
+    }
+
+    /** If {@code path} is another one, the pending paths must have been shipped. */
+    void saveFollowedPath(Path path) throws IOException {
+        if (!path.equals(followedPath)) {
+            followedPath = path;
+            clearPendingPaths();
+        }
+    }
+
+    void addPendingPath(Path path) throws IOException {
+        if (!pendingPaths.contains(path)) {
+            pendingPaths.add(path);
+            savePaths();
+        }
+    }
+
+    void clearPendingPaths() throws IOException {
+        pendingPaths.clear();
+        savePaths();
+    }
+
+    /** Returns whether the link has moved to {@code target}, or a log that it has left was written, since the last call. */
+    boolean detectChange(@Nullable Path target) throws IOException {
+        List<@Nullable Object> observation = new ArrayList<>();
+        observation.add(target);
+        for (Path path : pendingPaths) {
+            observation.add(path.equals(target) ? null : FileStatus.read(path));
+        }
+        boolean isChanged = !observation.equals(lastObservation);
+        lastObservation = observation;
+        return isChanged;
+    }
+
+    private void savePaths() throws IOException {
+        String text = Stream.concat(Stream.ofNullable(followedPath), pendingPaths.stream())
+                .map(Path::toString)
+                .collect(Collectors.joining("\n"));
+        StateFile.replaceAndSync(file, text.getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,49 @@
+package io.edgetopk.client.ship;
+
+import io.edgetopk.client.ship.FileCursor.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the archives, such as those of xz, that can hold unshipped lines. Their content is unknown, so each new one must be
+ * explained by a generation that has left its rotated name, and is open or was read to its end.
+ */
+final class UnsupportedArchives {
+    private UnsupportedArchives() {}
+
+    /** Returns why following cannot continue, or null. */
+    static @Nullable String findError(List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher) {
+        List<FileStatus> archives = new ArrayList<>(listing.unsupportedArchives());
+        archives.removeIf(archive -> matcher.getIndex(archive) >= 0);
+        archives.sort(Comparator.comparingLong(FileStatus::modifiedNs));
+        long unshippedSinceNs = Long.MAX_VALUE;
+        for (int index = 0; index < cursors.size() && !archives.isEmpty(); index++) {
+            FileCursor cursor = cursors.get(index);
+            FileStatus match = matcher.getMatch(index);
+            boolean isLive = cursor.kind() == Kind.LIVE;
+            if (isLive ? matcher.canHaveNewGenerations() : match == null && cursor.hasRemainingContent()) {
+                unshippedSinceNs = Math.min(unshippedSinceNs, cursor.modifiedNs());
+            }
+            boolean isShipped = match == null
+                    ? matcher.isOpenAndRotated(index)
+                            || (cursor.kind() == Kind.ROTATED && !cursor.hasRemainingContent())
+                    : cursor.kind() != Kind.EXCLUDED && listing.others().contains(match);
+            boolean wasAtEnd = (isLive || match == null) && cursor.position().offset() >= cursor.fileSize();
+            archives.stream()
+                    .filter(archive -> isShipped
+                            ? archive.modifiedNs() >= cursor.modifiedNs()
+                            : wasAtEnd && archive.modifiedNs() == cursor.modifiedNs())
+                    .findFirst()
+                    .ifPresent(archives::remove);
+        }
+        long minModifiedNs = unshippedSinceNs;
+        archives.removeIf(archive -> archive.modifiedNs() < minModifiedNs);
+        return archives.isEmpty()
+                ? null
+                : archives.stream().map(FileStatus::path).toList()
+                        + " can have unshipped lines, and only gzip and zstd can be read. Decompress each in place, or move"
+                        + " it out of the directory to continue without its lines, and start again";
+    }
+}

@@ -1,0 +1,101 @@
+package io.edgetopk.client.ship;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lines whose meaning depends on an earlier generation or batch: its header, or the start of a split line. */
+class LineContextTest extends ShipTestBase {
+    private static final String TIME = "2027-01-08T10:00:10Z ";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            format=csv               | status,key                     | 200,
+            format=csv&key_field=url | status,url                     | 200,
+            format=w3c               | '#Fields: sc-status cs-uri-stem' | '200 '
+            """)
+    void headerAppliesToLaterGenerationsThatLackOne(String query, String header, String rowStart) throws IOException {
+        configure(query, false);
+        log.append(header + "\n" + rowStart + "/a\n");
+        assertFollowed("/a\n");
+        log.rotateByCopy();
+        log.append(rowStart + "/b\n");
+        assertFollowed("/a\n/b\n");
+        follower.close();
+        log.rotateByCopy();
+        Files.delete(log.getPath(".2"));
+        log.append(rowStart + "/c\n");
+        log.rotateByCopy();
+        log.compress(".1");
+        log.append(rowStart + "/d\n");
+        assertFollowed("/a\n/b\n/c\n/d\n");
+        log.truncate();
+        log.append(rowStart + "/e\n");
+        assertFollowed("/a\n/b\n/c\n/d\n/e\n");
+    }
+
+    @Test
+    void latestHeaderAppliesAlthoughItsGenerationIsUnread() throws IOException {
+        configure("format=csv", false);
+        log.append("status,key\n200,/a\n");
+        assertFollowed("/a\n");
+        for (String text : new String[] {"key,bytes\n/b,5\n", "/c,5\n", "/d,5\n"}) {
+            log.rotateByCopy();
+            log.compress(".1");
+            log.append(text);
+        }
+        assertFollowed("/a\n/b\n/c\n/d\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"file", "follow", "from-end"})
+    void firstRunFindsTheHeaderInARotatedFile(String mode) throws IOException {
+        configure("format=csv", mode.equals("from-end"));
+        log.append("status,key\n200,/a\n");
+        log.rotateByCopy();
+        log.append("200,/b\n");
+        log.rotateByCopy();
+        if (mode.equals("from-end")) {
+            log.append("200,/skipped\n");
+            follower.pollUntilIdle();
+        }
+        log.append("200,/c\n");
+        if (mode.equals("file")) {
+            shipFile("");
+            shipFile(".1");
+            assertCounted("/b\n/c\n");
+        } else {
+            assertFollowed("/c\n");
+        }
+    }
+
+    @Test
+    void headerInTheFileReplacesTheOptionAcrossRestarts() throws IOException {
+        configure("format=csv&header=status,key", false);
+        log.append("200,/a\nkey,status\n/b,200\n");
+        assertFollowed("/a\n/b\n");
+        follower.close();
+        log.append("/c,200\n");
+        assertFollowed("/a\n/b\n/c\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tailOfALineThatARotationSplitIsNoKey(boolean follows) throws IOException {
+        configure("format=keys&wrapper=cri", false);
+        log.append(TIME + "stdout F /a\n" + TIME + "stdout P /head\n");
+        for (int generation = 0; generation < 2; generation++) {
+            if (follows) {
+                follower.pollUntilIdle();
+            } else {
+                shipFile("");
+            }
+            log.rotateByRename();
+            log.append(generation == 0 ? TIME + "stdout F /tail\n" + TIME + "stdout F /b\n" : TIME + "stdout F /c\n");
+        }
+        assertFollowed("/a\n/b\n/c\n");
+    }
+}

@@ -1,0 +1,136 @@
+package io.edgetopk.client.ship;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgetopk.client.FakeSite.Fault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Generations that leave the followed directory, or become unreadable, before they are shipped. */
+class VanishedFileTest extends ShipTestBase {
+    @ParameterizedTest
+    @EnumSource(names = {"REFUSE", "LOSE_ACK"})
+    void unacknowledgedBatchSurvivesItsFile(Fault fault) throws IOException {
+        failBatch(fault);
+        Files.delete(log.getPath(""));
+        log.append(C);
+        assertFollowed(A + B + C);
+    }
+
+    @Test
+    void tornCopyOfABatchIsReadFromTheLogAgain() throws IOException {
+        failBatch(Fault.REFUSE);
+        List<Path> copies = TestLog.listDirectory(directory.resolve("state")).stream()
+                .filter(file -> file.toString().endsWith(".batch"))
+                .toList();
+        assertThat(copies).hasSize(1);
+        byte[] bytes = Files.readAllBytes(copies.get(0));
+        bytes[bytes.length - 2] ^= 1;
+        Files.write(copies.get(0), bytes);
+        assertFollowed(A + B);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAtUnshippedLinesInAnUnsupportedArchive(boolean isDown) throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        if (isDown) {
+            follower.close();
+        } else {
+            rotateToXz("-20270107"); // The follower has this generation open, and not the next.
+        }
+        log.append(B);
+        String content = Files.readString(log.getPath(""));
+        rotateToXz("-20270108");
+        log.append(C);
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContainingAll("access.log-20270108.xz", "Decompress");
+        follower.close();
+        Files.setLastModifiedTime(
+                Files.writeString(log.getPath("-20270108"), content),
+                Files.getLastModifiedTime(log.getPath("-20270108.xz")));
+        Files.delete(log.getPath("-20270108.xz"));
+        assertFollowed(A + B + C);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesPastUnsupportedArchivesOfShippedLines(boolean isDown) throws IOException {
+        String expected = "";
+        for (int day = 1; day <= 4; day++) {
+            log.append("day " + day + "\n");
+            expected += "day " + day + "\n";
+            assertFollowed(expected);
+            if (isDown) {
+                follower.close();
+            }
+            rotateToXz("-2027010" + day);
+            if (!isDown) { // Some compressors do not keep the modification time.
+                log.setClock(FileStatus.read(log.getPath("")).modifiedNs() + 100_000_000_000L);
+                log.touch("-2027010" + day + ".xz");
+                log.setClock(FileStatus.read(log.getPath("")).modifiedNs());
+            }
+        }
+        assertFollowed(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsTheRotationsOfALinkTarget(boolean isDown) throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("pods")).resolve("0.log"));
+        Files.createSymbolicLink(log.getPath(""), Path.of("../pods/0.log"));
+        target.append("old\n");
+        target.rotateByRename();
+        target.append("a\n");
+        assertFollowed("a\n");
+        if (isDown) {
+            follower.close();
+        }
+        for (String line : List.of("b\n", "c\n", "d\n")) {
+            target.append(line);
+            target.rotateByRename();
+            target.compress(".2");
+        }
+        target.append("e\n");
+        assertFollowed("a\nb\nc\nd\ne\n");
+    }
+
+    /** The state of a version that did not list the target's directory has no cursor for the older files there. */
+    @Test
+    void leavesOutAnOldRotationOfALinkTargetThatHasNoCursor() throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("pods")).resolve("0.log"));
+        Files.createSymbolicLink(log.getPath(""), target.getPath(""));
+        target.appendTo(".hidden", "old\n");
+        target.append("a\n");
+        assertFollowed("a\n");
+        follower.close();
+        Files.move(target.getPath(".hidden"), target.getPath(".1"));
+        assertFollowed("a\n");
+    }
+
+    private void failBatch(Fault fault) throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        log.append(B);
+        site.setFaults(() -> fault);
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("/v1/events");
+        follower.close();
+        site.setFaults(() -> Fault.NONE);
+    }
+
+    private void rotateToXz(String suffix) throws IOException {
+        Path archive = Files.write(log.getPath(suffix + ".xz"), new byte[] {(byte) 0xFD, '7', 'z', 'X', 'Z', 0});
+        Files.setLastModifiedTime(archive, Files.getLastModifiedTime(log.getPath("")));
+        Files.delete(log.getPath(""));
+        log.append("");
+    }
+}
